@@ -35,4 +35,4 @@ The first two cases are `bench mesh --labs 2000 --spectra-per-lab 20000 --resear
 | 2 | b9b7bcf | 99.97% | 728 ms | 99.09% | 1.04 |
 
 The draft read on one connection, and dropped a first wave whenever one of its labs had deposited. In the first sitting a region lost its only gateway, and its batches are left out. The second had two in each region.
-The directory takes 0.2 cores more, and so do the gateways. What the kill still costs is [F234](bugs/F234-election-costs-far-labs.md).
+The directory takes 0.2 cores more, and so do the gateways. What the kill still cost was [F234](bugs/F234-election-costs-far-labs.md).

@@ -43,7 +43,7 @@ It is now `a_gateway_that_hears_from_nobody_rules_no_lab_out`, and stops the dir
 - Every search depends on a round trip to the directory, beside its first wave. With 96 labs under `--wan global`, one run each, the median went from 503 to 548 ms and the 99th percentile from 673 to 747 ms. All batches were good in both.
 - A deadline of less than two and a half such round trips leaves no time for the read. All labs are then asked, and must vouch.
 - In the first wave, a lab of three waits for a peer.
-- While the directory elects a leader, no lab is ruled out. Some batches lose two fifths of their time, and can lack far labs, which is [F234](F234-election-costs-far-labs.md).
+- While the directory elects a leader, no lab is ruled out. Some batches lose two fifths of their time, and could lack far labs, which was [F234](F234-election-costs-far-labs.md).
 - [At 2,000 labs](../cost-of-fixes.md#a-read-of-the-directory-for-each-batch), the median wait grew by 30 to 70 ms.
 - A busy gateway sends each replica up to 50 requests a second, where it sent one of them two.
 - The wire version is 8, and the search protocol 19.

@@ -1,6 +1,6 @@
-# F234: an election in the directory can cost a few answers a far lab
+# F234: an election in the directory cost a few answers a far lab
 
-This bug is open. The fix of [F140](F140-two-frozen-machines.md) caused it, and is kept, since F140 was a stale answer, and these answers say what they lack.
+Found by the review of a fix. The fix of [F140](F140-two-frozen-machines.md) caused it.
 
 ## How it showed
 
@@ -10,14 +10,26 @@ With 2,000 labs, the leader was killed together with a gateway and two aggregato
 
 ## Cause
 
-This is from reading the code. A batch waits up to two fifths of its time for a read that does not come, and then has the labs vouch. One that has just deposited is ahead, and must be asked twice.
-A far lab needs more time for that than is left. The same holds just after the election, when the deposits that have waited are published, and the gateway has not yet found the new leader.
+A batch waits up to two fifths of its time for a read that does not come, and then has the labs vouch. One that had just deposited was ahead, and had to be asked twice.
+After 370 ms of waiting, two trips of 300 ms do not fit. In the runs that were traced, every such answer was to a batch from within a quarter of a second of the leader's stop.
 
 ## Fix
 
-A gateway stops waiting as soon as a glance has failed, so a leader whose port is closed costs no wait. Nothing more has been tried.
-The followers could name the deposits in their logs, so that the first try has the right pins. Or a lab that is ahead could search what it has, and name that count with its hits.
+A lab that is ahead only by deposits **extends** its pin: it searches up to the count that it vouches for, and names that count in its reply (`search/protocol/extension.rs`). The gateway moves the pin, and the lab needs one trip.
+
+- Later deposits only add candidates. So if two of a lab's nodes reply with different counts, their hits merge into the exact ones of the higher count, and every tier keeps that one.
+- A leaf sends a lab only the spectra that its outline allows. If the lab has searched beyond that outline, the leaf drops the reply and calls it ahead, as before.
+- A lab does not extend its pin if it has retired more, has not indexed the deposits, or is of another era. Nor does it for `as_of`.
+
+Followers could instead have named the deposits in their logs. That was not built, since a log may hold a publication that never commits, or lack one of the last moment.
 
 ## Tests
 
-`probes/election_costs_far_labs.py` shows it, and is expected to fail.
+`crates/search/tests/simulation/extended_pins.rs` holds searches and look-ups to the oracle under faults, and counts the second trips. `a_reply_names_a_pin_that_may_have_been_extended` has the lab's reply.
+In `probes/election_costs_far_labs.py`, none of 600 answers now lacks a lab. The run with 2,000 labs was not repeated.
+
+## Cost
+
+The search protocol is 20, and a reply that covers a lab is a byte longer.
+
+A lab that has just withdrawn a deposit still needs two trips, which is [F396](F396-election-costs-labs-that-withdraw.md).

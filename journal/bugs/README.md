@@ -8,11 +8,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | Id | What happened |
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
-| F234 | [An election in the directory can cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
+| F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F405 | [After a lost disk, an old upload can still be deposited a second time](F405-emptied-node-forgets-a-superseded-upload.md) |
 
 ## Shown to have no fix
@@ -154,6 +154,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F231 | [A leaf that turned deaf got a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
 | F232 | [After a power cut everywhere, small labs were `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
 | F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
+| F234 | [An election in the directory cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
@@ -175,6 +176,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
 | F380 | [A gateway dropped its longer batches 2 s after SIGTERM](F380-sigterm-drops-long-batches.md) |
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
+| F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
 | F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |
 | F412 | [`follow` never searched the end of a file that is above a lab's budget](F412-follow-starves-later-batches.md) |

@@ -9,6 +9,8 @@
 //! - Every request pins each lab to the deposits in the gateway's [`View`]. All replies about a lab
 //!   therefore agree, and it does not matter how many of them arrive, or in which order. If the lab
 //!   is ahead and its pin moves, replies about the older pin are dropped whole.
+//! - A lab may instead [extend](Reply::extended) its pin by later deposits. That only adds candidates,
+//!   so replies about several such pins merge into the exact hits of the highest.
 //! - A reply's hits and the labs that it covers are one value: it is merged whole or not at all,
 //!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
 //!   withhold whatever lies strictly below it.

@@ -60,7 +60,8 @@ pub(super) async fn pin_batch<'a>(
         }
         is_renewed = renewal.await;
     }
-    let params = BatchParams { require_lease: !is_renewed, ..params };
+    // After a wait in vain, there is no time to ask a far lab twice.
+    let params = BatchParams { require_lease: !is_renewed, may_extend_pins: !is_renewed, ..params };
     let (batch, census) = route(gateway, params, packed, selection);
     let members = match census {
         _ if is_renewed => Members::Fresh,

@@ -70,6 +70,13 @@ impl NextTries {
         true
     }
 
+    /// Pins a lab to the `deposits` that it has searched, unless another of its nodes has searched more.
+    pub fn extend(&mut self, batch: &mut Batch, ordinal: u16, deposits: u32) {
+        if let Some(before) = batch.move_pin(ordinal, deposits, &[]) {
+            self.first_pinned.entry(ordinal).or_insert(before);
+        }
+    }
+
     /// Gives a lab the pin in `newer` that it has been asked to vouch for in `older`.
     pub fn keep_pin(&mut self, older: &Batch, newer: &mut Batch, ordinal: u16) {
         let Some(target) = older.target(ordinal) else { return };

@@ -88,9 +88,9 @@ impl PendingBatch {
     /// for. That fails if more has changed for one of them than its count of deposits.
     pub fn renew(&mut self, mut newer: Batch, heard: Heard) -> Result<(), Box<Batch>> {
         let wave = self.first_wave.as_ref().map_or(&[][..], FirstWave::ordinals).to_vec();
-        let (priority, require_lease) = (newer.params.priority, newer.params.require_lease);
-        if *newer.params
-            != (BatchParams { priority, require_lease, ..(*self.batch.params).clone() })
+        let BatchParams { priority, require_lease, may_extend_pins, .. } = *newer.params;
+        let older = (*self.batch.params).clone();
+        if *newer.params != (BatchParams { priority, require_lease, may_extend_pins, ..older })
             || !wave.iter().all(|&ordinal| self.batch.may_stand_for(&newer, ordinal))
         {
             return Err(Box::new(newer));
@@ -161,7 +161,13 @@ impl PendingBatch {
     pub fn merge(&mut self, mut reply: Reply, heard: Heard) {
         self.drop_what_is_outdated(&mut reply, heard.fanout);
         self.hits.add(reply.hits, &self.batch.params.options);
-        self.counts.extend(reply.counts);
+        for (ordinal, spectra) in reply.counts {
+            let count = self.counts.entry(ordinal).or_default();
+            *count = spectra.max(*count);
+        }
+        for (ordinal, deposits) in reply.extended {
+            self.next_tries.extend(&mut self.batch, ordinal, deposits);
+        }
         self.ceilings.extend(reply.ceilings);
         // A reply can call a lab missing and then cover it. The pin of such a lab must not move.
         for &(ordinal, outcome) in &reply.outcomes {
@@ -191,7 +197,7 @@ impl PendingBatch {
         reply.outcomes.retain(|(ordinal, _)| !is_outdated(*ordinal));
         reply.ceilings.retain(|(ordinal, _)| !is_outdated(*ordinal));
         if is_void {
-            (reply.hits, reply.counts) = Default::default();
+            reply.drop_findings();
             let covered = reply.outcomes.iter().filter(|(_, it)| *it == Outcome::Covered);
             covered.for_each(|&(ordinal, _)| self.next_tries.repeat(ordinal));
             reply.outcomes.retain(|(_, it)| *it != Outcome::Covered);

@@ -23,6 +23,7 @@ pub struct FrameActions {
     /// To be sent at once: pongs, and the replies to requests that will not be searched.
     pub replies: Vec<Up>,
     /// The requests of one group have the same pin and options, and are searched together.
+    /// A pin may have been extended, so each reply must be made by [`Reply::covering`].
     pub searches: Vec<Vec<Request>>,
     /// Requests whose searches should stop. A costly request is a group of its own, so that it can.
     pub cancelled: Vec<u64>,
@@ -151,6 +152,9 @@ impl LeafLink {
         count: usize,
         now: Instant,
     ) {
+        if let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round) {
+            waiting.request.targets[0].pin.deposits = deposits;
+        }
         let verdict = self.admit(&waiting, state, access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);

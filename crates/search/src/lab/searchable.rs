@@ -126,6 +126,19 @@ impl SearchableState<'_> {
         Ok(())
     }
 
+    /// The count for which the node can answer at once, if it is ahead of the pin only by deposits.
+    pub(super) fn extension(&self, lab: LabId, request: &Request, round: u64) -> Option<u32> {
+        if !request.params.allows_extension() || self.era != Some(request.params.era) {
+            return None;
+        }
+        let Err(Obstacle::Lasting(Reason::Ahead(deposits))) = self.check(lab, request, round)
+        else {
+            return None;
+        };
+        let has_retired_more = !self.retired_beyond(request.targets[0].pin).is_empty();
+        (deposits <= self.through && !has_retired_more).then_some(deposits)
+    }
+
     /// No deposit beyond it was acknowledged before `round` began. It need not be indexed yet.
     fn vouched_count(&self, round: u64) -> Result<u32, Obstacle> {
         match self.lease {

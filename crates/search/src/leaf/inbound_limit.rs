@@ -72,7 +72,8 @@ impl InboundLimit {
             if let Up::Reply(reply) = message
                 && !self.pay_for_long_texts(&reply.hits, now)
             {
-                (reply.hits, reply.counts, reply.also_retired) = Default::default();
+                reply.drop_findings();
+                reply.also_retired.clear();
                 for (_, outcome) in &mut reply.outcomes {
                     *outcome = Outcome::Missing(Reason::Overloaded);
                 }

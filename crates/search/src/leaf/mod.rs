@@ -122,6 +122,10 @@ impl Tier for Leaf {
         for (place, id) in plan {
             let target = fanout.slots[place].target;
             let entries = self.outlines.choose(&routing, &packed, &params, target);
+            if params.allows_extension() && entries.len() < packed.len() {
+                let suit_through = &mut fanout.slots[place].entries_suit_through;
+                *suit_through = self.outlines.choice_holds_through(target).min(*suit_through);
+            }
             if entries.is_empty()
                 && !target.requires_lease(&params)
                 && !children.might_decline(target.lab, &params)

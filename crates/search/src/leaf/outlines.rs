@@ -163,6 +163,15 @@ impl Outlines {
         QuerySubset::some(packed.clone(), chosen)
     }
 
+    /// The highest pin for which the entries that [`choose`](Self::choose) has just left out cannot matter.
+    pub fn choice_holds_through(&self, Target { lab, pin, .. }: Target) -> u32 {
+        match self.labs.get(&lab).filter(|_| !pin.is_spent()) {
+            None => pin.deposits,
+            Some(known) if known.summary_through < pin.deposits => known.bins_through,
+            Some(known) => known.bins_through.min(known.summary_through),
+        }
+    }
+
     /// The lab's ceiling for each query entry, if it has published a summary that speaks for the
     /// pin.
     pub fn ceilings(

@@ -228,6 +228,8 @@ pub struct BatchParams {
     /// Each pin has all that its lab had acknowledged when the batch came, since the lab has named
     /// it since then. So a lab that vouches excuses whatever it has gained later.
     pub has_fresh_pins: bool,
+    /// A lab that is ahead only by deposits may search those too, which saves a second try.
+    pub may_extend_pins: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
@@ -271,6 +273,10 @@ pub struct Reply {
     /// On the wire it follows only a reply that has such a lab.
     #[serde(skip)]
     pub also_retired: Vec<(u16, Vec<u32>)>,
+    /// For covered labs that [may](BatchParams::may_extend_pins) have searched beyond their pins, in
+    /// order: up to which deposit. On the wire it follows only a reply that covers a lab.
+    #[serde(skip)]
+    pub extended: Vec<(u16, u32)>,
 }
 
 impl Reply {

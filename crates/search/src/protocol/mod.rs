@@ -2,6 +2,7 @@
 
 pub(crate) mod catch_up_hint;
 pub(crate) mod era;
+pub(crate) mod extension;
 pub(crate) mod fetch_peaks;
 pub(crate) mod hits;
 pub(crate) mod message;

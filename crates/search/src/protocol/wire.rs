@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 19;
+const VERSION: u8 = 20;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -168,7 +168,8 @@ fn rough_size(message: &Up) -> usize {
     match message {
         Up::Reply(reply) => {
             let retired: usize = reply.also_retired.iter().map(|(_, next)| next.len()).sum();
-            let numbers = reply.outcomes.len() + 2 * reply.counts.len() + retired;
+            let pairs = reply.counts.len() + reply.extended.len();
+            let numbers = reply.outcomes.len() + 2 * pairs + retired;
             32 + 4 * numbers + reply.hits.byte_count()
         }
         _ => 16,
@@ -195,19 +196,27 @@ pub fn encode_up(messages: &[Up]) -> Bytes {
 }
 
 fn append_up(frame: Vec<u8>, message: &Up) -> Vec<u8> {
-    let frame = append(frame, message);
-    match message {
-        Up::Reply(reply) if reply.has_lab_ahead() => append(frame, &reply.also_retired),
-        _ => frame,
+    let mut frame = append(frame, message);
+    if let Up::Reply(reply) = message {
+        if reply.has_lab_ahead() {
+            frame = append(frame, &reply.also_retired);
+        }
+        if reply.covers_a_lab() {
+            frame = append(frame, &reply.extended);
+        }
     }
+    frame
 }
 
 fn take_up(input: &mut Metered) -> postcard::Result<Up> {
     let mut message = input.take()?;
-    if let Up::Reply(reply) = &mut message
-        && reply.has_lab_ahead()
-    {
-        reply.also_retired = input.take()?;
+    if let Up::Reply(reply) = &mut message {
+        if reply.has_lab_ahead() {
+            reply.also_retired = input.take()?;
+        }
+        if reply.covers_a_lab() {
+            reply.extended = input.take()?;
+        }
     }
     Ok(message)
 }

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
+use crate::protocol::extension::keep_highest;
 use crate::protocol::hits::TopKMerger;
 use crate::tuning::earlier;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{
-    BatchParams, ChildId, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target, Work,
+    BatchParams, ChildId, Hits, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target, Work,
 };
 
 /// The second wave waits for the first, so its results are held no longer than this.
@@ -39,6 +40,8 @@ pub(crate) struct Slot {
     late_at: SmallVec<[ChildId; 2]>,
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
+    /// The lab was not sent the query entries that only deposits beyond this could match.
+    pub entries_suit_through: u32,
     has_ceilings: bool,
     /// The reason with which it is missing, if it is ahead.
     ahead: Option<Outcome>,
@@ -117,6 +120,7 @@ impl Fanout {
             tries: SmallVec::new(),
             late_at: SmallVec::new(),
             was_weighed: false,
+            entries_suit_through: u32::MAX,
             has_ceilings: false,
             ahead: None,
         };
@@ -183,10 +187,20 @@ impl Fanout {
             outcome != Outcome::Covered || self.slots[place].ahead.is_some()
         };
         if reply.outcomes.iter().zip(places).all(is_outdated) {
-            (reply.hits, reply.counts) = Default::default();
+            reply.drop_findings();
             for ((_, outcome), &place) in reply.outcomes.iter_mut().zip(places) {
                 *outcome = self.slots[place].ahead.unwrap_or(*outcome);
             }
+        }
+    }
+
+    /// A lab that has extended its pin further than its query entries suit must be asked again.
+    pub fn drop_if_overextended(&self, reply: &mut Reply, places: &[usize]) {
+        if let (&[place], &[(_, deposits)]) = (places, &reply.extended[..])
+            && deposits > self.slots[place].entries_suit_through
+        {
+            reply.drop_findings();
+            reply.outcomes[0].1 = Outcome::Missing(Reason::Ahead(deposits));
         }
     }
 
@@ -263,9 +277,9 @@ impl Fanout {
         is_plausible.then_some(places)
     }
 
-    /// Whether the labs that `reply` covers could have found its hits and counts.
+    /// Whether the labs that `reply` covers could have found its hits and counts, and extended their pins.
     fn are_findings_plausible(&self, reply: &Reply, places: &[usize]) -> bool {
-        if reply.hits.is_empty() && reply.counts.is_empty() {
+        if reply.hits.is_empty() && reply.counts.is_empty() && reply.extended.is_empty() {
             return true;
         }
         let mut covered: SmallVec<[u64; 8]> = smallvec![0; self.slots.len().div_ceil(64)];
@@ -281,8 +295,15 @@ impl Fanout {
             (covered[place / 64] >> (place % 64) & 1 == 1).then(|| self.slots[place].target.pin)
         };
         let (entries, options) = (self.packed.len(), &self.params.options);
+        let extensions_are_plausible = reply.extended.is_sorted_by(|one, next| one.0 < next.0)
+            && reply.extended.iter().all(|&(lab, deposits)| {
+                self.params.allows_extension()
+                    && pin_if_covered(lab).is_some_and(|pin| pin.deposits <= deposits)
+            });
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
-            pin_if_covered(hit.lab).is_some_and(|pin| pin.spans(hit.deposit))
+            let extend =
+                |pin| reply.extension_of(hit.lab).map_or(pin, |deposits| Pin { deposits, ..pin });
+            pin_if_covered(hit.lab).is_some_and(|pin| extend(pin).spans(hit.deposit))
                 && usize::from(number) < entries
                 && (options.floor..=score::PERFECT).contains(&hit.score)
                 && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())
@@ -295,7 +316,8 @@ impl Fanout {
                 .counts
                 .iter()
                 .all(|&(lab, spectra)| spectra > 0 && pin_if_covered(lab).is_some());
-        hits_are_plausible
+        extensions_are_plausible
+            && hits_are_plausible
             && counts_are_plausible
             && reply.hits.len() <= entries * usize::from(options.k)
     }
@@ -324,6 +346,12 @@ impl Fanout {
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
         self.unsent.counts.append(&mut reply.counts);
         self.unsent.also_retired.append(&mut reply.also_retired);
+        for (ordinal, deposits) in reply.extended.drain(..) {
+            let pin = self.place_of(ordinal).map(|place| self.slots[place].target.pin);
+            if pin.is_some_and(|pin| pin.deposits < deposits) {
+                self.unsent.extended.push((ordinal, deposits));
+            }
+        }
         for (ordinal, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(ordinal) {
                 self.add_ceilings(place, ceilings);
@@ -337,9 +365,8 @@ impl Fanout {
         if self.unsent.outcomes.is_empty() && self.unsent.ceilings.is_empty() {
             return None;
         }
-        // A hedge's twin brings the same count again.
-        self.unsent.counts.sort_unstable();
-        self.unsent.counts.dedup_by_key(|(ordinal, _)| *ordinal);
+        keep_highest(&mut self.unsent.counts);
+        keep_highest(&mut self.unsent.extended);
         self.unsent.keep_plausible_retirements();
         let id = self.unsent.id;
         let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });

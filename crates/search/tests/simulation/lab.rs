@@ -164,8 +164,7 @@ impl Lab {
             after: target.pin.after,
             ..held
         };
-        let outcomes = [(target.ordinal, Outcome::Covered)].into();
-        let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
+        let mut reply = Reply::covering(request);
         if let Work::Lookup(peptide) = &request.params.work {
             let spectra = self.count(peptide, searched);
             reply.counts.extend((spectra > 0).then_some((target.ordinal, spectra)));

@@ -4,6 +4,7 @@
 
 mod access;
 mod changing_pins;
+mod extended_pins;
 mod lab;
 mod lookups;
 mod mesh;

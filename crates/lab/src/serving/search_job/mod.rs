@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{
-    Hits, InboundLimit, Outcome, Reason, Reply, Request, Retirements, Up, Work, relative_cost, wire,
+    Hits, InboundLimit, Reason, Reply, Request, Retirements, Up, Work, relative_cost, wire,
 };
 use spectra::{HitRef, SearchOptions};
 
@@ -288,10 +288,9 @@ impl SearchJob {
     }
 
     fn reply_with_count(&self, spectra: u64) {
-        let (id, ordinal) = (self.requests[0].id, self.requests[0].targets[0].ordinal);
-        let outcomes = [(ordinal, Outcome::Covered)].into();
+        let ordinal = self.requests[0].targets[0].ordinal;
         let counts = Vec::from_iter((spectra > 0).then_some((ordinal, spectra)));
-        let reply = Reply { id, outcomes, counts, ..Reply::default() };
+        let reply = Reply { counts, ..Reply::covering(&self.requests[0]) };
         (self.context.replies)(vec![reply]);
     }
 
@@ -300,8 +299,7 @@ impl SearchJob {
         for ((request, &expires), result) in self.requests.iter().zip(&self.expiries).zip(results) {
             let reply = match result {
                 Ok(hits) if InboundLimit::could_take(&hits, now) => {
-                    let outcomes = [(request.targets[0].ordinal, Outcome::Covered)].into();
-                    Reply { id: request.id, outcomes, hits, ..Reply::default() }
+                    Reply { hits, ..Reply::covering(request) }
                 }
                 Ok(_) => Reply::refusing(request, Reason::Overloaded),
                 Err(reason) => Reply::refusing(request, reason),

@@ -69,6 +69,8 @@ pub struct Mesh {
     pub loss: f64,
     /// How many query entries each lab has been sent.
     pub entries_seen: HashMap<usize, usize>,
+    /// How often the gateway has heard that a lab is ahead of its pin.
+    pub labs_ahead: usize,
     links: Vec<Link>,
     events: BTreeMap<(Instant, u64), (NodeId, Event)>,
     sequence: u64,
@@ -76,6 +78,10 @@ pub struct Mesh {
 
 pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
+}
+
+fn is_ahead((_, outcome): &&(u16, Outcome)) -> bool {
+    matches!(outcome, Outcome::Missing(Reason::Ahead(_)))
 }
 
 impl Mesh {
@@ -91,6 +97,7 @@ impl Mesh {
             answers,
             loss: 0.0,
             entries_seen,
+            labs_ahead: 0,
             links,
             events,
             sequence: 0,
@@ -241,6 +248,9 @@ impl Mesh {
             Event::Frame { link, upward: true, frame } => {
                 let child = self.links[link].child_id;
                 for message in wire::decode_up(&frame) {
+                    if let (GATEWAY, Ok(Up::Reply(reply))) = (node, &message) {
+                        self.labs_ahead += reply.outcomes.iter().filter(is_ahead).count();
+                    }
                     self.parent_node(node).handle_child_message(child, message.unwrap(), now);
                 }
             }

@@ -2,7 +2,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use generator::{LabProfile, QueryMix, World};
 use index::{Index, Tuning};
-use search::{BatchParams, PackedBatch, Pin, QuerySubset, Target};
+use search::{BatchParams, Outcome, PackedBatch, Pin, QuerySubset, Target};
 use spectra::{Hit, LabId, PrecursorTolerance, Query};
 
 use super::*;
@@ -144,4 +144,18 @@ fn deposits_that_were_retired_out_of_order_give_no_hits() {
         [1, 2].map(|number| reply.hits.iter().any(|(_, hit)| hit.deposit == number))
     };
     assert_eq!([0, 1, 2].map(deposits_with_hits), [[true, true], [true, false], [false, false]]);
+}
+
+#[test]
+fn a_reply_names_a_pin_that_may_have_been_extended() {
+    let (context, replies) = lab(Index::in_memory());
+    for work in [Work::Search, Work::Lookup("PEPK".into())] {
+        let params =
+            BatchParams { require_lease: true, may_extend_pins: true, work, ..Default::default() };
+        let request = Request { params: Arc::new(params), ..request(1) };
+        let mut cancellations = Cancellations::default();
+        let job = SearchJob::new(vec![request], context.clone(), &mut cancellations);
+        search_plainly(&mut Searcher::plain(), &job, 0..job.entry_count());
+        assert_eq!(replies.try_recv().unwrap()[0].extended, [(0, 2)]);
+    }
 }
