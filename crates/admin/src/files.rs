@@ -21,7 +21,11 @@ pub(crate) fn read_text(path: &Path) -> anyhow::Result<String> {
 }
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("cannot read {}", path.display()))
+    parse_toml(&read_text(path)?, path)
+}
+
+pub(crate) fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> anyhow::Result<T> {
+    toml::from_str(text).with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> net::Result<()> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::AdminFolder;
-use crate::files::{read_toml, write_toml};
+use crate::files::{parse_toml, read_text, write_toml};
 
 /// Version 1 had no `hosts`.
 const VERSION: u32 = 2;
@@ -66,13 +66,15 @@ impl Invitation {
         struct Versioned {
             version: u32,
         }
-        let Versioned { version } = read_toml(path)?;
+        // It may be a pipe, which can be read only once.
+        let text = read_text(path)?;
+        let Versioned { version } = parse_toml(&text, path)?;
         ensure!(
             (1..=VERSION).contains(&version),
             "the invitation is in format {version}, but this release reads up to {VERSION}; \
              install the release that the mesh's administrator runs"
         );
-        read_toml(path)
+        parse_toml(&text, path)
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {

@@ -1,4 +1,5 @@
 use std::fs;
+use std::io::Write;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -167,4 +168,17 @@ async fn a_join_that_ends_before_it_shows_the_token_shows_it_the_next_time() {
     assert!(operator.run(&join).contains("nothing was changed"));
     let _lab = operator.start("hill", "node --config hill/node.toml");
     operator.run(&format!("lab deposits --url http://{listen} --token {token}"));
+}
+
+#[tokio::test]
+async fn an_invitation_may_come_through_a_pipe() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    operator.run(&format!("admin invite hill --registrar {address}"));
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&fs::read(operator.path("hill.invitation")).unwrap()).unwrap();
+    drop(writer);
+    let mut join = operator.command("join /dev/stdin --dir hill --no-start");
+    let output = join.stdin(reader).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
