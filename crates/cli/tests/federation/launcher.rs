@@ -97,6 +97,16 @@ async fn up_resumes_whichever_researchers_were_revoked() {
 }
 
 #[tokio::test]
+async fn up_resumes_without_a_revoked_gateway() {
+    let dir = tempfile::tempdir().unwrap();
+    let (launcher, _) = up(dir.path(), "--labs 1").await;
+    let mut revoke = spectramesh("admin revoke-certificate gateway-0-0 --mesh");
+    assert!(revoke.arg(dir.path()).output().await.unwrap().status.success());
+    stop(launcher).await;
+    up(dir.path(), "--labs 1").await;
+}
+
+#[tokio::test]
 async fn up_renews_certificates_that_have_expired() {
     let dir = tempfile::tempdir().unwrap();
     stop(up(dir.path(), "--labs 1").await.0).await;

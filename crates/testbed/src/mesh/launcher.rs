@@ -195,8 +195,7 @@ impl Mesh {
         let local = self.local.clone();
         let mut readiness = Readiness::new(&local, partial_will_do);
         if partial_will_do && let Ok(roster) = local.directory()?.roster().await {
-            let former = roster.labs.into_iter().filter(|lab| lab.revoked);
-            readiness.leave_out(former.map(|lab| lab.name).collect());
+            readiness.leave_out_revoked(roster);
         }
         let (mut least, mut progressed, mut told) = (u64::MAX, Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use api::{Coverage, QuerySpectrum, SearchAnswer, SearchRequest, Status};
 use bytes::Bytes;
+use directory::Roster;
 use futures::StreamExt;
 use generator::QueryMix;
+use net::{Endpoint, NetConfig};
 
 use super::LocalMesh;
 
@@ -15,6 +17,7 @@ pub struct Readiness<'a> {
     mesh: &'a LocalMesh,
     /// The nodes that have not said yet that they are healthy.
     unheard: Vec<&'a api::MeshNode>,
+    gateways: Vec<&'a String>,
     /// Labs that have left the mesh, or were revoked.
     former_labs: Vec<String>,
     probe: Bytes,
@@ -45,12 +48,22 @@ impl<'a> Readiness<'a> {
         };
         let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
         let unheard = mesh.file.nodes.iter().collect();
-        Readiness { mesh, unheard, former_labs: Vec::new(), probe, is_resumed }
+        let gateways = mesh.file.gateways.iter().collect();
+        Readiness { mesh, unheard, gateways, former_labs: Vec::new(), probe, is_resumed }
     }
 
-    pub fn leave_out(&mut self, former_labs: Vec<String>) {
-        self.unheard.retain(|node| node.lab.as_ref().is_none_or(|lab| !former_labs.contains(lab)));
-        self.former_labs = former_labs;
+    /// Labs and nodes that are no longer members will never be ready.
+    pub fn leave_out_revoked(&mut self, roster: Roster) {
+        let revoked = roster.revoked();
+        let is_revoked = |node: &mut &api::MeshNode| {
+            let files = NetConfig::in_dir(&self.mesh.folder.node(&node.name));
+            Endpoint::new(&files).is_ok_and(|endpoint| revoked.covers(endpoint.identity()))
+        };
+        for node in self.unheard.extract_if(.., is_revoked) {
+            self.gateways.retain(|&url| node.status_url.as_ref() != Some(url));
+        }
+        let former = roster.labs.into_iter().filter(|lab| lab.revoked);
+        self.former_labs = former.map(|lab| lab.name).collect();
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
@@ -67,7 +80,7 @@ impl<'a> Readiness<'a> {
             self.unheard.extend(Some(node).filter(|_| !reply.is_ok_and(|r| r.status == 200)));
         }
 
-        let probes = self.mesh.file.gateways.iter().map(|gateway| self.probe_gateway(gateway));
+        let probes = self.gateways.iter().map(|gateway| self.probe_gateway(gateway));
         let lacks = futures::future::join_all(probes).await.into_iter().flatten();
         let unhealthy = self.unheard.first().map(|node| Lack {
             amount: self.unheard.len() as u64,
