@@ -390,8 +390,11 @@ impl DirectoryReconciler {
     fn on_error(&mut self, error: DirectoryError, inventory: &mut Inventory, turn: &mut Turn) {
         match error {
             DirectoryError::NewEra => (self.era, self.is_wanted) = (None, true),
-            DirectoryError::NotAMember if inventory.ledger().has_joined() => {
-                report_loss(turn);
+            DirectoryError::NotAMember => {
+                // On several machines, `up` starts its labs before it adds them.
+                if inventory.ledger().has_joined() {
+                    report_loss(turn);
+                }
                 (self.era, self.stage) = (None, Stage::Rejoining);
                 turn.act(Action::Change(DirectoryChange::Rejoin));
             }
