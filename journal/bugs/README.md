@@ -139,6 +139,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F118 | [One lost packet doubled the queue at the labs](F118-lost-packet-doubles-a-queue.md) |
 | F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
+| F145 | [Two nodes of a lab could hold different peptides under one number](F145-two-readings-of-one-file.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
 | F160 | [A newcomer lacked a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
@@ -174,6 +175,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
+| F370 | [After a restore, a new lab got another lab's id](F370-two-labs-get-one-id.md) |
+| F371 | [A used invitation gave a revoked key a new certificate](F371-used-invitation-certifies-revoked-key.md) |
+| F372 | [A lab that first started after a restore never became a member again](F372-restore-strands-a-new-lab.md) |
+| F373 | [`join` could not read its invitation from a pipe](F373-join-cannot-read-a-pipe.md) |
+| F374 | [`up` never resumed once one of its gateways was revoked](F374-up-waits-for-a-revoked-gateway.md) |
 | F380 | [A gateway dropped its longer batches 2 s after SIGTERM](F380-sigterm-drops-long-batches.md) |
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
 | F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |

@@ -1,6 +1,7 @@
 //! The one process that holds the authority's key and listens: it honours invitations and renews
 //! certificates. Searches and deposits never need it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
+/// `up` and earlier releases count their labs from 0.
+const FIRST_DRAWN_ID: u32 = 1 << 16;
 
 pub(crate) const ALREADY_USED: &str = "the invitation has been used; ask for another";
 
@@ -133,13 +136,13 @@ impl Registrar {
         let certified = self.folder.certified_labs()?;
         let lab = seat_for(&stub.terms, &roster, &certified)?;
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
-        let identity = Identity { generation: guest.generation, ..identity };
+        let identity =
+            Identity { serial: serial_for(guest), generation: guest.generation, ..identity };
+        ensure!(!roster.revoked().covers(&identity), "{identity} has been revoked");
         let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
-        match certified.iter().any(|(id, _)| *id == lab.id) {
-            true => self.directory.add_labs(vec![lab]).await?,
-            false => self.directory.add_new_lab(lab).await?,
-        }
+        // Its nodes must confirm it, since a lab that seems new may have been forgotten in a restore.
+        self.directory.add_labs(vec![lab]).await?;
         self.directory.use_invitation(guest.serial, hash).await?;
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
@@ -155,8 +158,27 @@ impl Registrar {
     }
 }
 
-/// A member keeps its id when another of its nodes joins; a new lab gets the next. A directory from a
-/// backup may not know all labs that were `certified`, and two labs must never share an id.
+/// A restored folder may honour an invitation again, and one revocation must cover both certificates.
+fn serial_for(guest: &Identity) -> u64 {
+    let hash = blake3::derive_key("spectramesh invited node 1", &guest.serial.to_le_bytes());
+    // 63 bits, like any other serial number.
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer")) >> 1
+}
+
+/// The ids that a new lab may get, in order. They depend on its name alone, since the next free number
+/// may belong to a lab that both the directory and the folder have forgotten.
+fn ids_for(lab: &str) -> impl Iterator<Item = LabId> {
+    let mut stream = blake3::Hasher::new().update(lab.as_bytes()).finalize_xof();
+    let numbers = std::iter::repeat_with(move || {
+        let mut bytes = [0; 4];
+        stream.fill(&mut bytes);
+        u32::from_le_bytes(bytes)
+    });
+    numbers.filter(|&number| number >= FIRST_DRAWN_ID).map(LabId)
+}
+
+/// A member keeps its id when another of its nodes joins. A directory from a backup may not know all
+/// labs that were `certified`, and two labs must never share an id.
 fn seat_for(
     terms: &InvitationTerms,
     roster: &Roster,
@@ -165,11 +187,12 @@ fn seat_for(
     let member = roster.labs.iter().find(|lab| lab.name == terms.lab);
     ensure!(member.is_none_or(|lab| !lab.revoked), "{} has been revoked", terms.lab);
     let ids = roster.labs.iter().map(|lab| lab.id).chain(certified.iter().map(|(id, _)| *id));
-    let next_id = LabId(ids.map(|id| id.0 + 1).max().unwrap_or(0));
+    let taken: BTreeSet<_> = ids.collect();
+    let new_id = ids_for(&terms.lab).find(|id| !taken.contains(id)).expect("the ids never end");
     let earlier_id = certified.iter().find(|(_, name)| *name == terms.lab).map(|(id, _)| *id);
     let contact = terms.contact.clone().or(member.map(|lab| lab.contact.clone()));
     Ok(NewLab {
-        id: member.map(|lab| lab.id).or(earlier_id).unwrap_or(next_id),
+        id: member.map(|lab| lab.id).or(earlier_id).unwrap_or(new_id),
         name: terms.lab.clone(),
         contact: contact.unwrap_or_default(),
     })
@@ -179,13 +202,25 @@ fn seat_for(
 mod tests {
     use super::*;
 
+    fn id_of(lab: &str, certified: &[(LabId, String)]) -> LabId {
+        let (lab, node) = (lab.to_owned(), lab.to_owned());
+        let terms = InvitationTerms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
+        seat_for(&terms, &Roster::default(), certified).unwrap().id
+    }
+
     #[test]
     fn a_lab_that_the_directory_has_forgotten_keeps_its_id_to_itself() {
-        let id_of = |lab: &str| {
-            let (lab, node) = (lab.to_owned(), lab.to_owned());
-            let terms = InvitationTerms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
-            seat_for(&terms, &Roster::default(), &[(LabId(0), "hill".into())]).unwrap().id
-        };
-        assert_eq!([id_of("hill"), id_of("dale")], [LabId(0), LabId(1)]);
+        // Even the id that the other lab would have got.
+        for id in [LabId(0), id_of("dale", &[])] {
+            let certified = [(id, "hill".into())];
+            assert_eq!(id_of("hill", &certified), id);
+            assert_ne!(id_of("dale", &certified), id);
+        }
+    }
+
+    #[test]
+    fn a_lab_that_the_folder_has_forgotten_too_keeps_its_id_to_itself() {
+        assert_ne!(id_of("hill", &[]), id_of("dale", &[]));
+        assert_eq!(id_of("hill", &[]), id_of("hill", &[(LabId(7), "dale".into())]));
     }
 }

@@ -74,3 +74,28 @@ async fn a_renewal_keeps_the_host_names_of_a_forgotten_certificate() {
     let link = lab.unwrap().dial(&listener.local_addr().to_string(), Service::Search).await;
     assert_eq!(link.unwrap().peer_hosts().unwrap(), ["far.example", "10.1.2.3"]);
 }
+
+#[tokio::test]
+async fn a_used_invitation_does_not_certify_a_revoked_key_again() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    operator.run(&format!("admin invite hill --registrar {address}"));
+    let restore = back_up(&operator);
+    let join = "join hill.invitation --dir hill --no-start";
+    operator.run(join);
+    operator.run("admin revoke-certificate hill/node.pem");
+    restore();
+    fs::remove_file(operator.path("hill/node.toml")).unwrap();
+    assert!(operator.fail(join).contains("has been revoked"));
+}
+
+#[tokio::test]
+async fn a_lab_that_joins_may_have_deposits_that_everybody_has_forgotten() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    operator.run(&format!("admin invite hill --node hill-2 --registrar {address}"));
+    operator.run("join hill-2.invitation --dir hill --no-start");
+    let folder = admin::AdminFolder::open(&operator.path("mesh")).unwrap();
+    let labs = folder.directory().await.unwrap().roster().await.unwrap().labs;
+    assert!(!labs.iter().find(|lab| lab.name == "hill").unwrap().is_confirmed);
+}

@@ -16,7 +16,8 @@ impl DirectoryClient {
         Ok(())
     }
 
-    /// For a lab that is known never to have been a member, and so counts as confirmed at once.
+    /// As earlier releases added a lab, which then counts as confirmed at once.
+    #[cfg(test)]
     pub async fn add_new_lab(&self, lab: NewLab) -> Result<(), DirectoryError> {
         self.administer(Command::AddNewLab(lab)).await
     }

@@ -15,6 +15,13 @@ use crate::{Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
+        // An earlier release could give one id twice, after a restore.
+        if let Some((id, name)) = &caller.lab
+            && self.machine.read().state.is_anothers(*id, name)
+        {
+            let act = "act under an id that is another lab's; ask for a new invitation";
+            return Err(DirectoryError::Forbidden(act.into()));
+        }
         match request {
             Request::ForLab(era, change) => {
                 self.change_lab(lab_of(caller)?, era, change).await.map(Reply::Number)

@@ -11,8 +11,6 @@ use crate::{
 
 /// Labs or researchers in one command.
 pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
-/// Lab ids index dense tables elsewhere.
-const MAX_LAB_ID: u32 = (1 << 16) - 1;
 const MAX_MEMBER_NAME: usize = 64;
 const MAX_CONTACT: usize = 255;
 /// What any entry weighs, with room for a deposit's digest and name.
@@ -53,7 +51,7 @@ pub enum Command {
         lab: String,
         suspended: bool,
     },
-    /// A lab that has never had a certificate, and so has no records to confirm.
+    /// Only in logs of earlier releases: a lab that was taken to have no records to confirm.
     AddNewLab(NewLab),
     /// Only the first counts.
     SetSealKey(SealKey),
@@ -105,7 +103,6 @@ impl Command {
             Command::AddLabs(labs) => {
                 require(labs.len() <= MAX_MEMBERS_AT_ONCE, "too many labs in one call")?;
                 labs.iter().try_for_each(|lab| {
-                    require(lab.id.0 <= MAX_LAB_ID, "a lab's id must be below 65536")?;
                     check_name(&lab.name)?;
                     check_text("a lab's contact", &lab.contact, MAX_CONTACT)
                 })

@@ -42,6 +42,8 @@ use crate::{
     Revocation, Roster,
 };
 
+/// Searches name a lab by its place among the members, in 16 bits.
+const MAX_LABS: usize = 1 << 16;
 /// Bounds what one member can make every replica store: a deposit a minute for 31 years.
 const MAX_DEPOSITS_PER_LAB: u32 = 1 << 24;
 /// The limit of the releases that sealed nothing. Their logs must lead to the state that they had.
@@ -213,6 +215,11 @@ impl State {
         }
     }
 
+    /// Whether the id belongs to a lab of another name.
+    pub(crate) fn is_anothers(&self, id: LabId, name: &str) -> bool {
+        self.labs.get(&id).is_some_and(|lab| lab.name != name)
+    }
+
     fn member(&self, id: LabId) -> Result<&Lab, DirectoryError> {
         match self.labs.get(&id) {
             None => Err(DirectoryError::NotAMember),
@@ -280,6 +287,10 @@ impl State {
             }
             None => {
                 require(!self.lab_ids.contains_key(&name), format_args!("{name} is taken"))?;
+                require(
+                    self.labs.len() < MAX_LABS,
+                    format_args!("a mesh may have at most {MAX_LABS} labs, former ones included"),
+                )?;
                 self.lab_ids.insert(name.clone(), id);
                 self.labs.insert(id, Arc::new(Lab::named(name)));
             }

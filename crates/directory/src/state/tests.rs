@@ -224,3 +224,10 @@ fn a_number_is_not_given_to_a_second_reading_of_its_file() {
         assert_eq!(outcome, Err(DirectoryError::OtherRules));
     }
 }
+
+#[test]
+fn a_mesh_has_no_more_labs_than_a_search_can_name() {
+    let mut state = with_labs(MAX_LABS as u32);
+    let lab = NewLab { id: LabId(u32::MAX), name: "one-more".into(), contact: String::new() };
+    assert!(matches!(state.apply(Command::AddLabs(vec![lab])), Err(DirectoryError::Invalid(_))));
+}

@@ -158,3 +158,16 @@ async fn a_lab_that_checks_in_hears_of_the_administrators_retirement() {
     let news = persist(|| lab.check_in(NodeStatus::default(), cursor, wait)).await;
     assert_eq!((news.retired, news.withdrawn), (1, 0));
 }
+
+#[tokio::test]
+async fn a_certificate_with_another_labs_id_does_nothing() {
+    let cluster = Cluster::start(1, 1000).await;
+    let other = cluster.client(&Identity::lab("hill", LabId(0), "hill"));
+    let refusals = [
+        settled(|| other.record_deposit(deposit(1))).await.err(),
+        settled(|| other.ledger(0)).await.err(),
+    ];
+    for refusal in refusals {
+        assert!(matches!(refusal, Some(DirectoryError::Forbidden(_))), "{refusal:?}");
+    }
+}

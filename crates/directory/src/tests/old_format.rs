@@ -56,12 +56,13 @@ async fn folders_of_the_fifth_format_recover_together_and_admit_a_replica() {
     let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into(), [].into());
     let mut cluster = Cluster::start(3, 8).await;
     cluster.restart(&[(0, Some(&disk)), (1, Some(&disk)), (2, Some(&disk))]).await;
+    let node = net::Identity::lab("lab-0000", spectra::LabId(0), "lab-0000");
     for seed in 4..=20 {
-        assert_eq!(record(&cluster.lab(0), seed).await, seed);
+        assert_eq!(record(&cluster.client(&node), seed).await, seed);
     }
     cluster.healed().await;
     cluster.restart(&[(2, Some(&disk))]).await;
-    let lab = cluster.lab_through(&[2]);
+    let lab = DirectoryClient::new(cluster.endpoint(&node), vec![cluster.addresses[2].clone()]);
     let ledger = persist(|| lab.ledger(0)).await;
     assert_eq!((ledger.count, ledger.retired), (20, vec![1]));
 }
