@@ -170,6 +170,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F350 | [A retired deposit kept its hits while the gateways were cut off from the directory](F350-retired-deposit-keeps-its-hits.md) |
 | F351 | [A `policy trust` that was given up undid a later block](F351-late-trust-undoes-block.md) |
 | F352 | [After a restore, a gateway could rule a lab out for deposits that have receipts](F352-restore-hides-deposits-from-a-gateway.md) |
+| F353 | [A restore gave the numbers on receipts to other files](F353-restore-renumbers-receipts.md) |
 | F360 | [`lab watch` deposited a withdrawn run again from its renamed copy](F360-renamed-copy-revives-a-run.md) |
 | F362 | [`lab watch` that started before its share deposited a run again](F362-watch-starts-before-its-share.md) |
 | F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |

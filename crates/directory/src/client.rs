@@ -91,8 +91,15 @@ impl DirectoryClient {
             if !lost.has_records() {
                 return self.change_lab(LabChange::Restore(part, published)).await.map(drop);
             }
-            self.change_lab(LabChange::Restore(part, 0)).await?;
+            // Or another node could have this part dropped, and the next would follow other records.
+            let so_far = published.min(lost.first.saturating_sub(1));
+            self.change_lab(LabChange::Restore(part, so_far)).await?;
         }
+    }
+
+    /// Drops records that are not published, unless the lab is confirmed. Of very many, some stay.
+    pub async fn drop_unpublished(&self) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::DropUnpublished).await.map(drop)
     }
 
     /// Gives names, by digest, to recorded deposits that have none.

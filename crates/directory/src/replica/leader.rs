@@ -90,6 +90,10 @@ impl Core {
         {
             return Ok(number);
         }
+        // Even an entry that does not commit now may do so after a restore.
+        if self.machine.read().state.may_misread(&command) {
+            self.read_index().await?;
+        }
         if self.phase() != Phase::Leading {
             return Err(no_majority());
         }

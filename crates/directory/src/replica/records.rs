@@ -119,10 +119,10 @@ impl Core {
                     // A volume that is in memory comes without a wait.
                     yield_now().await;
                 }
-                earlier = search.lookup;
+                earlier = search.finish();
                 let (lookup, change) = (earlier.clone(), change.clone());
                 match self.write(Command::ChangeRecords { lab, lookup, change }).await {
-                    // Another volume was sealed meanwhile.
+                    // A volume was sealed or opened meanwhile.
                     Err(DirectoryError::Overtaken) => self.catch_up().await?,
                     outcome => return outcome,
                 }

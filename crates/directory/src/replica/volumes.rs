@@ -127,7 +127,7 @@ impl Core {
     }
 
     async fn file_recent_volumes(&self) -> io::Result<()> {
-        let mut written_at = BTreeMap::new();
+        let mut written_at = BTreeMap::<VolumeId, (u64, Bounds)>::new();
         loop {
             sleep(LOOK_EVERY).await;
             let recent: BTreeSet<_> = self.machine.read().state.recent_volumes().collect();
@@ -138,15 +138,16 @@ impl Core {
                     (state.recent_volume(id), state.bounds(id), state.revision())
                 };
                 let Some((volume, bounds)) = volume.zip(bounds) else { continue };
-                match written_at.get(&id) {
-                    Some(then) if revision < then + OVERLAP => {}
+                // A volume that was opened again is sealed with other records.
+                match written_at.get(&id).filter(|(_, written)| *written == bounds) {
+                    Some((then, _)) if revision < then + OVERLAP => {}
                     Some(_) if self.is_sound(id, bounds).await => self.machine.leave_to_file(id),
                     None if self.was_filed_long_ago(id, volume.clone()).await => {
                         self.machine.leave_to_file(id);
                     }
                     _ => {
                         self.store(id, volume).await?;
-                        written_at.insert(id, self.machine.read().state.revision());
+                        written_at.insert(id, (self.machine.read().state.revision(), bounds));
                     }
                 }
             }
@@ -169,8 +170,10 @@ impl Core {
     }
 
     async fn repair(&self, id: VolumeId) -> io::Result<()> {
-        let Some(bounds) = self.machine.read().state.bounds(id) else { return Ok(()) };
-        if !self.is_sound(id, bounds).await {
+        let bounds = self.machine.read().state.bounds(id);
+        if let Some(bounds) = bounds
+            && !self.is_sound(id, bounds).await
+        {
             match self.replacement(id, bounds).await {
                 Ok(Some(volume)) => {
                     self.store(id, volume).await?;

@@ -88,8 +88,13 @@ impl Deposits {
         self.sealed.ends.len() as u32
     }
 
-    fn sealed_count(&self) -> u32 {
+    pub fn sealed_count(&self) -> u32 {
         self.volumes() * VOLUME
+    }
+
+    /// The running hash at the end of the last volume.
+    pub fn sealed_hash(&self) -> [u8; 32] {
+        self.sealed.ends.last().copied().unwrap_or_default()
     }
 
     pub fn bounds(&self, volume: u32) -> Option<Bounds> {
@@ -181,10 +186,30 @@ impl Deposits {
                     self.numbers.remove(&(record.digest, record.number));
                 }
             }
-            let before = self.sealed.ends.last().copied().unwrap_or_default();
+            let before = self.sealed_hash();
             self.sealed.recent.insert(self.volumes(), records.into());
             self.sealed.ends.push(running_hash(before, records));
         }
+    }
+
+    /// Opens the last volume again, and says no if some of its records are not at hand.
+    pub fn unseal(&mut self) -> bool {
+        let first = self.sealed_count() - VOLUME + 1;
+        if self.sealed.loose.range(first..).count() < VOLUME as usize {
+            return false;
+        }
+        self.open.splice(..0, self.sealed.loose.split_off(&first).into_values());
+        self.sealed.ends.pop();
+        self.sealed.recent.remove(&self.volumes());
+        true
+    }
+
+    /// Drops the records beyond `count`, which must all be open, and returns them.
+    pub fn truncate(&mut self, count: u32) -> Vec<RecordedDeposit> {
+        let dropped = self.open.split_off((count - self.sealed_count()) as usize);
+        dropped.iter().for_each(|record| _ = self.numbers.remove(&(record.digest, record.number)));
+        self.running_hash = running_hash(self.sealed_hash(), &self.open);
+        dropped
     }
 
     pub fn recent(&self) -> &BTreeMap<u32, Volume> {

@@ -90,6 +90,22 @@ impl Lab {
         self.unknown_bins(bins)
     }
 
+    /// Forgets the records beyond `count`, which are open and unpublished, and their removals.
+    pub fn truncate(&mut self, count: u32) {
+        for record in self.deposits.truncate(count) {
+            if !self.retired_set.remove(&record.number) {
+                self.spectra = self.spectra.saturating_sub(record.reading.spectra());
+            }
+        }
+        let is_kept = |number: &u32| *number <= count;
+        for step in &mut self.steps {
+            let retired = self.retired[..step.retired as usize].iter().copied();
+            step.retired = retired.filter(is_kept).count() as u32;
+        }
+        self.retired.retain(is_kept);
+        self.withdrawn.retain(is_kept);
+    }
+
     pub fn retire(&mut self, number: u32) {
         self.retired.push(number);
         self.retired_set.insert(number);

@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use super::command::require;
-use super::{Outcome, State};
+use super::{Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
-    DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, Restoration, Revocation, SealedName,
+    DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, RecordedDeposit, Restoration, Revocation,
+    SealedName,
 };
 
 /// With room to spare in a member's largest request.
@@ -40,6 +41,8 @@ pub enum LabChange {
     /// As `Record`, from a node that knows the digest to be in none of the records that lead to this
     /// running hash. If a volume ends there, the directory reads only the later ones.
     RecordAfter([u8; 32], NewDeposit),
+    /// Drops records that are not published, unless the lab is confirmed. Since format 9.
+    DropUnpublished,
 }
 
 impl LabChange {
@@ -94,6 +97,8 @@ impl LabChange {
             LabChange::Name(names) => {
                 names.iter().map(|named| size_of_val(named) + named.1.0.len()).sum()
             }
+            // Its entry may bring a whole volume.
+            LabChange::DropUnpublished => VOLUME as usize * size_of::<RecordedDeposit>(),
             LabChange::Withdraw(_) | LabChange::Leave | LabChange::Publish(_) => 0,
         }
     }
@@ -150,6 +155,7 @@ impl State {
                 )?;
                 names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
             }
+            LabChange::DropUnpublished => self.drop_unpublished(id)?,
             LabChange::Withdraw(number) => self.withdraw(id, number)?,
             LabChange::Leave => {
                 self.lab_mut(id).has_left = true;

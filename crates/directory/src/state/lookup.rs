@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use super::deposits::{Deposits, volume_of};
+use super::deposits::{Deposits, VOLUME, volume_of};
 use super::{Command, LabChange, Outcome, State};
-use crate::{DirectoryError, Era, RecordedDeposit, Revocation, SealedName};
+use crate::{DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
 /// Logs hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +35,16 @@ impl RecordsChange {
 pub struct Lookup {
     pub era: Era,
     pub volumes: u32,
-    /// Without their names.
+    /// Without their names. A last one with the number 0 is a [mark](Search::finish).
     pub found: Vec<RecordedDeposit>,
+}
+
+impl Lookup {
+    /// Whether the volumes that were searched still hold what they did.
+    fn fits(&self, deposits: &Deposits) -> bool {
+        let mark = self.found.last().filter(|last| last.number == 0);
+        mark.is_none_or(|mark| deposits.volumes_up_to(&mark.digest) == self.volumes)
+    }
 }
 
 /// A search that is under way.
@@ -48,6 +56,8 @@ pub struct Search {
     first_unchecked: u32,
     /// The volumes from this one on have been dealt with.
     done_from: u32,
+    /// The running hash of the volumes, if they may be opened and sealed again with other records.
+    mark: Option<[u8; 32]>,
 }
 
 impl Search {
@@ -58,6 +68,14 @@ impl Search {
         let mut for_numbers = self.numbers.iter().rev().map(|number| volume_of(*number));
         self.done_from = for_digests.max(for_numbers.find(|volume| *volume < self.done_from))?;
         Some(self.done_from)
+    }
+
+    /// The mark goes among the records, since a lookup can get no new field.
+    pub fn finish(mut self) -> Lookup {
+        let (name, reading) = (SealedName::default(), Reading::of(0));
+        let mark = self.mark.map(|digest| RecordedDeposit { number: 0, digest, name, reading });
+        self.lookup.found.extend(mark);
+        self.lookup
     }
 
     pub fn look_through(&mut self, volume: &[RecordedDeposit]) {
@@ -97,7 +115,10 @@ impl State {
                     numbers.extend((lost.first..=u32::MAX).take(lost.deposits.len()));
                     numbers.extend(lost.retired.iter().chain(&lost.withdrawn));
                 }
-                LabChange::Leave | LabChange::Publish(_) => {}
+                LabChange::DropUnpublished if self.may_unseal(id) => {
+                    numbers.extend((1..=deposits.sealed_count()).rev().take(VOLUME as usize));
+                }
+                LabChange::DropUnpublished | LabChange::Leave | LabChange::Publish(_) => {}
             },
         }
         // Open records may be sealed before the entry is applied. It is then refused, and made anew.
@@ -110,8 +131,9 @@ impl State {
             digests: digests.into_iter().collect(),
             first_unchecked,
             done_from: volumes,
+            mark: self.may_unseal(id).then(|| deposits.sealed_hash()),
         };
-        if earlier.era == self.eras.current {
+        if earlier.era == self.eras.current && earlier.fits(deposits) {
             search.first_unchecked = first_unchecked.max(earlier.volumes);
             search.look_through(&earlier.found);
         }
@@ -126,7 +148,9 @@ impl State {
         change: RecordsChange,
     ) -> Outcome {
         let volumes = self.labs.get(&id).map_or(0, |lab| lab.deposits.volumes());
-        if (lookup.era, lookup.volumes) != (self.eras.current, volumes) {
+        if (lookup.era, lookup.volumes) != (self.eras.current, volumes)
+            || self.labs.get(&id).is_some_and(|lab| !lookup.fits(&lab.deposits))
+        {
             self.note_late_names(id, &change);
             return Err(DirectoryError::Overtaken);
         }

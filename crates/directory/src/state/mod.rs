@@ -18,6 +18,7 @@ mod sealing_tests;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod unpublished;
 mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -179,7 +180,7 @@ impl State {
             .is_none_or(|first| is_unproven(first) && !is_unproven(finder))
     }
 
-    /// Spares the log what the state already holds: returns the deposit's number if it has one,
+    /// Spares the log what the state already holds: returns the deposit's number if that is final,
     /// and otherwise drops its known bins. Both stay true for the era, so an old state will do.
     pub fn trim(&self, id: LabId, era: Option<Era>, change: &mut LabChange) -> Option<u32> {
         let (LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit)) = change else {
@@ -191,7 +192,7 @@ impl State {
         if number.is_none() {
             deposit.bins = lab.unknown_bins(std::mem::take(&mut deposit.bins));
         }
-        number
+        number.filter(|number| *number <= lab.final_count())
     }
 
     /// A page that would begin among the sealed records has none; see [`State::ledger_from`].

@@ -52,7 +52,7 @@ impl Sealing {
             search.look_through(&self.files[&index]);
             reads += 1;
         }
-        (Command::ChangeRecords { lab: LAB, lookup: search.lookup, change }, reads)
+        (Command::ChangeRecords { lab: LAB, lookup: search.finish(), change }, reads)
     }
 
     fn apply(&mut self, change: RecordsChange) -> Outcome {
@@ -269,4 +269,51 @@ fn a_search_that_goes_on_keeps_what_it_found_and_reads_the_new_volumes() {
     assert_eq!([search.next_volume(), search.next_volume()], [Some(1), None]);
     search.look_through(&sealing.files[&1]);
     assert!(search.lookup.found.iter().map(|record| record.number).eq([1, VOLUME + 1]));
+}
+
+#[test]
+fn dropping_leaves_the_published_records_and_their_removals_wherever_the_volumes_end() {
+    for (published, count) in (1..=9).flat_map(|low| (low..=13).map(move |high| (low, high))) {
+        let [mut dropping, mut plain] = [count, published].map(|count| {
+            let mut lab = Sealing::new();
+            lab.record(0..count);
+            lab.apply(by_lab(LabChange::Publish(published))).unwrap();
+            lab.apply(by_lab(LabChange::Withdraw(count))).unwrap();
+            lab
+        });
+        if count > published {
+            dropping.apply(by_lab(LabChange::Withdraw(published))).unwrap();
+        }
+        (0..3).for_each(|_| _ = dropping.apply(by_lab(LabChange::DropUnpublished)).unwrap());
+        let seen = |lab: &mut Sealing| {
+            lab.record(20..23);
+            lab.record(0..count);
+            let digests = Vec::from_iter(lab.records().into_iter().map(|record| record.digest));
+            let retired = lab.state.changes_since(0, usize::MAX).labs.remove(0).retired;
+            (digests, retired, lab.state.ledger(LAB, u32::MAX), lab.state.roster().labs)
+        };
+        assert_eq!(seen(&mut dropping), seen(&mut plain));
+    }
+}
+
+#[test]
+fn an_unpublished_number_is_final_only_when_its_lab_is_confirmed() {
+    let mut lab = Sealing::new();
+    lab.record(0..2);
+    let known = |lab: &Sealing| lab.state.trim(LAB, None, &mut LabChange::Record(deposit(1)));
+    assert_eq!(known(&lab), None);
+    let confirming = Restoration { confirms: true, ..Restoration::default() };
+    lab.apply(by_lab(LabChange::Restore(confirming, 0))).unwrap();
+    lab.apply(by_lab(LabChange::DropUnpublished)).unwrap();
+    assert_eq!(known(&lab), Some(2));
+}
+
+#[test]
+fn a_search_of_a_volume_that_has_been_replaced_since_is_made_anew() {
+    let mut lab = Sealing::new();
+    lab.record(0..VOLUME);
+    let (late, _) = lab.prepare(RecordsChange::RetireAgain(vec![digest(1)]));
+    lab.apply(by_lab(LabChange::DropUnpublished)).unwrap();
+    lab.record(10..10 + VOLUME);
+    assert_eq!(lab.state.apply(late), Err(DirectoryError::Overtaken));
 }

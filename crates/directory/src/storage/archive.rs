@@ -1,6 +1,6 @@
 //! The folder `records`: a file for each volume of a lab's sealed records.
 //!
-//! A file is only ever replaced whole. Its digests never change, and its names only go.
+//! A file is only ever replaced whole. Its published digests never change, and its names only go.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;

@@ -21,5 +21,6 @@ mod relay;
 mod revoked_keys;
 mod sealed_records;
 mod slow_links;
+mod tails;
 pub mod trusting;
 mod uncommitted_tails;

@@ -44,6 +44,9 @@ impl Effects {
                 DirectoryChange::Restore(era, lost, published) => {
                     directory.in_era(era).restore(lost, published).await
                 }
+                DirectoryChange::DropUnpublished(era) => {
+                    directory.in_era(era).drop_unpublished().await
+                }
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),

@@ -10,14 +10,25 @@ use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::protocol::FileDescription;
 
-/// The numbers of those of the `withdrawn` that the directory has not withdrawn.
+/// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
+pub fn final_count(page: &DepositPage) -> u32 {
+    if page.is_confirmed { page.count } else { page.published }
+}
+
+pub fn up_to(count: u32, numbers: &[u32]) -> Vec<u32> {
+    numbers.iter().copied().filter(|&number| number <= count).collect()
+}
+
+/// The numbers of those of the `withdrawn` that the directory has not withdrawn for good.
 pub fn unrecorded_withdrawals(
     withdrawn: &BTreeSet<Digest>,
     ledger: &Ledger,
     page: &DepositPage,
 ) -> Vec<u32> {
     let numbers = withdrawn.iter().filter_map(|digest| ledger.number_of(digest));
-    numbers.filter(|number| page.withdrawn.binary_search(number).is_err()).collect()
+    let is_recorded =
+        |number| number <= final_count(page) && page.withdrawn.binary_search(&number).is_ok();
+    numbers.filter(|&number| !is_recorded(number)).collect()
 }
 
 /// The files whose bins the directory needs. `with_uncommitted` adds those that have no record.
@@ -33,30 +44,32 @@ pub fn to_describe(
 }
 
 /// All that the ledger has and `page` lacks, and after it the `files` that have no record. The two
-/// agree as far as the page goes.
+/// agree as far as the page goes. What is not final there is sent too, for it may be gone by now.
 pub fn build(
     inventory: &Inventory,
     page: &DepositPage,
     mut files: Vec<FileDescription>,
 ) -> Restoration {
-    let ledger = inventory.ledger();
+    let (ledger, kept) = (inventory.ledger(), final_count(page));
     let mut lost = Restoration {
-        first: page.count + 1,
+        first: kept + 1,
         // In their old order, so that gateways which remember it still mean the same by a count.
-        retired: absent_from(&page.retired, ledger.retired()),
+        retired: absent_from(&up_to(kept, &page.retired), ledger.retired()),
         withdrawn: unrecorded_withdrawals(ledger.withdrawn(), ledger, page),
         ..Restoration::default()
     };
     files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));
     inventory.sort_for_recording(&mut files);
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
-    for RecordedDeposit { number, digest, name, reading } in ledger.records_after(page.count) {
+    for RecordedDeposit { number, digest, name, reading } in ledger.records_after(kept) {
         let file = files.next_if(|file| file.digest == *digest);
         // A copy that other rules have read says nothing of the deposit.
         let file = file.filter(|file| file.reading.rules() == reading.rules());
         lost.push(file.unwrap_or_else(|| {
             // A peer may have the file, or the operator. With every bin it is never ruled out.
-            let bins = if ledger.is_retired(*number) { Bins::default() } else { Bins::all() };
+            // The directory keeps the bins even of a record that it drops.
+            let needs_bins = *number > page.count && !ledger.is_retired(*number);
+            let bins = if needs_bins { Bins::all() } else { Bins::default() };
             NewDeposit { digest: *digest, name: name.clone(), reading: *reading, bins }
         }));
     }

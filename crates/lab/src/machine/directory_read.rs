@@ -1,4 +1,6 @@
-//! Taking one read of the directory into the ledger. Where the two differ, the directory's word stands.
+//! Taking one read of the directory into the ledger. Where the two differ, the directory's word stands,
+//! except for the unpublished records of a lab that is not confirmed. Those are *in doubt*: they may
+//! be from a backup's uncommitted tail, and receipts may have given their numbers to other files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +8,7 @@ use std::sync::Arc;
 use directory::{DepositPage, RecordedDeposit, extend_running_hash};
 use library::Digest;
 
-use super::directory_gaps::unrecorded_withdrawals;
+use super::directory_gaps::{final_count, unrecorded_withdrawals, up_to};
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::protocol::Action;
@@ -26,8 +28,8 @@ pub struct DirectoryRead {
 
 /// How the ledger compares with what a read of the directory gave.
 pub enum DirectoryVerdict {
-    /// The ledger now has all that the page has. The page `has_gaps` if it lacks anything that the
-    /// ledger had when the read began.
+    /// The ledger now has all that the page has, but for the records in doubt, which are left in the
+    /// page. The page `has_gaps` if it lacks anything that the ledger had when the read began.
     Agrees { has_gaps: bool },
     /// The two differ in records that were not read. All must be, to find out where.
     OtherHistory,
@@ -59,12 +61,17 @@ impl DirectoryRead {
         inventory: &mut Inventory,
         turn: &mut Turn,
     ) -> DirectoryVerdict {
-        let (ledger, records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
+        let (ledger, mut records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
         let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
         let base = ledger.running_hash_at(self.after.min(page.count));
         if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
             return DirectoryVerdict::OtherHistory;
         }
+        let is_in_doubt = |record: &RecordedDeposit| {
+            record.number > final_count(page) && !ledger.has_record(record)
+        };
+        let sure = records.iter().position(is_in_doubt).unwrap_or(records.len());
+        page.deposits = records.split_off(sure);
         let difference = ledger.first_difference(&records);
         if let Some(number) = difference {
             if ledger.running_hash() != self.running_hash {
@@ -77,10 +84,14 @@ impl DirectoryRead {
             assert!(inventory.append(record, turn), "the two have the same history");
         }
         inventory.ledger_mut().note_published(page.published);
-        inventory.set_retired(&page.retired, turn);
+        let agreed = agreed_count(page);
+        inventory.set_retired(&up_to(agreed, &page.retired), turn);
         for &number in &page.withdrawn {
-            let digest = inventory.ledger().record(number).map(|record| record.digest);
-            inventory.withdraw(digest.expect("the ledger has all the page's records"));
+            let record = match number.checked_sub(agreed + 1) {
+                Some(place) => page.deposits.get(place as usize),
+                None => inventory.ledger().record(number),
+            };
+            inventory.withdraw(record.expect("only a record is withdrawn").digest);
         }
         let has_lost =
             self.count > page.count || !absent_from(&page.retired, &self.retired).is_empty();
@@ -94,6 +105,28 @@ impl DirectoryRead {
             || !unrecorded_withdrawals(&self.withdrawn, ledger, page).is_empty();
         DirectoryVerdict::Agrees { has_gaps }
     }
+}
+
+/// How many of the records of a page that was taken in are not in doubt.
+pub fn agreed_count(page: &DepositPage) -> u32 {
+    page.count - page.deposits.len() as u32
+}
+
+/// Takes in the records in doubt, and says no if the ledger has others in their place. That is for a
+/// ledger which has all that was ever published, so that they take no receipt's number.
+pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &mut Turn) -> bool {
+    let (agreed, ledger) = (agreed_count(page), inventory.ledger());
+    let fits = |one: &RecordedDeposit| one.number > ledger.count() || ledger.has_record(one);
+    if !page.deposits.iter().all(fits) {
+        return false;
+    }
+    for record in std::mem::take(&mut page.deposits) {
+        assert!(inventory.append(record, turn), "the two have the same history");
+    }
+    if agreed < page.count {
+        inventory.set_retired(&page.retired, turn);
+    }
+    true
 }
 
 pub fn report_loss(turn: &mut Turn) {

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use directory::{DepositPage, DirectoryError, Era, RecordedDeposit};
 
 use super::directory_gaps;
-use super::directory_read::{DirectoryRead, DirectoryVerdict, report_loss};
+use super::directory_read::{
+    DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, report_loss,
+};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
@@ -48,7 +50,8 @@ enum Stage {
         records: Vec<RecordedDeposit>,
         then: AfterRestoring,
     },
-    Rejoining,
+    /// The directory is being made to take a restoration, which is left to the next pass.
+    Preparing,
     Leaving,
 }
 
@@ -247,7 +250,11 @@ impl DirectoryReconciler {
         if peers.heard(ticket) >= needed {
             let rest_until = *rest_until.get_or_insert(turn.after(WAIT_FOR_THE_REST));
             if are_all_heard_out || turn.has_reached(rest_until) {
-                let (page, ledger) = (std::mem::take(page), inventory.ledger());
+                let mut page = std::mem::take(page);
+                if !adopt_doubted(&mut page, inventory, turn) {
+                    return self.drop_unpublished(page.era, turn);
+                }
+                let ledger = inventory.ledger();
                 self.to_publish = ledger.published();
                 if ledger.published() == ledger.count() {
                     return self.describe_to_confirm(page, inventory, peers, turn);
@@ -261,12 +268,19 @@ impl DirectoryReconciler {
             // What no other node has was never acknowledged, and must not stand in their way.
             let alone_from = peers.alone_from(ticket);
             let count = inventory.ledger().count();
-            if let Some(number) = alone_from.filter(|&one| page.count < one && one <= count) {
+            if let Some(number) = alone_from.filter(|&one| agreed_count(page) < one && one <= count)
+            {
                 inventory.truncate(number - 1, turn);
             }
             let reason = "too few of the lab's nodes answer to check it";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
         }
+    }
+
+    fn drop_unpublished(&mut self, era: Era, turn: &mut Turn) {
+        report_loss(turn);
+        self.stage = Stage::Preparing;
+        turn.act(Action::Change(DirectoryChange::DropUnpublished(era)));
     }
 
     /// A node that has restarted does not know which of its records were acknowledged, so it must
@@ -345,7 +359,7 @@ impl DirectoryReconciler {
         }
         let mut lost = directory_gaps::build(inventory, &page, files);
         // The next pass confirms the lab, when the ledger's file has the new numbers.
-        let has_new_numbers = page.count + lost.deposits.len() as u32 > ledger.count();
+        let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         lost.confirms = !page.is_confirmed && !has_new_numbers;
         let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
             || !ledger.retired().starts_with(&page.retired);
@@ -369,6 +383,11 @@ impl DirectoryReconciler {
             inventory.ledger_mut().note_published(self.to_publish);
         }
         match (std::mem::take(&mut self.stage), outcome) {
+            (Stage::Restoring { page, .. }, Err(DirectoryError::OtherRules))
+                if !page.is_confirmed =>
+            {
+                self.drop_unpublished(page.era, turn);
+            }
             (_, Err(error)) => self.on_error(error, inventory, turn),
             (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
                 self.succeed(&page, inventory, turn);
@@ -381,7 +400,7 @@ impl DirectoryReconciler {
                 inventory.ledger_mut().join();
                 self.request();
             }
-            (Stage::Rejoining, _) => self.request(),
+            (Stage::Preparing, _) => self.request(),
             (Stage::Leaving, _) => self.end_pass(turn),
             _ => unreachable!("only a change that began can end"),
         }
@@ -395,7 +414,7 @@ impl DirectoryReconciler {
                 if inventory.ledger().has_joined() {
                     report_loss(turn);
                 }
-                (self.era, self.stage) = (None, Stage::Rejoining);
+                (self.era, self.stage) = (None, Stage::Preparing);
                 turn.act(Action::Change(DirectoryChange::Rejoin));
             }
             DirectoryError::Left => {

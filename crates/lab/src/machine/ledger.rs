@@ -232,6 +232,13 @@ impl Ledger {
         self.running_hash_at(count - count % VOLUME).expect("the ledger has so many")
     }
 
+    /// Whatever its name is.
+    pub fn has_record(&self, record: &RecordedDeposit) -> bool {
+        let is_same =
+            |own: &RecordedDeposit| (own.digest, own.reading) == (record.digest, record.reading);
+        self.record(record.number).is_some_and(is_same)
+    }
+
     /// The number of the first of these records that has another digest here.
     pub fn first_difference(&self, records: &[RecordedDeposit]) -> Option<u32> {
         let differs = |theirs: &&RecordedDeposit| {

@@ -167,6 +167,8 @@ pub enum Action {
 pub enum DirectoryChange {
     /// With the number up to which it publishes.
     Restore(Era, Restoration, u32),
+    /// Makes room for the ledger's records, where the directory has unpublished others.
+    DropUnpublished(Era),
     Rejoin,
     Leave,
 }

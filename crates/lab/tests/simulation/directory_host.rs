@@ -5,6 +5,7 @@ use directory::{Command, DepositPage, DirectoryError, Era, LabChange, NewLab, St
 use library::Digest;
 use spectra::LabId;
 
+use crate::tails::Tails;
 use crate::world::{Host, World, ms, trace};
 
 pub struct DirectoryHost {
@@ -15,6 +16,7 @@ pub struct DirectoryHost {
     /// By lab: every list of deposits that the directory has had and that no later one continues.
     /// The last is the present one.
     pub histories: Vec<Vec<Vec<Digest>>>,
+    pub tails: Tails,
     eras: u64,
 }
 
@@ -25,7 +27,14 @@ pub fn member(lab: usize) -> NewLab {
 impl DirectoryHost {
     pub fn new(labs: usize) -> DirectoryHost {
         let (backups, histories) = (vec![State::default()], vec![vec![Vec::new()]; labs]);
-        DirectoryHost { state: State::default(), is_up: false, backups, histories, eras: 0 }
+        DirectoryHost {
+            state: State::default(),
+            is_up: false,
+            backups,
+            histories,
+            tails: Tails::default(),
+            eras: 0,
+        }
     }
 
     pub fn page(&self, lab: usize) -> Result<DepositPage, DirectoryError> {
@@ -53,6 +62,7 @@ impl DirectoryHost {
     /// Later backups are deleted, as the operator is told to.
     pub fn restore(&mut self, backup: usize) {
         self.backups.truncate(backup + 1);
+        self.tails.on_restore(backup);
         self.state = self.backups[backup].clone();
         for lab in 0..self.histories.len() {
             let deposits = self.page(lab).unwrap_or_default().deposits;

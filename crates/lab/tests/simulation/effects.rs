@@ -45,9 +45,9 @@ impl World {
                 self.call_directory(
                     host,
                     move |world| {
-                        world
-                            .change_lab(lab, Some(era), LabChange::RecordAfter(checked, deposit))
-                            .inspect(|_| world.after_change(id))
+                        let change = LabChange::RecordAfter(checked, deposit);
+                        world.log_in_tail(lab, era, &change);
+                        world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                     },
                     move |world, number| world.send(id, Event::Recorded { digest, era, number }),
                 );
@@ -55,6 +55,7 @@ impl World {
             Action::Publish(era, count) => self.call_directory(
                 host,
                 move |world| {
+                    world.log_in_tail(lab, era, &LabChange::Publish(count));
                     world
                         .change_lab(lab, Some(era), LabChange::Publish(count))
                         .inspect(|_| world.after_change(id))
@@ -72,6 +73,14 @@ impl World {
         match change {
             DirectoryChange::Restore(era, lost, published) => {
                 self.change_lab(lab, Some(era), LabChange::Restore(lost, published))
+            }
+            DirectoryChange::DropUnpublished(era) => {
+                self.count("drops of unpublished records");
+                let dropped = self.directory.present_history(lab).to_vec();
+                self.directory.histories[lab].push(dropped);
+                let outcome = self.change_lab(lab, Some(era), LabChange::DropUnpublished);
+                self.drop_lost_promises(lab);
+                outcome
             }
             DirectoryChange::Leave => {
                 assert!(

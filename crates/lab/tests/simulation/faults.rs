@@ -223,7 +223,7 @@ impl World {
     }
 
     /// The first backup is of a directory that knows no lab.
-    fn restore_directory(&mut self, node: NodeId) {
+    pub fn restore_directory(&mut self, node: NodeId) {
         let oldest = usize::from(self.directory.backups.len() > 1 && self.random.random_bool(0.9));
         let backup = self.random.random_range(oldest..self.directory.backups.len());
         self.directory.restore(backup);

@@ -70,7 +70,9 @@ impl World {
     fn follow_directory(&mut self, id: usize, cursor: Cursor, starts_over: bool) {
         let (host, asked_at) = (Host::Gateway(id), self.now);
         let serve = move |world: &mut World| match &world.directory.state {
-            state if state.lacks(cursor) => Err(DirectoryError::Rewound),
+            state if state.lacks(cursor) || world.directory.tails.have_replaced(cursor) => {
+                Err(DirectoryError::Rewound)
+            }
             state => Ok(state.changes_since(cursor.revision, usize::MAX)),
         };
         self.call_directory(host, serve, move |world, delta| match delta {

@@ -17,6 +17,7 @@ mod node;
 mod recovery;
 mod search_links;
 mod superseding;
+mod tails;
 mod world;
 
 use std::collections::BTreeMap;
@@ -105,6 +106,12 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
             assert!(total.get(what) > Some(&100), "there were too few {what}");
         }
     }
+}
+
+#[test]
+fn they_do_so_too_if_backups_have_uncommitted_tails() {
+    let total = run_all(|seed| run_with(seed, World::plan_tails).tally);
+    assert!(seeds() != USUAL_SEEDS || total.get("drops of unpublished records") > Some(&100));
 }
 
 #[test]
