@@ -172,6 +172,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F352 | [After a restore, a gateway could rule a lab out for deposits that have receipts](F352-restore-hides-deposits-from-a-gateway.md) |
 | F353 | [A restore gave the numbers on receipts to other files](F353-restore-renumbers-receipts.md) |
 | F360 | [`lab watch` deposited a withdrawn run again from its renamed copy](F360-renamed-copy-revives-a-run.md) |
+| F361 | [A side chain's modification moved to a terminus that had its own](F361-side-chain-moves-to-a-taken-terminus.md) |
 | F362 | [`lab watch` that started before its share deposited a run again](F362-watch-starts-before-its-share.md) |
 | F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |

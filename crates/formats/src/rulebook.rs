@@ -20,6 +20,8 @@ pub(crate) struct Rulebook {
     pub likelier_isomers: &'static [&'static str],
     /// Whether pepXML's description of a modification chooses among isomers.
     pub reads_descriptions: bool,
+    /// Whether a mass that suits both the first residue and the N-terminus goes to the one that is free.
+    pub shares_front: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
@@ -42,6 +44,7 @@ const ORIGINAL: Rulebook = Rulebook {
     counts_by_file: false,
     likelier_isomers: &[],
     reads_descriptions: false,
+    shares_front: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
@@ -57,6 +60,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     counts_by_file: true,
     likelier_isomers: &["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"],
     reads_descriptions: true,
+    shares_front: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,

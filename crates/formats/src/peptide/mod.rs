@@ -9,6 +9,7 @@ mod composition;
 mod fixed;
 mod modification;
 mod notation;
+mod placing;
 mod precursor;
 mod site_list;
 mod unimod;

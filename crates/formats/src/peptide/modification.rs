@@ -129,6 +129,10 @@ fn identify(text: &str, place: Place, book: &Rulebook) -> Option<Modification> {
     }
 }
 
+pub(super) fn is_mass(spelling: &str) -> bool {
+    decimals(spelling.trim()).is_some()
+}
+
 /// How many decimals a plain number has; `None` for any other text.
 fn decimals(text: &str) -> Option<usize> {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);

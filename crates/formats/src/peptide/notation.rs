@@ -1,6 +1,7 @@
 //! The many ways to write modifications into a sequence, read by one forgiving scanner.
 
-use super::modification::{Termini, resolve};
+use super::modification::Termini;
+use super::placing::Placing;
 use super::{Draft, PeptideError, Site};
 use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
@@ -61,8 +62,9 @@ pub(super) fn parse_within(
         return Err(PeptideError::TooLong);
     }
     let Scanner { residues, tags, .. } = scanner;
-    let resolve = |(site, tag)| resolve(tag, site, &residues, Termini::Distinct, book);
-    let modifications = tags.into_iter().map(resolve).collect::<Result<_, _>>()?;
+    let mut placing = Placing::on(&residues, book);
+    tags.into_iter().try_for_each(|(site, tag)| placing.add(tag, site, Termini::Distinct))?;
+    let modifications = placing.finish();
     Ok(Draft { residues, modifications, charge })
 }
 

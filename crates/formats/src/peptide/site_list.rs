@@ -2,6 +2,7 @@
 
 use super::modification::{Modification, Termini, resolve, shift};
 use super::notation::bracketed;
+use super::placing::Placing;
 use super::unimod::Known;
 use super::{PeptideError, Place, Placed, Site};
 use crate::rulebook::Rulebook;
@@ -46,8 +47,14 @@ impl<'a> SiteList<'a> {
         residues: &[u8],
         book: &Rulebook,
     ) -> Result<Vec<Placed>, PeptideError> {
+        let mut placing = Placing::on(residues, book);
+        self.add_to(&mut placing)?;
+        Ok(placing.finish())
+    }
+
+    fn add_to(self, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
         let list = match self {
-            Self::Placed(list) => return placed(list, residues, book),
+            Self::Placed(list) => return placed(list, placing),
             Self::Nist(list, _)
             | Self::NistFirstFit(list)
             | Self::MisspeltNist(list)
@@ -57,25 +64,23 @@ impl<'a> SiteList<'a> {
             | Self::Comet(list) => list,
         };
         match (self, list.trim()) {
-            (_, "" | "0" | "null") => Ok(Vec::new()),
+            (_, "" | "0" | "null") => Ok(()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
-            (Self::Nist(_, origin), list) => nist(list, residues, &[origin], book),
-            (Self::NistFirstFit(_), list) => {
-                nist(list, residues, &[Origin::Zero, Origin::One], book)
-            }
-            (Self::MisspeltNist(_), list) => nist(list, residues, &[], book),
+            (Self::Nist(_, origin), list) => nist(list, &[origin], placing),
+            (Self::NistFirstFit(_), list) => nist(list, &[Origin::Zero, Origin::One], placing),
+            (Self::MisspeltNist(_), list) => nist(list, &[], placing),
             // `USER03` is free for any use.
-            (Self::Pride(_), list) if !Self::is_prides(list) => Ok(Vec::new()),
+            (Self::Pride(_), list) if !Self::is_prides(list) => Ok(()),
             (Self::Pride(_), list) => {
-                super::alternatives(list).map(|item| pride(item, residues, book)).collect()
+                super::alternatives(list).try_for_each(|item| pride(item, placing))
             }
             (Self::FragPipe(_), list) => {
-                list.split(',').map(|item| fragpipe(item.trim(), residues, book)).collect()
+                list.split(',').try_for_each(|item| fragpipe(item.trim(), placing))
             }
-            (Self::Discoverer(_), list) => super::alternatives(list)
-                .map(|item| discoverer(item.trim(), residues, book))
-                .collect(),
-            (_, list) => list.split(',').map(|item| comet(item.trim(), residues, book)).collect(),
+            (Self::Discoverer(_), list) => {
+                super::alternatives(list).try_for_each(|item| discoverer(item.trim(), placing))
+            }
+            (_, list) => list.split(',').try_for_each(|item| comet(item.trim(), placing)),
         }
     }
 
@@ -124,12 +129,8 @@ fn misfit(item: &str) -> PeptideError {
 }
 
 /// The first of the `origins` that fits is taken. Without any, the letters may be misspelt.
-fn nist(
-    list: &str,
-    residues: &[u8],
-    origins: &[Origin],
-    book: &Rulebook,
-) -> Result<Vec<Placed>, PeptideError> {
+fn nist(list: &str, origins: &[Origin], placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let Placing { residues, book, .. } = *placing;
     let mut rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
     let announced = &list[..list.len() - rest.len()];
     let mut items = Vec::new();
@@ -199,18 +200,10 @@ fn nist(
     };
     let sites = sites.ok_or_else(|| misfit(list))?;
 
-    let mut placed: Vec<Placed> = Vec::new();
     for (site, (_, _, name)) in sites.into_iter().zip(entries) {
-        add_once(&mut placed, resolve(name, site, residues, Termini::Conflated, book)?);
+        placing.add_once(name, site, Termini::Conflated)?;
     }
-    Ok(placed)
-}
-
-/// A label twice on a first lysine is once on its terminus.
-fn add_once(placed: &mut Vec<Placed>, (site, modification): Placed) {
-    let twice = placed.iter().any(|(at, other)| *at == site && other.name() == modification.name());
-    let site = if twice && site == Site::Residue(0) { Site::NTerminus } else { site };
-    placed.push((site, modification));
+    Ok(())
 }
 
 fn is_residue(letter: u8) -> bool {
@@ -233,7 +226,8 @@ fn counted_from_one(position: i64, residues: &[u8]) -> Option<Site> {
 }
 
 /// mzTab may add scores to positions, and offer several: `3[MS,MS:1001876,probability,0.8]|4-UNIMOD:21`.
-fn pride(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
+fn pride(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let residues = placing.residues;
     let item = item.trim();
     let mut depth = 0;
     let dash = item.find(|letter| {
@@ -254,10 +248,11 @@ fn pride(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, Peptide
     };
     // A fragment's neutral loss may follow the name.
     let name = name.split_once("|[").map_or(name, |(name, _)| name);
-    resolve(name.strip_prefix("CHEMMOD:").unwrap_or(name), site, residues, Termini::Distinct, book)
+    placing.add(name.strip_prefix("CHEMMOD:").unwrap_or(name), site, Termini::Distinct)
 }
 
-fn fragpipe(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
+fn fragpipe(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let residues = placing.residues;
     let (position, mass) =
         item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
     let site = match position {
@@ -266,11 +261,12 @@ fn fragpipe(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, Pept
         _ => leading_integer(position)
             .and_then(|position| counted_from_one(position as i64, residues)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues, book)
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, placing)
 }
 
 /// The protein's terminus has a remark before its modification: `N-Term(Prot)(Acetyl)`.
-fn discoverer(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
+fn discoverer(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let residues = placing.residues;
     let (position, name) =
         item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
     let site = match position {
@@ -282,11 +278,12 @@ fn discoverer(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, Pe
         }),
     };
     let name = name.strip_prefix("Prot)(").unwrap_or(name);
-    resolve(name, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct, book)
+    placing.add(name, site.ok_or_else(|| misfit(item))?, Termini::Distinct)
 }
 
 /// A last letter puts it on a terminus: a small one the peptide's, a capital the protein's.
-fn comet(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
+fn comet(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let residues = placing.residues;
     let (site, mass) = match item.split('_').collect::<Vec<_>>()[..] {
         [_, _, mass, "n" | "N"] => (Some(Site::NTerminus), mass),
         [_, _, mass, "c" | "C"] => (Some(Site::CTerminus), mass),
@@ -295,27 +292,18 @@ fn comet(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, Peptide
         }
         _ => return Err(misfit(item)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues, book)
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, placing)
 }
 
 /// In these lists a mass without a sign is a shift too.
-fn shift_at(
-    mass: &str,
-    site: Site,
-    residues: &[u8],
-    book: &Rulebook,
-) -> Result<Placed, PeptideError> {
+fn shift_at(mass: &str, site: Site, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
-    resolve(&shift, site, residues, Termini::Distinct, book)
+    placing.add(&shift, site, Termini::Distinct)
 }
 
-fn placed(
-    list: &[(i64, String)],
-    residues: &[u8],
-    book: &Rulebook,
-) -> Result<Vec<Placed>, PeptideError> {
+fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let Placing { residues, book, .. } = *placing;
     let terminus_is_free = list.iter().all(|(position, _)| *position != 0);
-    let mut placed = Vec::new();
     for (position, name) in list {
         let site = match *position {
             SiteList::UNLOCALISED => Site::Unlocalised,
@@ -323,24 +311,22 @@ fn placed(
         };
         let mass = name.parse::<f64>().ok();
         let summed = mass.filter(|_| site == Site::Residue(0) && terminus_is_free);
-        match summed.and_then(|mass| split_sum(mass, residues[0])) {
+        match summed.and_then(|mass| split_sum(mass, residues[0], book)) {
             Some((terminal, side_chain)) => {
-                placed.push(shift_at(&shift(terminal, 4), Site::NTerminus, residues, book)?);
-                placed.push(shift_at(&shift(side_chain, 4), site, residues, book)?);
+                shift_at(&shift(terminal, 4), Site::NTerminus, placing)?;
+                shift_at(&shift(side_chain, 4), site, placing)?;
             }
             None if mass == Some(0.0) => {}
-            None if terminus_is_free => {
-                add_once(&mut placed, resolve(name, site, residues, Termini::Distinct, book)?);
-            }
-            None => placed.push(resolve(name, site, residues, Termini::Distinct, book)?),
+            None if terminus_is_free => placing.add_once(name, site, Termini::Distinct)?,
+            None => placing.add(name, site, Termini::Distinct)?,
         }
     }
-    Ok(placed)
+    Ok(())
 }
 
 /// BiblioSpec and X!Tandem add the N-terminus's modification to the first residue's own. Acetyl
 /// with Oxidation would otherwise be read as Carboxymethyl, which has the same atoms.
-fn split_sum(mass: f64, residue: u8) -> Option<(f64, f64)> {
+fn split_sum(mass: f64, residue: u8, book: &Rulebook) -> Option<(f64, f64)> {
     const ACETYL: f64 = 42.010_565;
     // TMT6plex, TMTpro, iTRAQ4plex, iTRAQ8plex and Dimethyl.
     const LABELS: [f64; 5] = [229.162_932, 304.207_146, 144.102_063, 304.205_36, 28.031_3];
@@ -351,6 +337,9 @@ fn split_sum(mass: f64, residue: u8) -> Option<(f64, f64)> {
         b'K' => Some((terminal, terminal)),
         _ => None,
     });
+    // The two TMTs also label these side chains.
+    let is_labelled = book.shares_front && b"HSTY".contains(&residue);
+    let pairs = pairs.chain(LABELS[..2].iter().filter(|_| is_labelled).map(|&tmt| (tmt, tmt)));
     let miss = |(terminal, side_chain): &(f64, f64)| (terminal + side_chain - mass).abs();
     // A mass of one decimal may be off by half of that.
     let tolerance = if (mass * 10.0 - (mass * 10.0).round()).abs() < 1e-6 { 0.06 } else { 0.006 };

@@ -136,3 +136,52 @@ fn a_table_gets_the_first_isomer_whatever_it_declares() {
         assert_eq!(pairings(damaged, &["scan=5"]), ["0 ACK[Crotonaldehyde]", "faulty"]);
     }
 }
+
+#[test]
+fn a_side_chains_mass_moves_to_a_terminus_that_is_taken() {
+    let expected = ["[TMT6plex][TMT6plex]-SAK", "[TMT6plex]-S[TMT6plex]AK"];
+    for file in [
+        mgf("SEQ=[+229.1629]-S[+229.1629]AK"),
+        mgf("SEQ=n[230]S[316]AK"),
+        mgf("SEQ=S(+229.16)(+229.16)AK"),
+        mgf("SEQ=SAK\nUSER03=1-CHEMMOD:+229.1629,0-UNIMOD:737"),
+        msp("SAK", "2(0,S,TMT6plex)(-1,S,TMT6plex)"),
+    ] {
+        assert_eq!(readings(&file), expected, "{file}");
+    }
+    let pepxml = r#"<msms_pipeline_analysis><msms_run_summary><spectrum_query start_scan="5">
+        <search_hit peptide="SAK"><modification_info mod_nterm_mass="230.170757">
+        <mod_aminoacid_mass position="1" mass="316.194960"/></modification_info></search_hit>
+        </spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
+    for table in [
+        pepxml,
+        "scan\tpeptide\tassigned modifications\n5\tSAK\t1S(229.1629), N-term(229.1629)\n",
+        "scan\tpeptide\tmodifications\n5\tSAK\t1_S_229.162932_n,1_V_229.162932\n",
+    ] {
+        assert_eq!(pairings(table, &["scan=5"]), expected.map(|it| format!("0 {it}")), "{table}");
+    }
+    assert_eq!(
+        readings(mgf("SEQ=[+56.026]-K[+27.995]AK")),
+        ["[Formyl][Propionyl]-KAK", "[Propionyl]-K[Formyl]AK"]
+    );
+}
+
+/// A blib whose last entry has this rough notation, and one exact mass at this position.
+fn blib_listing(notation: &str, position: u32, mass: f64) -> Vec<u8> {
+    blib(&format!(
+        "UPDATE RefSpectra SET peptideModSeq = '{notation}' WHERE id = 9; DELETE FROM Modifications;
+         INSERT INTO Modifications VALUES (3, 9, {position}, {mass})"
+    ))
+}
+
+#[test]
+fn two_labels_that_are_written_on_the_first_residue_stay_there() {
+    assert_eq!(
+        readings(mgf("SEQ=K(+229.16)(+229.16)AK")),
+        ["K[TMT6plex][TMT6plex]AK", "[TMT6plex]-K[TMT6plex]AK"]
+    );
+    assert_eq!(
+        readings(blib_listing("S[+458.3]AK", 1, 458.325864)),
+        ["S[+458.3259]AK", "[TMT6plex]-S[TMT6plex]AK"]
+    );
+}

@@ -213,3 +213,10 @@ fn every_unknown_modification_is_doubted_and_a_few_get_a_suggestion() {
     let suggestions = doubts.iter().filter(|doubt| doubt.contains("Did you mean \"Oxidation\"?"));
     assert_eq!((doubts.len(), suggestions.count()), (27, 3));
 }
+
+#[test]
+fn a_name_that_the_original_rules_saved_can_still_be_looked_up() {
+    for peptide in ["[TMT6plex][TMT6plex]-SAK", "K[TMT6plex][TMT6plex]AK", "S[+458.3259]AK"] {
+        assert_spellings(peptide, &[]);
+    }
+}

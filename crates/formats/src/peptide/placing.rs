@@ -1,0 +1,77 @@
+//! The modifications of one peptide, whose sites at its front depend on each other.
+
+use super::modification::{Modification, Termini, is_mass, resolve};
+use super::{PeptideError, Placed, Site};
+use crate::rulebook::Rulebook;
+
+const FIRST: Site = Site::Residue(0);
+
+pub(super) struct Placing<'a> {
+    pub residues: &'a [u8],
+    pub book: &'a Rulebook,
+    placed: Vec<Placed>,
+    /// Places in `placed` of those that, as they were written, may be the first residue's or the N-terminus's.
+    either: Vec<usize>,
+}
+
+impl<'a> Placing<'a> {
+    pub fn on(residues: &'a [u8], book: &'a Rulebook) -> Self {
+        Self { residues, book, placed: Vec::new(), either: Vec::new() }
+    }
+
+    pub fn add(&mut self, text: &str, site: Site, termini: Termini) -> Result<(), PeptideError> {
+        let placed = resolve(text, site, self.residues, termini, self.book)?;
+        if let (FIRST, Modification::Known(known)) = (site, &placed.1)
+            && (termini == Termini::Conflated || text.split('|').any(is_mass))
+            && known.is_side_chain_of(self.residues[0], true)
+            && known.is_common_at(Site::NTerminus.within(self.residues))
+        {
+            self.either.push(self.placed.len());
+        }
+        self.placed.push(placed);
+        Ok(())
+    }
+
+    /// What a list gives twice for the first residue is once on its terminus.
+    pub fn add_once(
+        &mut self,
+        text: &str,
+        site: Site,
+        termini: Termini,
+    ) -> Result<(), PeptideError> {
+        self.add(text, site, termini)?;
+        self.move_repeat(self.placed.len() - 1);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Vec<Placed> {
+        if self.book.shares_front {
+            self.share_front();
+        }
+        self.placed
+    }
+
+    /// The terminus takes one of those that suit either site, and none if it has its own.
+    fn share_front(&mut self) {
+        let is_own = |(place, (site, _)): (usize, &Placed)| {
+            *site == Site::NTerminus && !self.either.contains(&place)
+        };
+        let mut is_taken = self.placed.iter().enumerate().any(is_own);
+        for place in std::mem::take(&mut self.either) {
+            if is_taken {
+                self.placed[place].0 = FIRST;
+            } else {
+                self.move_repeat(place);
+                is_taken = self.placed[place].0 == Site::NTerminus;
+            }
+        }
+    }
+
+    fn move_repeat(&mut self, place: usize) {
+        let (site, modification) = &self.placed[place];
+        let is_same = |(at, other): &Placed| at == site && other.name() == modification.name();
+        if *site == FIRST && self.placed[..place].iter().any(is_same) {
+            self.placed[place].0 = Site::NTerminus;
+        }
+    }
+}
