@@ -176,6 +176,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F362 | [`lab watch` that started before its share deposited a run again](F362-watch-starts-before-its-share.md) |
 | F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
+| F365 | [A blib's unknown modification was saved as a usual one near it](F365-blib-renames-an-unknown-modification.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
 | F370 | [After a restore, a new lab got another lab's id](F370-two-labs-get-one-id.md) |
 | F371 | [A used invitation gave a revoked key a new certificate](F371-used-invitation-certifies-revoked-key.md) |

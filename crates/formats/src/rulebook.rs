@@ -22,6 +22,8 @@ pub(crate) struct Rulebook {
     pub reads_descriptions: bool,
     /// Whether a mass that suits both the first residue and the N-terminus goes to the one that is free.
     pub shares_front: bool,
+    /// Whether a listed mass that Unimod lacks outweighs the name that the sequence's rough mass suggests.
+    pub keeps_listed_masses: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
@@ -45,6 +47,7 @@ const ORIGINAL: Rulebook = Rulebook {
     likelier_isomers: &[],
     reads_descriptions: false,
     shares_front: false,
+    keeps_listed_masses: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
@@ -61,6 +64,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     likelier_isomers: &["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"],
     reads_descriptions: true,
     shares_front: true,
+    keeps_listed_masses: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,

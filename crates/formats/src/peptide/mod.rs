@@ -28,6 +28,8 @@ use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
 const WATER: f64 = 18.010_564_684;
+/// A whole number may be half a dalton from the true mass, and as far from the one that it suggests.
+const MAX_ROUNDING_DA: f64 = 1.0;
 /// Each suggestion is a search of all Unimod's names.
 const MAX_SUGGESTIONS: usize = 3;
 /// A file may list a mass of 0 for every residue, beside the modifications.
@@ -89,7 +91,7 @@ impl Peptide {
             return Err(PeptideError::TooLong);
         }
         let mut draft = notation::parse_within(text, usize::MAX, book)?;
-        draft.add_listed(list.parse(&draft.residues, book)?);
+        draft.add_listed(list.parse(&draft.residues, book)?, book);
         draft.finish()
     }
 
@@ -102,7 +104,7 @@ impl Peptide {
     ) -> Result<Self, PeptideError> {
         let mut draft = notation::parse_within(text, usize::MAX, book)?;
         match SiteList::recognise(list, draft.modifications.is_empty()) {
-            Some(sites) => draft.add_listed(sites.parse(&draft.residues, book)?),
+            Some(sites) => draft.add_listed(sites.parse(&draft.residues, book)?, book),
             None if site_list::count_words(list) <= draft.modifications.len() => {}
             None => return Err(PeptideError::UnknownList(excerpt(list))),
         }
@@ -224,8 +226,11 @@ struct Draft {
 
 impl Draft {
     /// SpectraST and NIST say each modification twice: roughly in the name, and exactly in the list.
-    fn add_listed(&mut self, mut listed: Vec<Placed>) {
+    fn add_listed(&mut self, mut listed: Vec<Placed>, book: &Rulebook) {
         let inline = &mut self.modifications;
+        if book.keeps_listed_masses {
+            inline.iter_mut().for_each(|rough| take_back_guess(rough, &listed));
+        }
         let is_taken = |site, by: &[Placed]| by.iter().any(|(other, _)| *other == site);
         if listed.len() < inline.len() {
             listed.retain(|(site, _)| !is_taken(*site, inline));
@@ -233,9 +238,11 @@ impl Draft {
             return;
         }
         for (site, modification) in listed.iter_mut().filter(|(_, listed)| !listed.is_known()) {
-            if let Some((_, known)) =
-                inline.iter().find(|(at, inline)| at == site && inline.is_known())
-            {
+            let is_meant = |(at, inline): &&Placed| {
+                let is_ruled_out = book.keeps_listed_masses && modification.rules_out(inline);
+                at == site && inline.is_known() && !is_ruled_out
+            };
+            if let Some((_, known)) = inline.iter().find(is_meant) {
                 *modification = known.clone();
             }
         }
@@ -281,6 +288,17 @@ impl Draft {
             || self.modifications.iter().any(|(_, modification)| modification.mass().is_none());
         let known_mass = WATER + residues + added;
         Ok(Peptide { proforma, charge: self.charge, known_mass, has_hidden_mass })
+    }
+}
+
+/// A rounded mass is named after any usual modification near it. The list may show that it is another.
+fn take_back_guess((site, guess): &mut Placed, listed: &[Placed]) {
+    let is_near = |(at, exact): &&Placed| {
+        let distance = exact.mass().zip(guess.mass()).map(|(a, b)| (a - b).abs());
+        at == site && distance.is_some_and(|distance| distance < MAX_ROUNDING_DA)
+    };
+    if let Some((_, exact)) = listed.iter().find(is_near).filter(|(_, it)| it.rules_out(guess)) {
+        *guess = exact.clone();
     }
 }
 

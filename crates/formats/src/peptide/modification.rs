@@ -48,6 +48,13 @@ impl Modification {
         ))
     }
 
+    /// Whether this is a mass that differs from a known modification's within the digits written.
+    pub fn rules_out(&self, other: &Self) -> bool {
+        let (Self::Shift(text), Self::Known(known)) = (self, other) else { return false };
+        let tolerance = unimod::tolerance(decimals(text).unwrap_or(0));
+        self.mass().is_some_and(|mass| (mass - known.mass).abs() > tolerance)
+    }
+
     pub fn accession(&self) -> Option<u32> {
         if let Self::Known(known) = self { Some(known.accession) } else { None }
     }

@@ -158,6 +158,11 @@ pub(super) fn by_accession(accession: u32) -> Option<&'static Known> {
     Some(&UNIMOD.all[place])
 }
 
+/// Some tools cut the last digit off instead of rounding it, and some keep masses in 32 bits.
+pub(super) fn tolerance(decimals: usize) -> f64 {
+    [0.5, 0.1, 0.01, 0.001][decimals.min(3)]
+}
+
 /// The modification that a mass shift at a place means, given how many decimals were written.
 pub(super) fn by_mass(
     shift: f64,
@@ -165,8 +170,7 @@ pub(super) fn by_mass(
     place: Place,
     book: &Rulebook,
 ) -> Option<&'static Known> {
-    // Some tools cut the last digit off instead of rounding it, and some keep masses in 32 bits.
-    let tolerance = [0.5, 0.1, 0.01, 0.001][decimals.min(3)];
+    let tolerance = tolerance(decimals);
     let miss = |known: &Known| (known.mass - shift).abs();
     let usual = UNIMOD.usual.iter().map(|&(index, sites)| (&UNIMOD.all[index], sites));
     let mut usual = usual.filter(|(known, sites)| miss(known) <= tolerance && allow(sites, place));

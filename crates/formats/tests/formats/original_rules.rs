@@ -185,3 +185,16 @@ fn two_labels_that_are_written_on_the_first_residue_stay_there() {
         ["S[+458.3259]AK", "[TMT6plex]-S[TMT6plex]AK"]
     );
 }
+
+#[test]
+fn a_rounded_mass_names_an_exact_one_that_unimod_lacks() {
+    let reading = |notation, mass| readings(blib_listing(notation, 3, mass));
+    assert_eq!(reading("ACK[+100.1]", 100.052429), ["ACK[Succinyl]", "ACK[+100.0524]"]);
+    assert_eq!(reading("ACK[+4.0]", 4.013419), ["ACK[Label:2H(4)]", "ACK[+4.0134]"]);
+    assert_eq!(
+        reading("AC[+57.0]K[+100.1]", 100.052429),
+        ["AC[Carbamidomethyl]K[Succinyl]", "AC[Carbamidomethyl]K[+100.0524]"],
+        "the list lacks the fixed modification"
+    );
+    assert_eq!(reading("ACK[Crotonyl]", 68.03), ["ACK[Crotonyl]"; 2], "the two agree");
+}
