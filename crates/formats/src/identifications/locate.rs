@@ -55,8 +55,8 @@ impl SpectrumAgreement {
 }
 
 /// One location for each of `rows`. With `exact_precursors`, not even a title excuses another m/z.
-pub(super) fn locate<'a>(
-    rows: &'a [Match],
+pub(super) fn locate(
+    rows: &[Match],
     records: impl Iterator<Item = Record>,
     survey: &NameSurvey,
     exact_precursors: bool,
@@ -71,7 +71,7 @@ pub(super) fn locate<'a>(
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     let mut scans_mislead = false;
     let mut doubted_scans = HashSet::new();
-    // For each row, whether its number as a doubtful scan and as a place would mean two spectra.
+    // For each row, whether its number as a doubtful scan and as a place would not mean the same spectrum.
     let mut is_torn = vec![false; rows.len()];
     let mut is_contradicted = vec![false; rows.len()];
     for record in records {
@@ -80,7 +80,8 @@ pub(super) fn locate<'a>(
             Some(guess) => guess(record.title.as_deref()?),
             None => survey.scan(name?),
         });
-        if let Some(name) = name.filter(|_| scan.is_none() && book.guess_scan.is_none())
+        let doubtful = name.filter(|_| scan.is_none() && book.guess_scan.is_none());
+        if let Some(name) = doubtful
             && let Some((&doubted, naming)) = places.get_key_value(&Reference::Scan(name.scan))
         {
             doubted_scans.insert(doubted);
@@ -89,6 +90,9 @@ pub(super) fn locate<'a>(
                 is_torn[place] |= fit.is_some_and(|fit| fit.precursor);
             }
         }
+        let may_be_other_scan = doubtful.is_some_and(|name| {
+            name.scan != record.position_in_file() + 1 && !survey.rules_out(name)
+        });
         let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
         let run = record.title.as_deref().and_then(run_in);
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
@@ -96,6 +100,7 @@ pub(super) fn locate<'a>(
             let fit = fit(&rows[place], &record, &names, exact_precursors);
             is_contradicted[place] |= fit.is_none_or(|fit| !fit.plausible);
             let Some(fit) = fit else { continue };
+            is_torn[place] |= fit.ordinal && may_be_other_scan;
             scans_mislead |=
                 fit.title && fit.plausible && has_other_scan(&rows[place], &record, scan);
             match &mut best[place] {
@@ -107,7 +112,7 @@ pub(super) fn locate<'a>(
     }
 
     scans_mislead &= book.doubts_scan_column;
-    for ((row, found), is_torn) in rows.iter().zip(&mut best).zip(is_torn) {
+    for ((row, found), &is_torn) in rows.iter().zip(&mut best).zip(&is_torn) {
         // If the row's own run is in the file, another run's scan does not stand in for it.
         let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));
         found.take_if(|(fit, _)| !fit.plausible || (run_is_present && !fit.title && !fit.run));
@@ -117,13 +122,14 @@ pub(super) fn locate<'a>(
     }
     let is_doubted =
         |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
-    let explain = |((row, location), is_contradicted): ((&'a Match, Location), bool)| match location
-    {
-        Location::Absent if row.references.iter().any(is_doubted) => Location::InDoubt,
-        Location::Absent if is_contradicted => Location::Contradicted,
+    let explain = |(place, location): (usize, Location)| match location {
+        Location::Absent if is_torn[place] || rows[place].references.iter().any(is_doubted) => {
+            Location::InDoubt
+        }
+        Location::Absent if is_contradicted[place] => Location::Contradicted,
         location => location,
     };
-    rows.iter().zip(keep_surest(&best)).zip(is_contradicted).map(explain).collect()
+    keep_surest(&best).into_iter().enumerate().map(explain).collect()
 }
 
 /// A title that is a bare number shows nothing, since it may have been meant as the scan.

@@ -10,6 +10,8 @@ use crate::fields::Charge;
 
 /// So many dates of a year have the same day and month.
 const MONTHS: u64 = 12;
+/// One for each charge.
+const MAX_TITLES_OF_A_SCAN: i64 = 9;
 /// Further runs stay in doubt, so that memory is bounded.
 const MAX_RUNS: usize = 100_000;
 
@@ -134,6 +136,11 @@ impl Evidence {
         self.has_sure_title
             || (self.equal_less_unequal >= 0 && (self.has_many_scans() || !self.has_doubtful_title))
     }
+
+    /// A scan is there once for each charge that is tried, but a date in title after title.
+    fn has_dates_or_times(&self) -> bool {
+        !(0..=MAX_TITLES_OF_A_SCAN * self.scans.len() as i64).contains(&self.equal_less_unequal)
+    }
 }
 
 impl NameSurvey {
@@ -160,6 +167,11 @@ impl NameSurvey {
                 run.equal_less_unequal -= 1;
             }
         }
+    }
+
+    /// Whether the other titles show that its number is something else.
+    pub fn rules_out(&self, name: NumberedName) -> bool {
+        self.runs.get(&name.run).is_some_and(Evidence::has_dates_or_times)
     }
 
     pub fn scan(&self, name: NumberedName) -> Option<u64> {

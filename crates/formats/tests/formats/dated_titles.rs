@@ -129,3 +129,19 @@ fn a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan() {
     let dated = mgf(&[("2024.2.2 first", 600.0), ("2024.2.2 second", 500.0)]);
     assert_eq!(annotate(table, &dated, "a_1.mgf"), "1 AAK");
 }
+
+#[test]
+fn a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack() {
+    let table = r#"<msms_pipeline_analysis><msms_run_summary base_name="a_1">
+        <spectrum_query spectrum="a_1.00002.00002.2" start_scan="2" assumed_charge="2"
+        precursor_neutral_mass="997.9854"><search_result><search_hit hit_rank="1" peptide="AAK"/>
+        </search_result></spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
+    for titles in [["a_1.3.3.2", "a_1.4.4.2"], ["a_1.3.3.3", "a_1.3.3.2"], ["a_3_2_1", "a_4_2_1"]] {
+        let outcome = annotate(table, &mgf(&titles.map(|title| (title, 500.0))), "a_1.mgf");
+        assert!(outcome.contains("may be a date"), "{titles:?}: {outcome}");
+    }
+
+    let titles = Vec::from_iter((1..=10).map(|place| format!("2024.5.5 spectrum {place}")));
+    let dated = Vec::from_iter(titles.iter().map(|title| (title.as_str(), 500.0)));
+    assert_eq!(annotate(table, &mgf(&dated), "a_1.mgf"), "1 AAK", "no scan has ten titles");
+}
