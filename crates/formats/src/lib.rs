@@ -53,7 +53,7 @@ pub use identifications::{
 pub use inspection::{Inspection, inspect};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,
-    PlacedModification,
+    PlacedModification, former_name,
 };
 pub use problem::{FileError, Problem};
 pub use reader::{

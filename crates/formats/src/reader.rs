@@ -146,7 +146,7 @@ impl<'a> Records<'a> {
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
-        record.into_library_item(self.format, &self.rules, |warning| {
+        record.into_library_item(self.format, &self.rules, self.book, |warning| {
             if self.warnings.len() < MAX_WARNINGS {
                 self.warnings.push(warning.in_file(&self.file));
             }

@@ -7,6 +7,7 @@ use crate::identifications::{NumberedName, labelled_scan};
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
 
@@ -162,6 +163,7 @@ impl Record {
         mut self,
         format: Format,
         rules: &PeptideRules,
+        book: &Rulebook,
         warn: impl FnOnce(Finding),
     ) -> Result<LibraryItem, Finding> {
         let index = self.index;
@@ -177,7 +179,7 @@ impl Record {
         }
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
-        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
+        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed, book);
         let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;
         let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
         if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {

@@ -24,6 +24,8 @@ pub(crate) struct Rulebook {
     pub shares_front: bool,
     /// Whether a listed mass that Unimod lacks outweighs the name that the sequence's rough mass suggests.
     pub keeps_listed_masses: bool,
+    /// Whether two modifications that Unimod also knows as one get that one's name.
+    pub merges_names: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
@@ -48,6 +50,7 @@ const ORIGINAL: Rulebook = Rulebook {
     reads_descriptions: false,
     shares_front: false,
     keeps_listed_masses: false,
+    merges_names: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
@@ -65,6 +68,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     reads_descriptions: true,
     shares_front: true,
     keeps_listed_masses: true,
+    merges_names: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,

@@ -62,6 +62,30 @@ async fn each_deposit_is_restored_by_its_own_rules_even_after_the_directory_was(
     }
 }
 
+#[tokio::test]
+async fn a_lookup_counts_a_peptide_under_its_former_name_too() {
+    const PAIR: &str = "[Ammonia-loss]-C[Carbamidomethyl]AK";
+    let mut lab = Lab::of_nodes(1).await;
+    let file = |title| {
+        format!("BEGIN IONS\nTITLE={title}\nPEPMASS=181.08\nCHARGE=2+\nSEQ={PAIR}\n200.1 5\nEND IONS\n").into_bytes()
+    };
+    let entries = original_entries().into_iter().map(|it| Entry { peptide: PAIR.into(), ..it });
+    lab.reboot(LAB, |data| save_as_of_old(data, &file("old"), entries.collect()));
+    lab.curator(LAB).await_holding(1).await;
+    lab.curator(LAB).save("name=new.mgf", file("new")).await;
+    assert_eq!(saved_peptides(&lab.data(LAB), &file("new")), ["[Pyro-carbamidomethyl]-CAK"]);
+
+    let answer = eventually(async || {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+        command.args(["lookup", PAIR, "--json", "--require-complete", "--mesh"]).arg(lab.root());
+        let output = command.output().await.unwrap();
+        let answer = serde_json::from_slice::<api::LookupAnswer>(&output.stdout);
+        answer.ok().filter(|_| output.status.success()).ok_or(format!("{output:?}"))
+    })
+    .await;
+    assert_eq!(answer.labs[0].spectra, 2);
+}
+
 /// It was left on one node before the upgrade, without a record, and sent to another after it.
 #[tokio::test]
 async fn a_copy_that_other_rules_have_read_is_replaced_by_the_recorded_one() {

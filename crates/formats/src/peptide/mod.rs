@@ -7,6 +7,7 @@
 
 mod composition;
 mod fixed;
+mod merged;
 mod modification;
 mod notation;
 mod placing;
@@ -18,6 +19,7 @@ use spectra::Entry;
 
 pub use self::composition::{Composition, PlacedModification};
 pub use self::fixed::{FixedModification, FixedModificationError};
+pub use self::merged::former_name;
 use self::modification::Modification;
 pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
@@ -78,7 +80,7 @@ pub struct Peptide {
 
 impl Peptide {
     pub fn parse(text: &str) -> Result<Self, PeptideError> {
-        notation::parse(text)?.finish()
+        notation::parse(text)?.finish(&CORRECTED)
     }
 
     /// For formats that list the modifications apart from the sequence.
@@ -92,7 +94,7 @@ impl Peptide {
         }
         let mut draft = notation::parse_within(text, usize::MAX, book)?;
         draft.add_listed(list.parse(&draft.residues, book)?, book);
-        draft.finish()
+        draft.finish(book)
     }
 
     /// For a table's column of modifications, in whatever notation. Words that give no sites, such as
@@ -108,17 +110,21 @@ impl Peptide {
             None if site_list::count_words(list) <= draft.modifications.len() => {}
             None => return Err(PeptideError::UnknownList(excerpt(list))),
         }
-        draft.finish()
+        draft.finish(book)
     }
 
     /// With these on every site of theirs that carries nothing yet.
-    pub(crate) fn with_fixed(self, fixed: &[FixedModification]) -> Result<Self, PeptideError> {
+    pub(crate) fn with_fixed(
+        self,
+        fixed: &[FixedModification],
+        book: &Rulebook,
+    ) -> Result<Self, PeptideError> {
         if fixed.is_empty() {
             return Ok(self);
         }
         let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
         fixed.iter().for_each(|fixed| fixed.apply(&mut draft));
-        draft.finish()
+        draft.finish(book)
     }
 
     /// Without the charge.
@@ -257,7 +263,7 @@ impl Draft {
         inline.append(&mut listed);
     }
 
-    fn finish(mut self) -> Result<Peptide, PeptideError> {
+    fn finish(mut self, book: &Rulebook) -> Result<Peptide, PeptideError> {
         self.modifications.sort_by(|a, b| (a.0, a.1.name()).cmp(&(b.0, b.1.name())));
         let mut proforma =
             String::with_capacity(self.residues.len() + 20 * self.modifications.len());
@@ -278,6 +284,9 @@ impl Draft {
             write_site(&mut proforma, Site::Residue(index), "", "");
         }
         write_site(&mut proforma, Site::CTerminus, "-", "");
+        if book.merges_names {
+            proforma = merged::merge(proforma);
+        }
         if proforma.len() > Entry::MAX_PEPTIDE_BYTES {
             return Err(PeptideError::TooLong);
         }

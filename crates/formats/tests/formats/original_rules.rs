@@ -198,3 +198,17 @@ fn a_rounded_mass_names_an_exact_one_that_unimod_lacks() {
     );
     assert_eq!(reading("ACK[Crotonyl]", 68.03), ["ACK[Crotonyl]"; 2], "the two agree");
 }
+
+#[test]
+fn a_first_cysteines_two_modifications_stay_two() {
+    let expected = ["[Ammonia-loss]-C[Carbamidomethyl]AK", "[Pyro-carbamidomethyl]-CAK"];
+    for notation in ["C[+57.021][-17.027]AK", "[UNIMOD:385]-C[UNIMOD:4]AK", expected[0]] {
+        assert_eq!(readings(mgf(&format!("SEQ={notation}"))), expected);
+    }
+    let with_fixed = [ReadingRules::Original, ReadingRules::Corrected].map(|rules| {
+        let fixed = PeptideRules { fixed: vec!["+57.021@C".parse().unwrap()], ..any_mass() };
+        let reader = read_library_by(Cursor::new(mgf("SEQ=C[-17.0265]AK")), "file", rules).unwrap();
+        entries(reader.with_rules(fixed).flatten())
+    });
+    assert_eq!(with_fixed, expected.map(|it| format!("0 {it}")));
+}

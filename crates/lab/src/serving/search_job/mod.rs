@@ -220,7 +220,11 @@ impl SearchJob {
         let scope = Scope { after: pin.after, through: pin.deposits, without };
         if let Work::Lookup(peptide) = &self.requests[0].params.work {
             let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
-            match self.context.snapshot.count_peptide(peptide.as_bytes(), scope, keep_going) {
+            let count = |name: &str| {
+                self.context.snapshot.count_peptide(name.as_bytes(), scope, keep_going)
+            };
+            let former = formats::former_name(peptide);
+            match former.as_deref().into_iter().chain([peptide.as_str()]).map(count).sum() {
                 Ok(spectra) => self.reply_with_count(spectra),
                 Err(_) if stop_at < last_expiry => return Err(Unfinished::OutOfTime),
                 Err(_) => self.refuse(Reason::Deadline),
