@@ -26,6 +26,8 @@ pub(crate) struct Rulebook {
     pub keeps_listed_masses: bool,
     /// Whether two modifications that Unimod also knows as one get that one's name.
     pub merges_names: bool,
+    /// Whether an unsigned mass is a residue with a usual modification sooner than a rare shift.
+    pub prefers_usual_whole_mass: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
@@ -51,6 +53,7 @@ const ORIGINAL: Rulebook = Rulebook {
     shares_front: false,
     keeps_listed_masses: false,
     merges_names: false,
+    prefers_usual_whole_mass: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
@@ -69,6 +72,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     shares_front: true,
     keeps_listed_masses: true,
     merges_names: true,
+    prefers_usual_whole_mass: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,

@@ -170,8 +170,14 @@ fn from_mass(text: &str, decimals: usize, place: Place, book: &Rulebook) -> Opti
     };
     let shift = mass - unmodified;
     if decimals > 0 {
-        return known(mass)
-            .or_else(|| known(shift))
+        let is_usual = |it: &Modification| unimod::is_usual(it.name(), place);
+        let (as_shift, as_whole) = (known(mass), known(shift));
+        let is_whole = book.prefers_usual_whole_mass
+            && as_whole.as_ref().is_some_and(is_usual)
+            && !as_shift.as_ref().is_some_and(is_usual);
+        return as_shift
+            .filter(|_| !is_whole)
+            .or(as_whole)
             .or_else(|| from_mass(&format!("+{text}"), decimals, place, book));
     }
     // No modification takes more than a side chain away.

@@ -187,6 +187,10 @@ pub(super) fn by_mass(
     fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(rank(a).cmp(&rank(b))))
 }
 
+pub(super) fn is_usual(name: &str, place: Place) -> bool {
+    USUAL.iter().any(|&(usual, sites)| usual == name && allow(sites, place))
+}
+
 /// The likeliest of the usual modifications that has a wanted mass and may sit at one of the places.
 pub(super) fn usual_at(
     places: impl Iterator<Item = Place> + Clone,

@@ -212,3 +212,15 @@ fn a_first_cysteines_two_modifications_stay_two() {
     });
     assert_eq!(with_fixed, expected.map(|it| format!("0 {it}")));
 }
+
+#[test]
+fn a_residues_whole_mass_is_taken_for_a_rare_shift() {
+    for (notation, expected) in [
+        ("Q[111.032]AK", ["[Xlink:BuUrBu[111]]-QAK", "[Gln->pyro-Glu]-QAK"]),
+        ("E[111.0320]AK", ["[Xlink:BuUrBu[111]]-EAK", "[Glu->pyro-Glu]-EAK"]),
+        ("Q[+111.032]AK", ["[Xlink:BuUrBu[111]]-QAK"; 2]),
+        ("AK[111.032]R", ["AK[Nmethylmaleimide]R"; 2]),
+    ] {
+        assert_eq!(readings(mgf(&format!("SEQ={notation}"))), expected);
+    }
+}
