@@ -28,6 +28,8 @@ pub(crate) struct Rulebook {
     pub merges_names: bool,
     /// Whether an unsigned mass is a residue with a usual modification sooner than a rare shift.
     pub prefers_usual_whole_mass: bool,
+    /// Whether XML is damaged, and not just cut off, if an unclosed tag has swallowed later elements.
+    pub refuses_runaway_markup: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
@@ -54,6 +56,7 @@ const ORIGINAL: Rulebook = Rulebook {
     keeps_listed_masses: false,
     merges_names: false,
     prefers_usual_whole_mass: false,
+    refuses_runaway_markup: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
@@ -73,6 +76,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     keeps_listed_masses: true,
     merges_names: true,
     prefers_usual_whole_mass: true,
+    refuses_runaway_markup: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,

@@ -21,7 +21,7 @@ const MAX_DEPTH: usize = 64;
 const MAX_NAME_BYTES: usize = 256;
 
 pub(crate) struct Elements<'a> {
-    reader: Reader<BufReader<Transcoded<Rationed<'a>>>>,
+    reader: Reader<BufReader<Tracked<'a>>>,
     buffer: Vec<u8>,
     depth: usize,
     has_root: bool,
@@ -44,7 +44,7 @@ impl<'a> Elements<'a> {
         let (book, input) = (lines.book, lines.into_input());
         let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false, book };
         // The parser insists on UTF-8, but many files are Latin-1.
-        let text = Transcoded::new(rationed);
+        let text = Tracked { text: Transcoded::new(rationed), offset: 0, last_end_tag: 0 };
         let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, text));
         reader.config_mut().expand_empty_elements = true;
         // Some converters leave the `&` of a file's path unescaped.
@@ -54,7 +54,7 @@ impl<'a> Elements<'a> {
 
     pub fn next(&mut self) -> Result<Step<'_>, Fault> {
         self.buffer.clear();
-        self.reader.get_mut().get_mut().input.allowance = MAX_EVENT_BYTES;
+        self.reader.get_mut().get_mut().text.input.allowance = MAX_EVENT_BYTES;
         match self.reader.read_event_into(&mut self.buffer) {
             Ok(Event::Start(start)) => {
                 self.depth += 1;
@@ -76,15 +76,20 @@ impl<'a> Elements<'a> {
             Ok(Event::Eof) => Err(Fault::CutOff),
             Ok(_) => Ok(Step::Other),
             Err(Error::Io(error)) => Err(Fault::from_io(&error)),
-            Err(Error::Syntax(_)) if self.reader.get_ref().get_ref().input.ended => {
-                Err(Fault::CutOff)
-            }
+            Err(Error::Syntax(_)) if is_cut_off(&self.reader) => Err(Fault::CutOff),
             Err(error) => {
                 let offset = self.reader.error_position();
                 Err(Fault::Xml(format!("{} (near byte {offset})", excerpt(error.to_string()))))
             }
         }
     }
+}
+
+/// A tag with an unbalanced quote runs to the end of the file too, but over other elements.
+fn is_cut_off(reader: &Reader<BufReader<Tracked<'_>>>) -> bool {
+    let Tracked { text, last_end_tag, .. } = reader.get_ref().get_ref();
+    let has_run_away = *last_end_tag > reader.error_position();
+    text.input.ended && !(has_run_away && text.input.book.refuses_runaway_markup)
 }
 
 impl Element<'_> {
@@ -132,6 +137,24 @@ impl Element<'_> {
 impl Closing<'_> {
     pub fn name(&self) -> &str {
         self.0.local_name().into_inner()
+    }
+}
+
+/// Notes where the last `</` is, counting bytes as the parser does.
+struct Tracked<'a> {
+    text: Transcoded<Rationed<'a>>,
+    offset: u64,
+    last_end_tag: u64,
+}
+
+impl Read for Tracked<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.text.read(buffer)?;
+        if let Some(place) = memchr::memmem::rfind(&buffer[..count], b"</") {
+            self.last_end_tag = self.offset + place as u64;
+        }
+        self.offset += count as u64;
+        Ok(count)
     }
 }
 

@@ -232,3 +232,14 @@ fn an_error_of_the_disk_in_the_first_pass_over_a_run_makes_no_row_an_orphan() {
     let run = table.annotate(FailingDisk::after(&scan(1), &scan(2)), "run.mgf");
     assert!(matches!(run, Err(FileError::Disk { .. })));
 }
+
+#[test]
+fn a_quote_that_is_lost_anywhere_in_xml_is_no_cut() {
+    for file in [&samples::mzml(), MZXML] {
+        for (place, _) in file.match_indices('"') {
+            let damaged = [&file[..place], &file[place + 1..]].concat();
+            let Ok(found) = Inspection::of(damaged.as_bytes(), "file") else { continue };
+            assert!(found.problems.iter().all(|it| !it.cut_off), "{place}: {:?}", found.problems);
+        }
+    }
+}

@@ -224,3 +224,15 @@ fn a_residues_whole_mass_is_taken_for_a_rare_shift() {
         assert_eq!(readings(mgf(&format!("SEQ={notation}"))), expected);
     }
 }
+
+#[test]
+fn a_tag_that_swallows_the_rest_of_a_run_is_a_cut() {
+    let run = crate::samples::mzml();
+    let quote = run.rfind("<spectrum ").unwrap() + "<spectrum ".len();
+    let damaged = [&run[..quote], "\"", &run[quote..]].concat();
+    let is_cut = [ReadingRules::Original, ReadingRules::Corrected].map(|rules| {
+        let reader = read_library_by(Cursor::new(&damaged), "file", rules);
+        reader.unwrap().last().unwrap().unwrap_err().cut_off
+    });
+    assert_eq!(is_cut, [true, false]);
+}
