@@ -1,6 +1,7 @@
 // Query spectra from MGF, mzML or pasted text. Files are streamed, so a large run costs only as
 // much as is read of it. An entry is either `{spectrum}` or `{problem}`; nothing is dropped unsaid.
 
+import { gunzip } from "./gzip.js";
 import { mzmlEntries } from "./mzml.js";
 import { chargesOf, massOf, onlyCharge, peaksOfLines } from "./numbers.js";
 
@@ -13,11 +14,7 @@ const COMMENT = /[#;!]|(?<!\S)\//;
 
 export async function* entriesOfFile(blob) {
   const [first, second] = new Uint8Array(await blob.slice(0, 2).arrayBuffer());
-  const open = () => {
-    const isGzip = first === 0x1f && second === 0x8b;
-    const bytes = blob.stream();
-    return chunksOf(isGzip ? bytes.pipeThrough(new DecompressionStream("gzip")) : bytes);
-  };
+  const open = () => chunksOf(first === 0x1f && second === 0x8b ? streamOf(gunzip(blob)) : blob.stream());
   const { value: start = "" } = await open().next();
   const entries = start.trimStart().startsWith("<") ? mzmlEntries(open()) : mgfEntries(open());
   for await (const { id, read } of entries) {
@@ -33,6 +30,16 @@ export function spectrumOfPeaks(text, precursor, charge) {
   const precursor_mz = massOf("The precursor m/z", precursor);
   const peaks = peaksOfLines(text.split("\n").filter((line) => line.trim()));
   return checked({ id: "Pasted peaks", precursor_mz, charge: onlyCharge(chargesOf(charge)), ...peaks });
+}
+
+function streamOf(chunks) {
+  return new ReadableStream({
+    async pull(controller) {
+      const { done, value } = await chunks.next();
+      if (done) controller.close();
+      else controller.enqueue(value);
+    },
+  });
 }
 
 async function* chunksOf(bytes) {

@@ -11,7 +11,7 @@ const WINDOW_TARGET = "MS:1000827";
 const CHARGE = "MS:1000041";
 const ARRAYS = { mz: "MS:1000514", intensity: "MS:1000515" };
 const UNCOMPRESSED = "MS:1000576";
-const ZLIB = ["MS:1000574", "MS:1002746", "MS:1002747", "MS:1002748"];
+const ZLIB = ["MS:1000574", "MS:1002746", "MS:1002747", "MS:1002748", "MS:1003088"];
 const plain = (Type) => (bytes) => Array.from(new Type(bytes.buffer), Number);
 // Numpress comes first, because such arrays name a width as well.
 const DECODERS = {
@@ -31,6 +31,7 @@ export async function* mzmlEntries(chunks) {
     text += chunk;
     let end = 0;
     for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
+      refuseRemains(text.slice(end, match.index));
       end = match.index + match[0].length;
       const element = parse(match[0]);
       const id = element.getAttribute("id");
@@ -42,11 +43,18 @@ export async function* mzmlEntries(chunks) {
     }
     text = text.slice(end);
     hasListEnded ||= text.includes("</spectrumList>");
+    if (hasListEnded) refuseRemains(text);
     if (hasListEnded && text.includes("</mzML>")) return;
     // Chromatograms may follow, and need not be kept.
     if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
   throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+}
+
+/** What lies between whole spectra must hold no half of one. */
+function refuseRemains(text) {
+  const place = text.search(/<\/spectrum>|<spectrum\s[^>]*[^/]>/);
+  if (place >= 0) throw new Error(`Malformed XML: a piece is missing near ${text.slice(place, place + 80)}`);
 }
 
 /** Where the file gives no level, a precursor tells. */

@@ -178,6 +178,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
 | F365 | [A blib's unknown modification was saved as a usual one near it](F365-blib-renames-an-unknown-modification.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
+| F367 | [Python and the web page read some mzML otherwise than the commands](F367-python-and-page-misread-mzml.md) |
 | F368 | [A first cysteine with +57.021 and -17.027 had two names](F368-pyro-carbamidomethyl-has-two-names.md) |
 | F370 | [After a restore, a new lab got another lab's id](F370-two-labs-get-one-id.md) |
 | F371 | [A used invitation gave a revoked key a new certificate](F371-used-invitation-certifies-revoked-key.md) |

@@ -6,7 +6,7 @@ import matchms
 import numpy
 import pytest
 from conftest import ODD_FILES, ODD_FOLDER, PATIENT, PEPTIDES, USI, spectrum_of
-from pyteomics import mgf
+from pyteomics import mgf, mzml
 
 import spectramesh
 
@@ -106,6 +106,11 @@ def test_an_odd_file_is_read_as_on_the_command_line(name):
     except spectramesh.SpectrumError:
         found = "unreadable"
     assert found == ODD_FILES[name]
+
+
+def test_the_terms_of_pyteomics_spectra_go_by_their_accessions():
+    with mzml.MzML(str(ODD_FOLDER / "renamed-terms.mzML"), use_index=False) as spectra:
+        assert list(spectramesh.spectra.entries_of(spectra)) == [spectramesh.Spectrum(500.25, [200.5], [10.0], 2, "a")]
 
 
 def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_queries):

@@ -80,11 +80,11 @@ def _spectrum(entry: _Entry) -> dict[str, Any]:
     fields = entry.fields
     # Mascot allows `PEPMASS=m/z intensity charge`. Further such lines are of co-isolated ions.
     precursors = [_COMMENT.split(value)[0].split() for value in fields.get("PEPMASS", [])]
-    precursors = [words for words in precursors if words and _number("PEPMASS", words[0])]
+    precursors = [words for words in precursors if words and number_in("PEPMASS", words[0])]
     precursor = precursors[0] if precursors else ["0"]
     in_peptide = re.findall(r"/([0-9]+)$", fields.get("SEQ", [""])[0])
-    stated = [_charges(" ".join(words)) for words in (fields.get("CHARGE", []), precursor[2:3], in_peptide)]
-    charges = next(filter(None, stated), None) or _charges("" if "CHARGE" in fields else entry.default_charge)
+    stated = [charges_in(" ".join(words)) for words in (fields.get("CHARGE", []), precursor[2:3], in_peptide)]
+    charges = next(filter(None, stated), None) or charges_in("" if "CHARGE" in fields else entry.default_charge)
     peaks = [peak for line in entry.peaks for peak in _peaks(line)]
     return {
         "id": next(filter(None, reversed(fields.get("TITLE", []))), None),
@@ -95,19 +95,19 @@ def _spectrum(entry: _Entry) -> dict[str, Any]:
     }
 
 
-def _number(name: str, text: str) -> float:
+def number_in(name: str, text: str) -> float:
     if not re.fullmatch(_NUMBER, text):
         raise ValueError(f'{name} must be a number, not "{text[:120]}"')
     return float(text)
 
 
-def _charges(text: str) -> list[int]:
+def charges_in(text: str) -> list[int]:
     """The charges in `2`, `2+`, `+2`, `2.0+` or `2+ and 3+`. Zero is no charge."""
     charges = []
     for word in re.split(r"[ \t,;/|]", text):
         if word.lower() in _NO_CHARGE:
             continue
-        value = _number("the charge", re.sub(r"[+-]$", "", word))
+        value = number_in("the charge", re.sub(r"[+-]$", "", word))
         if value < 0 or (value > 0 and word.endswith("-")):
             raise ValueError("its charge is negative")
         if not value.is_integer() or value > 255:

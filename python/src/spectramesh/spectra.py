@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import IO, Any, cast
 
-from . import mgf
+from . import mgf, mzml
 from .errors import SpectrumError
 
 MAX_PRECURSOR_MZ = 40_000
@@ -48,6 +48,12 @@ def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
         place += 1
 
 
+def _term(terms: Mapping[str, Any], accession: str, name: str) -> Any:
+    """pyteomics keys a term by whatever the file calls it, and keeps its accession on the key."""
+    keys = (key for key in terms if getattr(key, "accession", None) == accession)
+    return terms.get(next(keys, name))
+
+
 def _is_from_mzml(entry: Any) -> bool:
     return isinstance(entry, Mapping) and ("ms level" in entry or "defaultArrayLength" in entry)
 
@@ -57,8 +63,8 @@ def _is_ms2(entry: Any) -> bool:
     if not _is_from_mzml(entry):
         return True
     try:
-        return float(entry["ms level"]) == 2
-    except (KeyError, TypeError, ValueError):
+        return float(_term(entry, mzml.MS_LEVEL, "ms level")) == 2
+    except (TypeError, ValueError):
         return bool(entry.get("precursorList", {}).get("precursor"))
 
 
@@ -83,9 +89,9 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
             raise ValueError("its peaks are packed with numpress; pip install pynumpress")
         first = entry.get("precursorList", {}).get("precursor", [{}])[0]
         ion = first.get("selectedIonList", {}).get("selectedIon", [{}])[0]
-        target = first.get("isolationWindow", {}).get("isolation window target m/z")
-        name, charge = entry.get("id"), ion.get("charge state")
-        precursor = ion.get("selected ion m/z") or ion.get("m/z") or target
+        target = _term(first.get("isolationWindow", {}), mzml.WINDOW_TARGET, "isolation window target m/z")
+        name, charge = entry.get("id"), _term(ion, mzml.CHARGE, "charge state")
+        precursor = _term(ion, mzml.SELECTED_ION_MZ, "selected ion m/z") or _term(ion, mzml.OLD_MZ, "m/z") or target
         mz, intensity = entry.get("m/z array", []), entry.get("intensity array", [])
         if entry.get("defaultArrayLength") and len(mz) == 0:
             raise ValueError("its m/z array is missing or empty")
@@ -123,20 +129,8 @@ def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any] | ValueErr
             head = file.read(128 << 10).lstrip(b"\xef\xbb\xbf \t\r\n")
             file.seek(0)
             if head.startswith(b"<") and any(tag in head for tag in (b"<mzML", b"<indexedmzML", b":mzML ")):
-                yield from _mzml(file)
+                yield from mzml.entries(io.TextIOWrapper(file, "utf-8-sig", errors="replace"))
             else:
                 yield from mgf.entries(io.TextIOWrapper(file, "utf-8", errors="replace"))
         except Exception as fault:
             raise SpectrumError(f"{path} cannot be read to its end: {fault}") from fault
-
-
-def _mzml(file: IO[bytes]) -> Any:
-    from pyteomics import mzml
-
-    class Reader(mzml.MzML):  # type: ignore[misc]
-        def decode_data_array(self, source: str, compression_type: Any = None, dtype: Any = float) -> Any:
-            # Numpress yields doubles, which pyteomics would narrow to the array's declared width.
-            is_numpress = "numpress" in str(compression_type).lower()
-            return super().decode_data_array(source, compression_type, float if is_numpress else dtype)
-
-    return Reader(file, use_index=False)

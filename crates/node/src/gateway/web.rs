@@ -41,6 +41,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "download.js",
         "files.js",
         "gateway.js",
+        "gzip.js",
         "ions.js",
         "lookup.js",
         "mzml.js",
