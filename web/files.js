@@ -6,6 +6,7 @@ import { mzmlEntries } from "./mzml.js";
 import { chargesOf, massOf, onlyCharge, peaksOfLines } from "./numbers.js";
 
 const MAX_PRECURSOR_MZ = 40000;
+const MAX_ID_BYTES = 1024;
 /** Between entries prose is harmless, but these mean that an entry has lost its first line. */
 const DEBRIS = /^(\d|BEGIN IONS|END IONS)/i;
 /** Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak. */
@@ -19,7 +20,7 @@ export async function* entriesOfFile(blob) {
   const entries = start.trimStart().startsWith("<") ? mzmlEntries(open()) : mgfEntries(open());
   for await (const { id, read } of entries) {
     try {
-      yield { spectrum: checked({ id: id.slice(0, 250), ...(await read()) }) };
+      yield { spectrum: checked({ id: shortened(id), ...(await read()) }) };
     } catch (error) {
       yield { problem: `${id}: ${error.message}` };
     }
@@ -30,6 +31,10 @@ export function spectrumOfPeaks(text, precursor, charge) {
   const precursor_mz = massOf("The precursor m/z", precursor);
   const peaks = peaksOfLines(text.split("\n").filter((line) => line.trim()));
   return checked({ id: "Pasted peaks", precursor_mz, charge: onlyCharge(chargesOf(charge)), ...peaks });
+}
+
+function shortened(id) {
+  return id.slice(0, new TextEncoder().encodeInto(id, new Uint8Array(MAX_ID_BYTES)).read);
 }
 
 function streamOf(chunks) {

@@ -160,6 +160,16 @@ def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
     assert {name: reading(name) for name in ODD_FILES} == ODD_FILES
 
 
+def test_the_page_and_the_package_cut_an_id_where_the_command_line_does(page, mesh, tmp_path):
+    titles = ["a" * 1024, "a" * 1025, "a" + "µ" * 600]
+    path = tmp_path / "long.mgf"
+    path.write_text("".join(f"BEGIN IONS\nTITLE={title}\nPEPMASS=500\n200.1 5\nEND IONS\n" for title in titles), "utf-8")
+    expected = [result["id"] for result in mesh.json("search", path, "--deadline-ms", PATIENT)["results"]]
+    assert expected == ["a" * 1024, "a" * 1024, "a" + "µ" * 511]
+    assert [spectrum.id for spectrum in spectramesh.spectra.entries_of(path)] == expected
+    assert [entry["spectrum"]["id"] for entry in entries_on(page, path)] == expected
+
+
 def test_pasted_peaks_with_decimal_commas_are_refused(page):
     page.click("#paste summary")
     page.fill("#paste [name=precursor]", "500.25")

@@ -14,6 +14,7 @@ from . import mgf, mzml
 from .errors import SpectrumError
 
 MAX_PRECURSOR_MZ = 40_000
+MAX_ID_BYTES = 1024
 #: The least number that a 32-bit float rounds to infinity.
 INFINITE_INTENSITY = 2.0**128 - 2.0**103
 
@@ -104,7 +105,8 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
     mz, intensity = _finite(mz, math.inf), _finite(intensity, INFINITE_INTENSITY)
     if len(mz) != len(intensity):
         raise ValueError(f"it has {len(mz)} m/z values but {len(intensity)} intensities")
-    return Spectrum(float(precursor), mz, intensity, _charge(charge), str(name or unnamed)[:250])
+    label = str(name or unnamed).encode(errors="replace")[:MAX_ID_BYTES].decode(errors="ignore")
+    return Spectrum(float(precursor), mz, intensity, _charge(charge), label)
 
 
 def _finite(values: Any, infinite: float) -> list[float]:
