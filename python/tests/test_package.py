@@ -113,6 +113,13 @@ def test_the_terms_of_pyteomics_spectra_go_by_their_accessions():
         assert list(spectramesh.spectra.entries_of(spectra)) == [spectramesh.Spectrum(500.25, [200.5], [10.0], 2, "a")]
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+def test_an_id_in_mzml_keeps_its_letters(tmp_path, encoding):
+    path = tmp_path / "run.mzML"
+    path.write_text((ODD_FOLDER / "renamed-terms.mzML").read_text().replace('id="a"', 'id="1µg R&D"'), encoding)
+    assert [spectrum.id for spectrum in spectramesh.spectra.entries_of(path)] == ["1µg R&D"]
+
+
 def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_queries):
     for path, count in real_queries.items():
         answer = client.search(path, precursor_da=1, deadline_ms=PATIENT, skip_invalid=True)

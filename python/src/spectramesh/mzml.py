@@ -6,6 +6,7 @@ pyteomics' own reader goes by the names of terms, and ends at the first faulty s
 from __future__ import annotations
 
 import base64
+import codecs
 import re
 import struct
 import zlib
@@ -36,6 +37,16 @@ _BARE_AMPERSAND = re.compile(r"&(?!(?:amp|lt|gt|quot|apos|#[0-9]+|#x[0-9a-fA-F]+
 #: Accessions and their values.
 _Terms = list[tuple[str, str]]
 _Groups = dict[str, _Terms]
+
+#: The name of an error handler. What a file declares as its encoding is often untrue.
+ELSE_LATIN_1 = "spectramesh.latin-1"
+
+
+def _as_latin_1(error: Any) -> tuple[str, int]:
+    return error.object[error.start : error.end].decode("latin-1"), error.end
+
+
+codecs.register_error(ELSE_LATIN_1, _as_latin_1)
 
 
 def entries(text: IO[str]) -> Iterator[dict[str, Any] | ValueError]:

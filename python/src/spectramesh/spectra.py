@@ -131,7 +131,7 @@ def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any] | ValueErr
             head = file.read(128 << 10).lstrip(b"\xef\xbb\xbf \t\r\n")
             file.seek(0)
             if head.startswith(b"<") and any(tag in head for tag in (b"<mzML", b"<indexedmzML", b":mzML ")):
-                yield from mzml.entries(io.TextIOWrapper(file, "utf-8-sig", errors="replace"))
+                yield from mzml.entries(io.TextIOWrapper(file, "utf-8-sig", errors=mzml.ELSE_LATIN_1))
             else:
                 yield from mgf.entries(io.TextIOWrapper(file, "utf-8", errors="replace"))
         except Exception as fault:
