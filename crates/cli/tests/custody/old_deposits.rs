@@ -67,7 +67,10 @@ async fn a_lookup_counts_a_peptide_under_its_former_name_too() {
     const PAIR: &str = "[Ammonia-loss]-C[Carbamidomethyl]AK";
     let mut lab = Lab::of_nodes(1).await;
     let file = |title| {
-        format!("BEGIN IONS\nTITLE={title}\nPEPMASS=181.08\nCHARGE=2+\nSEQ={PAIR}\n200.1 5\nEND IONS\n").into_bytes()
+        format!(
+            "BEGIN IONS\nTITLE={title}\nPEPMASS=181.08\nCHARGE=2+\nSEQ={PAIR}\n200.1 5\nEND IONS\n"
+        )
+        .into_bytes()
     };
     let entries = original_entries().into_iter().map(|it| Entry { peptide: PAIR.into(), ..it });
     lab.reboot(LAB, |data| save_as_of_old(data, &file("old"), entries.collect()));
