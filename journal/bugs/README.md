@@ -190,6 +190,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
 | F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |
 | F392 | [A row for a scan that the run lacks went to the spectrum in that place](F392-place-stands-in-for-an-absent-scan.md) |
+| F383 | [After a leaf's clock had slipped, batches lacked its labs with nearly all their time left](F383-slipped-leaf-costs-healthy-labs.md) |
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
 | F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |
 | F412 | [`follow` never searched the end of a file that is above a lab's budget](F412-follow-starves-later-batches.md) |

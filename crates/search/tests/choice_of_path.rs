@@ -72,6 +72,13 @@ fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
     }
 }
 
+/// A clock on the first one's path has slipped.
+#[test]
+fn a_gateway_asks_the_twin_of_a_regional_that_is_out_of_time_too_early() {
+    let twins = [Outcome::Missing(Reason::Deadline), Outcome::Covered].map(|it| (blocking(0), it));
+    assert_eq!(missing_at_a_gateway(&twins), None);
+}
+
 /// The labs of a flooded mesh look stalled or overloaded, and must not get each batch twice.
 #[test]
 fn a_regional_that_leads_to_the_same_node_is_not_asked_again() {

@@ -1,12 +1,16 @@
 //! The life of a fan-out in a relay: it starts, merges replies, passes them up, and ends.
 
 use std::cmp::Reverse;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::fanout::Fanout;
 use super::tier::{Tier, Violation};
 use super::{Relay, RelayOutput};
-use crate::{ChildId, Outcome, Reply, Request};
+use crate::tuning::ms;
+use crate::{ChildId, Outcome, Reason, Reply, Request};
+
+/// A fan-out that is found expired for this long may have lost its time to a leap of the clock.
+const LONG_EXPIRED: Duration = ms(100);
 
 impl<T: Tier> Relay<T> {
     /// `id` must be higher than any before it.
@@ -59,6 +63,10 @@ impl<T: Tier> Relay<T> {
             } else if fanout.slots[place].stop_awaiting(child_id) {
                 child.complete(reply.id);
             }
+            // If a clock has slipped, the pong will show it.
+            if outcome == Outcome::Missing(Reason::Deadline) {
+                child.ping_with_next_frame(now);
+            }
             if outcome != Outcome::Covered {
                 failures.push((place, outcome));
             }
@@ -92,6 +100,10 @@ impl<T: Tier> Relay<T> {
     pub(super) fn advance(&mut self, id: u64, now: Instant) {
         let Some(fanout) = self.fanouts.get_mut(&id) else { return };
         fanout.time_out_slow_labs(now);
+        // The parent may then still have time for another path.
+        if now > fanout.expires + LONG_EXPIRED {
+            (0..fanout.slots.len()).for_each(|place| fanout.give_up(place, Reason::Deadline));
+        }
         if fanout.awaited == 0 || fanout.flush_at.is_some_and(|due| due <= now) {
             self.tier.before_results(&self.children, fanout);
             self.outputs
