@@ -10,6 +10,16 @@ HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended"}
 
 
+def sigterm_that_met(h, ask, own):
+    """Among the gateway's `own` faults, the SIGTERM of the process that the request had reached."""
+    first = min((fault for fault in own if fault.get("restarts")), key=lambda fault: fault["start"], default=None)
+    if first and first["kind"] == "term":
+        # Beside another fault, such as a pause, the client may have run out of patience or never have ended its handshake.
+        is_in_handshake = h.layout["gateways"][ask["gateway"]].startswith("https") and not ask["reused"] and "handshake" not in ask
+        was_waiting = ask.get("sent", NEVER) < first["start"] and ask["error"] != "silent" and not is_in_handshake
+        return first if was_waiting or own == [first] and ask.get("sent", ask["began"]) + 0.2 < first["start"] else None
+
+
 def on_time(h, ask):
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
     held = max(0, ask.get("handshake", 0) - HANDSHAKE)
@@ -29,8 +39,8 @@ def on_time(h, ask):
         if is_dropped and not any(fault.get("restarts") and gateway in fault["nodes"] for fault in h.faults(since, got)):
             yield "TIM-2", f"neither answered nor refused: {ask['error']}", got, (f"after {got - sent:.3f} s of {deadline}, with {ask['received']} bytes of {ask.get('length')}; "
                                                                                  f"the gateway was {[fault['kind'] for fault in own] or 'left alone'}")
-        elif is_dropped and [fault["kind"] for fault in own] == ["term"] and sent + 0.2 < own[0]["start"]:
-            yield "OPS-2", "a gateway dropped a request at SIGTERM", got, f"{ask['error']} {got - own[0]['start']:.2f} s after the signal, and {got - sent:.2f} s into a deadline of {deadline}"
+        elif is_dropped and (term := sigterm_that_met(h, ask, own)):
+            yield "OPS-2", "a gateway dropped a request at SIGTERM", got, f"{ask['error']} {got - term['start']:.2f} s after the signal, and {got - sent:.2f} s into a deadline of {deadline}"
         elif ask["status"] and (ask["status"] not in (429, 503, ask.get("expected")) or not is_problem(ask)):
             yield "TIM-3", f"{ask['status']} for a search", got, str(ask["body"])
         elif ask["status"] and not own and got > sent + deadline + 1 and not ask.get("reader"):
@@ -159,12 +169,13 @@ def owed(h, ask, tally):
         elif reason in ("unproven", "behind") and is_restored:
             tally["labs missing after a restore"] += 1  # "A restore may make answers partial" while the labs put their records back.
         elif not any(start <= got and sent <= end for start, end in h.unsure[lab, gateway]):
-            if reason in ("deadline", "overloaded") and not (is_ordinary and h.is_light(sent, got)):
+            is_early = reason == "deadline" and got - ask["began"] < deadline / 2  # No want of CPU makes time run out so soon.
+            if reason in ("deadline", "overloaded") and not is_early and not (is_ordinary and h.is_light(sent, got)):
                 tally["healthy labs missing for want of CPU"] += 1
                 continue
             promise = "FRE-3" if is_view_old else "LIV-3" if h.labs[lab] & hit else "LIV-2" if aggregators else "LIV-1"
             last = max((fault["end"] for fault in h.faults(sent - 60, got) if h.labs[lab] & set(fault["nodes"])), default=sent - 60)
-            yield promise, f"a healthy lab was {reason}", got, f"{lab} (of {len(h.labs[lab])} nodes), " + (
+            yield promise, f"a healthy lab was {reason}" + " with half of the time left" * is_early, got, f"{lab} (of {len(h.labs[lab])} nodes), " + (
                 f"{sent - last:.1f} s after its last fault" if last < sent else f"while only {sorted(h.labs[lab] & hit)} had faults") + f"; the batch took {got - sent:.2f} s"
 
 
