@@ -246,7 +246,7 @@ The two builds were not run side by side, and the stolen share explains the gap 
 ## 3c46edec
 
 **No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. The runs came one after the other, with 7 cores for their nodes and their folders in memory.
-Other testers used the machine's other cores. Small probes, and a second checker at idle priority, shared the clients' three cores during 7102 and 7103.
+Other tests used the machine's other cores. Small probes, and a second checker at idle priority, shared the clients' three cores during 7102 and 7103.
 
 | Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -262,15 +262,15 @@ Other testers used the machine's other cores. Small probes, and a second checker
 | LIV-2 | | 6 | | | A healthy lab was `stalled` after 0.25 s, while one leaf was partly cut off | F382, which is new. Two probes show that bug, and this spell is matched to it by how it looks |
 | FRE-3 | | | | 9 | Far labs that had just deposited were `deadline`, as the directory lost its power or came back | F234, by how it looks |
 | LIV-1 | | | | 1 | A lab that had just deposited was `deadline` in one batch, with no fault in force | Not traced. That WAN loses 0.1% of its segments |
-| ACC-6 | | | | 3 | A lab was ruled out, and so covered, for researchers whom it had blocked for 10 s | The promise's exception, which the check does not know. The lab blocked nobody when it was cut off from those gateways. The documents no longer state that exception, and should |
+| ACC-6 | | | | 3 | A lab was ruled out, and so covered, for researchers whom it had blocked for 10 s | [F435](bugs/F435-first-block-while-cut-off.md). The lab blocked nobody when it was cut off from those gateways. The frozen list excepts that, but the documents no longer did |
 
 The limits are far above the 466 of b9b7bcf, with little stolen, so that one probably came from the machine. F320 and F321 did not show.
 
 ### Stricter rules on the same records
 
 - **Every answer had every receipt and every confirmed removal from before it was asked for,** with no 10 s of grace, also with `stale_members`. No list lacked one from 10 s before, and no change of policy got 200 while a node was down.
-- **The check excused two new bugs.** In 7101, 276 batches that had been sent before a SIGTERM were closed unread (F381). Its rule wants SIGTERM to be the only fault.
-  In 7103, labs were `deadline` 5,352 times in answers that took under half their time, for 1.6 s after a frozen leaf woke (F383), and 360 times after other leaps of clocks. It put those down to want of CPU.
+- **The check excused two new bugs.** In 7101, 276 batches that had been sent before a SIGTERM were closed unread (F381). Its rule wanted SIGTERM to be the only fault.
+  In 7103, labs were `deadline` 5,352 times in answers that took under half their time, for 1.6 s after a frozen leaf woke (F383), and 360 times after other leaps of clocks. It put those down to want of CPU. Both rules have since been made stricter.
 - In 7105 a lab's count fell from one answer to a later one, for up to 21 s, around faults of the directory or its links. None fell below a receipt, and no promise forbids it.
 - Two uploads of one file at the same moment mostly both get 201, with the same number.
 - At 70% of the limit, 7101 refused up to half of the batches in some calms, while the nodes' cores were up to 26% idle. That was not traced.

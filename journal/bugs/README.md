@@ -15,6 +15,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F405 | [After a lost disk, an old upload can still be deposited a second time](F405-emptied-node-forgets-a-superseded-upload.md) |
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
+| F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 
 ## Shown to have no fix
 
