@@ -248,3 +248,56 @@ async fn another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipp
     let said = operator.await_text("watch.log", "b.mgf is left").await;
     assert_eq!(said.matches("2 of its matches contradict").count(), 2, "{said}");
 }
+
+/// One peak, at 200.0 with an intensity of 5.
+fn mzxml(scan: u32) -> String {
+    format!(
+        r#"<mzXML><scan num="{scan}" msLevel="2"><precursorMz precursorCharge="2">235.634
+        </precursorMz><peaks precision="32">Q0gAAECgAAA=</peaks></scan></mzXML>"#
+    )
+}
+
+#[tokio::test]
+async fn a_renamed_run_is_known_when_another_format_is_put_beside_it() {
+    let operator = Operator::of_labs(1).await;
+    for (name, scan) in [("kept", 1), ("withdrawn", 2)] {
+        put(&operator, &format!("{name}.mgf"), run(scan..scan + 1));
+        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1));
+    }
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "withdrawn.mgf: saved").await;
+    drop(watcher);
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+
+    let path = |name: &str| operator.path("new").join(name);
+    for name in ["kept.mgf", "kept.tsv", "withdrawn.mgf", "withdrawn.tsv"] {
+        fs::rename(path(name), path(&format!("2027_{name}"))).unwrap();
+    }
+    put(&operator, "2027_kept.mzXML", mzxml(1));
+    put(&operator, "2027_withdrawn.mzXML", mzxml(2));
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 z.mgf:1");
+}
+
+#[tokio::test]
+async fn a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "qc.mgf", run(1..2));
+    put(&operator, "qc.tsv", table(1..2));
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "qc.mgf: saved").await;
+    let path = |name: &str| operator.path("new").join(name);
+    for name in ["qc.mgf", "qc.tsv"] {
+        fs::remove_file(path(name)).unwrap();
+    }
+    put(&operator, "qc.mzXML", mzxml(2));
+    operator.await_text("first.out", "qc.mzXML is left").await;
+    drop(watcher);
+
+    fs::rename(path("qc.mzXML"), path("tuesday.mzXML")).unwrap();
+    put(&operator, "tuesday.tsv", table(2..3));
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "qc.mgf:1 tuesday.mzXML:1 z.mgf:1");
+}

@@ -115,6 +115,10 @@ fn has_ending(path: &Path, endings: &[&str]) -> bool {
     !name.starts_with('.') && endings.iter().any(|ending| name.ends_with(ending))
 }
 
+pub fn is_named_like_spectra(path: &Path) -> bool {
+    has_ending(path, &SPECTRA_ENDINGS)
+}
+
 pub fn is_named_like_a_table(path: &Path) -> bool {
     has_ending(path, &TABLE_ENDINGS) && !has_ending(path, &SPECTRA_ENDINGS)
 }

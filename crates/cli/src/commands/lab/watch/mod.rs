@@ -4,14 +4,15 @@
 //! After a restart it sends everything again, which adds nothing, but for runs that were withdrawn.
 
 mod agenda;
+mod copies;
 mod folder;
 mod pairing;
 mod sending;
 mod source;
 mod state;
 
-use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -22,10 +23,11 @@ use client::report::printable;
 use tokio::runtime::Runtime;
 
 use self::agenda::Agenda;
-use self::folder::{Content, Folder};
+use self::copies::Copies;
+use self::folder::Folder;
 use self::pairing::{Candidate, Step};
 use self::sending::{Failure, Outcome};
-use self::source::{Source, run_of};
+use self::source::run_of;
 use self::state::{Earlier, FILE_PREFIX, State};
 use crate::depositor::{LabChoice, Selection, describe};
 use crate::output::{say, warn};
@@ -110,21 +112,16 @@ impl Watcher {
     fn follow_plan(&mut self, folder: &Folder) -> bool {
         let plan = pairing::plan(&folder.files, &self.sources);
         let planned_at = Instant::now();
-        let planned_runs = HashSet::from_iter(plan.iter().filter_map(|step| match step {
-            Step::Deposit(candidate) => Some(run_of(&candidate.spectra)),
-            Step::Leave { .. } => None,
-        }));
+        let mut copies = Copies::in_folder(folder);
         for step in self.agenda.due(plan, planned_at) {
+            let noted = copies.note(&step, &mut self.state);
+            let noted = noted.inspect_err(|error| warn(format_args!("error: {error:#}")));
             let is_dealt_with = match &step {
                 Step::Leave { file, reason, .. } => {
-                    let noted = match folder.files[file].content {
-                        Content::Spectra(_) => self.note_if_copy(file, &planned_runs),
-                        _ => Ok(()),
-                    };
                     say(printable(&format!("{} is left: {reason}", file.display())));
-                    noted.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_ok()
+                    noted.is_ok()
                 }
-                Step::Deposit(candidate) => self.deposit(candidate),
+                Step::Deposit(candidate) => noted.is_ok() && self.deposit(candidate),
             };
             if !is_dealt_with {
                 self.agenda.postpone(step, Instant::now());
@@ -136,16 +133,6 @@ impl Watcher {
             }
         }
         true
-    }
-
-    /// A run that only waits for its table is not read, since there may be terabytes of those.
-    fn note_if_copy(&mut self, file: &Path, planned_runs: &HashSet<String>) -> anyhow::Result<()> {
-        let run = run_of(file);
-        self.state.reload()?;
-        if planned_runs.contains(&run) || self.state.knows_name(&run) {
-            self.state.note_copy(Source::of(file, None)?)?;
-        }
-        Ok(())
     }
 
     /// Says how it went, and returns whether the candidate is dealt with.

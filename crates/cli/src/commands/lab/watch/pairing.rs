@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use formats::{Format, Summary};
 
-use super::folder::{Content, File, Stamp, is_named_like_a_table, plain_name};
+use super::folder::{
+    Content, File, Stamp, is_named_like_a_table, is_named_like_spectra, plain_name,
+};
 use super::source::run_of;
 
 /// In order of preference, where a run is there in several.
@@ -53,6 +55,10 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
             Content::Spectra(_) => plan.deposit(path, None),
             Content::Other(reason) => plan.leave(path, reason.clone()),
+            // It may show that the run was deposited or withdrawn under another name.
+            Content::Unsettled if is_named_like_spectra(path) => {
+                runs.entry(run_of(path)).and_modify(|run| run.waits = true);
+            }
             Content::Unsettled | Content::Unreadable(_) => {
                 if let Content::Unreadable(reason) = &file.content {
                     plan.leave(path, reason.clone());
@@ -167,7 +173,6 @@ impl Plan<'_> {
         };
         let reason =
             format!("its run is taken from {} with {}", spectra.display(), table.display());
-        // The copies come first, so that they are remembered by the time the run is saved.
         copies.iter().for_each(|&(copy, _)| self.leave(copy, reason.clone()));
         self.deposit(spectra, Some(table));
         spare.iter().map(|&(path, _)| (path, reason.clone())).collect()
@@ -255,6 +260,21 @@ mod tests {
             "y.mzXML + results.sage.tsv",
         ];
         assert_eq!(plan_of(&files, &HashMap::new()), expected);
+    }
+
+    #[test]
+    fn a_run_waits_until_its_other_formats_have_settled() {
+        let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut folder = Folder::new(Duration::from_secs(10), Some(0.01));
+        let mut steps_at = |second, files: &[(&str, &str)]| {
+            for (name, text) in files {
+                std::fs::write(place.path().join(name), text).unwrap();
+            }
+            folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
+            plan(&folder.files, &HashMap::new()).len()
+        };
+        steps_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
+        assert_eq!([steps_at(10, &[("x.mgf", "BEGIN IONS\n")]), steps_at(20, &[])], [0, 2]);
     }
 
     #[test]

@@ -70,6 +70,11 @@ impl Source {
             && self.spectra.name != other.spectra.name
             && self.spectra.content != other.spectra.content
     }
+
+    pub fn has_table_of(&self, other: &Source) -> bool {
+        let tables = self.table.as_ref().zip(other.table.as_ref());
+        tables.is_some_and(|(ours, theirs)| ours.content == theirs.content)
+    }
 }
 
 impl FileDigests {

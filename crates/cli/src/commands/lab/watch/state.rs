@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::source::{Digest, Source, digest_of_name};
 
-/// Version 1 had no `sources`.
-const VERSION: u32 = 2;
+/// Version 1 had no `sources`, and version 2 no `side_by_side`.
+const VERSION: u32 = 3;
 /// Followed by the lab's name, it is the name of the file in the watched folder.
 pub const FILE_PREFIX: &str = ".spectramesh-watch-";
 
@@ -30,6 +30,9 @@ struct RunDigests {
     /// What each of those deposits was made of. A copy that was left is here under its own digest.
     #[serde(default)]
     sources: BTreeMap<Digest, BTreeSet<Source>>,
+    /// For a file's content, those that lay in the folder at the same time under its run's name.
+    #[serde(default)]
+    side_by_side: BTreeMap<Digest, BTreeSet<Digest>>,
     /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
     #[serde(default)]
     unanswered: BTreeMap<Digest, bool>,
@@ -72,12 +75,12 @@ impl State {
 
     /// Whether the run was ever sent as another deposit than this one.
     pub fn was_sent_otherwise(&self, run: &Source, deposit: &Digest) -> bool {
-        self.deposits_of(run).any(|sent| sent != deposit)
+        self.deposits_of(run).iter().any(|sent| *sent != deposit)
     }
 
     /// Whether any deposit of the run is known to be withdrawn.
     pub fn is_withdrawn(&self, run: &Source) -> bool {
-        self.deposits_of(run).any(|sent| self.contents.withdrawn.contains(sent))
+        self.deposits_of(run).iter().any(|sent| self.contents.withdrawn.contains(*sent))
     }
 
     /// How the lab has the run already, if that is not as this very `deposit`.
@@ -89,14 +92,11 @@ impl State {
         deposit: &Digest,
         list: &DepositList,
     ) -> Option<Earlier> {
-        let sent: BTreeSet<_> = self.deposits_of(run).collect();
+        let sent = self.deposits_of(run);
         let has_same_bytes = |earlier: &Digest| {
             self.contents.sent.get(&run.spectra.bytes).is_some_and(|all| all.contains(earlier))
         };
-        let sightings = Vec::from_iter(self.sightings_of(run));
-        let repeats = |source: &Source| {
-            run.repeats(source) || sightings.iter().any(|seen| seen.is_other_format_of(source))
-        };
+        let repeats = |source: &Source| run.repeats(source) || self.is_copy(run, source);
         let is_repeated = |earlier: &Digest| match self.contents.sources.get(earlier) {
             Some(sources) => sources.iter().any(repeats),
             None => has_same_bytes(earlier),
@@ -125,9 +125,16 @@ impl State {
         self.save()
     }
 
-    /// Only its name shows whose copy a file is, and that may change.
-    pub fn note_copy(&mut self, copy: Source) -> anyhow::Result<()> {
-        self.contents.sources.entry(copy.spectra.bytes.clone()).or_default().insert(copy);
+    /// Only their name shows that these files are one run, and that may change.
+    pub fn note_side_by_side(&mut self, files: &[Source]) -> anyhow::Result<()> {
+        for file in files {
+            let RunDigests { sources, side_by_side, .. } = &mut self.contents;
+            sources.entry(file.spectra.bytes.clone()).or_default().insert(file.clone());
+            let content = &file.spectra.content;
+            for other in files.iter().map(|it| &it.spectra.content).filter(|it| *it != content) {
+                side_by_side.entry(content.clone()).or_default().insert(other.clone());
+            }
+        }
         self.save()
     }
 
@@ -142,33 +149,62 @@ impl State {
         self.save()
     }
 
-    /// A file stays a part of each run whose name it has had.
-    fn deposits_of<'a>(&'a self, run: &'a Source) -> impl Iterator<Item = &'a Digest> {
-        let former_names = self.sightings_of(run).map(|seen| &seen.run);
-        let digests = run.identity().into_iter().chain(former_names);
-        digests.filter_map(|digest| self.contents.sent.get(digest)).flatten()
+    /// All that may be of this run: what was sent of any of its files or under any name that they
+    /// have had, and of any file that has had its present name.
+    fn deposits_of(&self, run: &Source) -> BTreeSet<&Digest> {
+        let files = self.files_of(run);
+        let mut digests = Vec::from_iter(run.identity());
+        for seen in self.sightings() {
+            if files.contains(&seen.spectra.content) {
+                digests.extend(seen.identity());
+            } else if seen.run == run.run {
+                digests.push(&seen.spectra.content);
+            }
+        }
+        digests.into_iter().filter_map(|digest| self.contents.sent.get(digest)).flatten().collect()
     }
 
-    /// The run's file under each name that it was seen with.
-    fn sightings_of<'a>(&'a self, run: &'a Source) -> impl Iterator<Item = &'a Source> {
-        let all = self.contents.sources.values().flatten();
-        all.filter(|seen| seen.spectra.content == run.spectra.content)
+    /// Whether the run is known to be `earlier` in another format. A former name alone does not
+    /// show that, since names are used again.
+    fn is_copy(&self, run: &Source, earlier: &Source) -> bool {
+        let sightings_of = |file: &Source| {
+            Vec::from_iter(self.sightings().filter(|it| it.spectra.content == file.spectra.content))
+        };
+        let (ours, theirs) = (sightings_of(run), sightings_of(earlier));
+        let ours = || ours.iter().copied().chain([run]);
+        // One has taken the place of the other, perhaps beside an old copy.
+        if ours().any(|our| theirs.iter().any(|their| our.spectra.name == their.spectra.name)) {
+            return false;
+        }
+        let lay_beside = run.spectra.content != earlier.spectra.content
+            && self.files_of(run).contains(&earlier.spectra.content);
+        let had_its_name = ours().any(|seen| seen.is_other_format_of(earlier));
+        lay_beside || (had_its_name && ours().any(|seen| seen.has_table_of(earlier)))
+    }
+
+    /// The content of the run's file, of those that lay beside it, of those beside them, and so on.
+    fn files_of<'a>(&'a self, run: &'a Source) -> BTreeSet<&'a Digest> {
+        let (mut files, mut next) = (BTreeSet::new(), vec![&run.spectra.content]);
+        while let Some(file) = next.pop() {
+            if files.insert(file) {
+                next.extend(self.contents.side_by_side.get(file).into_iter().flatten());
+            }
+        }
+        files
+    }
+
+    /// Each file under each name that it was read with.
+    fn sightings(&self) -> impl Iterator<Item = &Source> {
+        self.contents.sources.values().flatten()
     }
 
     /// Merges with the file, which may have been deleted or restored from a backup meanwhile.
     fn save(&mut self) -> anyhow::Result<()> {
         let path = self.path.display();
         let stored = self.read().with_context(|| format!("cannot read the state in {path}"))?;
-        for (run, deposits) in &stored.sent {
-            self.contents.sent.entry(run.clone()).or_default().extend(deposits.iter().cloned());
-        }
-        for (deposit, sources) in &stored.sources {
-            self.contents
-                .sources
-                .entry(deposit.clone())
-                .or_default()
-                .extend(sources.iter().cloned());
-        }
+        merge(&mut self.contents.sent, &stored.sent);
+        merge(&mut self.contents.sources, &stored.sources);
+        merge(&mut self.contents.side_by_side, &stored.side_by_side);
         for (deposit, &is_unanswered) in &stored.unanswered {
             self.contents.unanswered.entry(deposit.clone()).or_insert(is_unanswered);
         }
@@ -200,6 +236,15 @@ impl State {
             Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
             synced => Ok(synced?),
         }
+    }
+}
+
+fn merge<T: Ord + Clone>(
+    ours: &mut BTreeMap<Digest, BTreeSet<T>>,
+    stored: &BTreeMap<Digest, BTreeSet<T>>,
+) {
+    for (digest, values) in stored {
+        ours.entry(digest.clone()).or_default().extend(values.iter().cloned());
     }
 }
 
@@ -245,6 +290,26 @@ mod tests {
         assert_eq!([earlier(&first, "1"), earlier(&spare, "2")], [None, Some(Earlier::Unanswered)]);
         open().note_unanswered(&"1".into(), false).unwrap();
         assert_eq!(earlier(&spare, "2"), None, "it was refused");
+    }
+
+    #[test]
+    fn a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut state = State::open(folder.path().join("state")).unwrap();
+        let first = source("qc.mzML=monday qc.tsv=rows");
+        state.note_sending(&first, &"1".into()).unwrap();
+        for files in [
+            "qc.mzML=monday qc.mgf=copy",
+            "qc.mzML=tuesday qc.mgf=copy",
+            "z.mgf=copy z.mzXML=third",
+            "qc.mgf=alone",
+        ] {
+            state.note_side_by_side(&Vec::from_iter(files.split(' ').map(source))).unwrap();
+        }
+        let is_copy = |files| state.is_copy(&source(files), &first);
+        assert!(is_copy("y.mgf=copy") && is_copy("y.mzXML=third"));
+        assert!(!is_copy("qc.mzML=tuesday") && !is_copy("y.mzML=tuesday"));
+        assert!(is_copy("y.mgf=alone y.tsv=rows") && !is_copy("y.mgf=alone y.tsv=others"));
     }
 
     #[test]
