@@ -34,7 +34,8 @@ pub(crate) struct Rulebook {
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
     pub refuses_table_of_other_run: bool,
-    /// Whether XML and a run's URI may have letters such as `µ`. If not, XML gets a `?` for each of their bytes.
+    /// Whether XML, a run's URI and its name in a Latin-1 table may have letters such as `µ`.
+    /// If not, XML gets a `?` for each of their bytes.
     pub reads_beyond_ascii: bool,
     /// Whether Crux's `target_0` and `target_1` are known to be two runs.
     pub tells_crux_files_apart: bool,

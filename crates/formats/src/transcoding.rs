@@ -1,7 +1,18 @@
 //! Text as UTF-8, whether the file is that or Latin-1. What a file declares is often untrue.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io::{self, Read};
+
+/// For a text that is there whole.
+pub(crate) fn decode(text: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(text).map(Cow::Borrowed).unwrap_or_else(|_| {
+        let letters = text.utf8_chunks().flat_map(|chunk| {
+            chunk.valid().chars().chain(chunk.invalid().iter().copied().map(char::from))
+        });
+        letters.collect()
+    })
+}
 
 pub(crate) struct Transcoded<R> {
     pub input: R,

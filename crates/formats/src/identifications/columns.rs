@@ -75,6 +75,8 @@ pub(super) struct Columns {
     pub label: Option<usize>,
     pub proteins: Option<usize>,
     pub run: Option<usize>,
+    /// Crux's number for the run.
+    pub crux_file: Option<usize>,
 }
 
 /// `Q-Value`, `q_value` and `QValue` are one name.
@@ -141,6 +143,7 @@ impl Columns {
             label: one("label"),
             proteins: any(&PROTEINS),
             run: any(&RUN),
+            crux_file: one("fileidx"),
         })
     }
 }

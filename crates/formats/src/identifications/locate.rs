@@ -24,8 +24,8 @@ pub(super) enum Location {
     /// The entry of this index.
     Entry(u32),
     Absent,
-    /// An entry has its name or number, but another precursor or charge.
-    Contradicted,
+    /// The entry of this index has its name or number, but another precursor or charge.
+    Contradicted(u32),
     /// Several entries fit equally well.
     Ambiguous,
     /// It is absent, unless a number in a title is a scan after all.
@@ -73,7 +73,8 @@ pub(super) fn locate(
     let mut doubted_scans = HashSet::new();
     // For each row, whether its number as a doubtful scan and as a place would not mean the same spectrum.
     let mut is_torn = vec![false; rows.len()];
-    let mut is_contradicted = vec![false; rows.len()];
+    // For each row, the entry that contradicts it, and whether that has its very title.
+    let mut contradictions: Vec<Option<(bool, u32)>> = vec![None; rows.len()];
     for record in records {
         let name = record.numbered_name();
         let scan = record.stated_scan().or_else(|| match book.guess_scan {
@@ -98,7 +99,10 @@ pub(super) fn locate(
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
             let fit = fit(&rows[place], &record, &names, exact_precursors);
-            is_contradicted[place] |= fit.is_none_or(|fit| !fit.plausible);
+            if fit.is_none_or(|fit| !fit.plausible) {
+                let contradiction = (fit.is_some_and(|fit| fit.title), record.index);
+                contradictions[place] = contradictions[place].max(Some(contradiction));
+            }
             let Some(fit) = fit else { continue };
             is_torn[place] |= fit.ordinal && may_be_other_scan;
             scans_mislead |=
@@ -122,12 +126,13 @@ pub(super) fn locate(
     }
     let is_doubted =
         |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
-    let explain = |(place, location): (usize, Location)| match location {
-        Location::Absent if is_torn[place] || rows[place].references.iter().any(is_doubted) => {
-            Location::InDoubt
-        }
-        Location::Absent if is_contradicted[place] => Location::Contradicted,
-        location => location,
+    let is_in_doubt =
+        |place: usize| is_torn[place] || rows[place].references.iter().any(is_doubted);
+    let explain = |(place, location): (usize, Location)| match (location, contradictions[place]) {
+        (Location::Absent, Some((true, entry))) => Location::Contradicted(entry),
+        (Location::Absent, _) if is_in_doubt(place) => Location::InDoubt,
+        (Location::Absent, Some((false, entry))) => Location::Contradicted(entry),
+        _ => location,
     };
     keep_surest(&best).into_iter().enumerate().map(explain).collect()
 }

@@ -12,7 +12,7 @@ mod runs;
 mod table;
 mod tsv;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{Read, Seek};
 
 use spectra::ReadingRules;
@@ -140,7 +140,12 @@ impl Identifications {
             }
         }
         unlocated.reverse();
-        let contradicted = unlocated.iter().filter(|(_, at)| *at == Location::Contradicted).count();
+        // Each spectrum counts once, since a chimeric search gives it other precursors' matches too.
+        let contradicting = unlocated.iter().filter_map(|(_, location)| match location {
+            Location::Contradicted(index) if !located.contains_key(index) => Some(*index),
+            _ => None,
+        });
+        let contradicted = HashSet::<u32>::from_iter(contradicting).len();
         let records = Records::open_in(None, run, run_name, book)?;
         Ok(AnnotatedRun {
             records,

@@ -1,5 +1,6 @@
 //! Reading the rows of an mzTab, TSV or Percolator input (PIN) file.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use super::Stop;
@@ -15,6 +16,7 @@ use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
+use crate::transcoding::decode;
 
 pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> {
     let mut reader = TableReader {
@@ -53,8 +55,11 @@ struct TableReader<'a> {
 
 impl TableReader<'_> {
     fn read(&mut self, line: &Line<'_>) -> Result<(), String> {
-        let text = String::from_utf8_lossy(line.untrimmed);
-        let cells: Vec<&str> = text.split('\t').map(|cell| cell.trim().trim_matches('"')).collect();
+        let text = match self.table.book.reads_beyond_ascii {
+            true => decode(line.untrimmed),
+            false => String::from_utf8_lossy(line.untrimmed),
+        };
+        let cells = cells_of(&text);
         match (cells[0].trim_start_matches('\u{feff}'), self.columns.is_some()) {
             ("MTD" | "COM", false) => self.read_metadata(&cells)?,
             ("PSH", false) => self.read_header(&cells)?,
@@ -109,23 +114,29 @@ impl TableReader<'_> {
             return Err(Fault::EndMayBeCut.to_string());
         }
         let row = Row { cells, columns, book: self.table.book };
-        let (run, spectrum, references) = match row.pin_id() {
-            Some(id) => (run_path(&id.run), format!("index={}", id.position), id.references()),
+        let run = match row.pin_id() {
+            Some(id) => run_path(&id.run),
+            None => row.spectrum(&self.run_locations).0.unwrap_or_else(|| self.only_run.clone()),
+        };
+        // A title must lose the same letters here as it does in the run's file.
+        let lossy = String::from_utf8_lossy(line.untrimmed);
+        let lossy_cells = matches!(lossy, Cow::Owned(_)).then(|| cells_of(&lossy));
+        let row = Row { cells: lossy_cells.as_deref().unwrap_or(cells), ..row };
+        let (spectrum, references) = match row.pin_id() {
+            Some(id) => (format!("index={}", id.position), id.references()),
             None => {
-                let (run, spectrum) = row.spectrum(&self.run_locations);
-                let run = run.unwrap_or_else(|| self.only_run.clone());
-                let (spectrum, references) = row.references(spectrum);
-                (run, spectrum.to_owned(), references)
+                let (spectrum, references) = row.references(row.spectrum(&self.run_locations).1);
+                (spectrum.to_owned(), references)
             }
         };
         if run.is_empty()
             && self.table.book.tells_crux_files_apart
-            && let Some(file) = row.percolator_id().and_then(|id| id.crux_file)
+            && let Some((file, label)) = row.crux_file()
             && let Some(other) = self.crux_file.replace(file).filter(|other| *other != file)
         {
             return Err(format!(
-                "the table has several runs, which Crux calls only target_{other} and \
-                 target_{file}; split it by that number, or name the runs in a column called file"
+                "the table has several runs, which Crux calls only {label}{other} and \
+                 {label}{file}; split it by that number, or name the runs in a column called file"
             ));
         }
         self.table.add_run(&run)?;
@@ -171,6 +182,10 @@ impl TableReader<'_> {
             }
         }
     }
+}
+
+fn cells_of(line: &str) -> Vec<&str> {
+    line.split('\t').map(|cell| cell.trim().trim_matches('"')).collect()
 }
 
 struct Row<'a> {
@@ -243,6 +258,13 @@ impl<'a> Row<'a> {
     fn percolator_id(&self) -> Option<PercolatorId<'a>> {
         PercolatorId::parse(self.cell(self.columns.percolator_id)?)
             .filter(|_| self.pin_id().is_none())
+    }
+
+    /// Crux's number for the run, and what the table calls it.
+    fn crux_file(&self) -> Option<(u32, &'static str)> {
+        let in_column = self.cell(self.columns.crux_file).and_then(|cell| cell.parse().ok());
+        let in_id = || Some((self.percolator_id()?.crux_file?, "target_"));
+        in_column.map(|file| (file, "file_idx ")).or_else(in_id)
     }
 
     /// Percolator's results have ranked the matches anew, but keep the engine's ids.

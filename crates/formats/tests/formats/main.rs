@@ -7,6 +7,7 @@ mod counting;
 mod damage;
 mod dated_titles;
 mod engines;
+mod foreign_tables;
 mod identifications;
 mod invariants;
 mod libraries;

@@ -57,3 +57,23 @@ fn runs_that_crux_only_numbers_are_not_taken_for_one() {
     let named = "file\tPSMId\tpeptide\na\ttarget_0_5_2_1\tAAK\nb\ttarget_1_5_2_1\tEEK\n";
     assert_eq!(peptides(named, "b.mgf", Corrected), "EEK");
 }
+
+#[test]
+fn crux_may_number_its_runs_in_a_column() {
+    let table = "file_idx\tscan\tsequence\n0\t4\tAAK\n1\t5\tEEK\n";
+    assert!(peptides(table, "first.mgf", Corrected).contains("only file_idx 0 and file_idx 1"));
+    assert_eq!(peptides(table, "first.mgf", Original), "EEK");
+    assert_eq!(peptides(table.replace("\n0", "\n1"), "second.mgf", Corrected), "EEK");
+}
+
+#[test]
+fn a_latin_1_table_keeps_its_runs_apart_and_still_finds_its_titles() {
+    let table = b"file\tscan\tpeptide\n\xc4l.raw\t4\tAAK\n\xd6l.raw\t5\tEEK\n";
+    assert_eq!(["Äl.mgf", "Öl.mgf"].map(|run| peptides(table, run, Corrected)), ["", "EEK"]);
+    assert_eq!(peptides(table, "Äl.mgf", Original), "EEK");
+
+    let run = Cursor::new(b"BEGIN IONS\nTITLE=\xd6l\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
+    let table = Identifications::read(&b"title\tpeptide\n\xd6l\tEEK\n"[..], "table", None);
+    let items = table.unwrap().annotate(run, "run.mgf").unwrap().with_rules(any_mass());
+    assert_eq!(items.flatten().count(), 1);
+}
