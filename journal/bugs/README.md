@@ -198,3 +198,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F425 | [A residue's whole mass was taken for a rare modification](F425-whole-mass-taken-for-a-rare-shift.md) |
 | F426 | [An mzML that was damaged in the middle counted as cut off](F426-damaged-xml-counts-as-cut-off.md) |
 | F427 | [Python and the web page cut ids at 250 characters](F427-ids-cut-at-250-characters.md) |
+| F430 | [`lab watch` revived a withdrawn run that was renamed and got another format](F430-renamed-run-in-another-format.md) |
+| F431 | [`lab watch` took a new run for the copy of an old one whose name it once had](F431-new-run-taken-for-a-copy.md) |
+| F432 | [Crux's column `file_idx` was ignored, and its runs were taken for one](F432-crux-file-idx.md) |
+| F433 | [A Latin-1 table made one run of two](F433-latin-1-table-merges-runs.md) |
+| F434 | [Titles that end in a doubtful number let another run's table pass](F434-doubtful-titles-hide-a-foreign-table.md) |
+| F440 | [A chimeric search's own table was refused as another run's](F440-chimeric-table-is-refused.md) |
