@@ -39,4 +39,4 @@ A lab is still given up if one leaf is deaf and the lab is also silent towards t
 
 By reading: the verdict of the last child that is awaited still takes the ordinary path, so no batch waits for nobody. Waiting longer can only add a lab to an answer. The probe passes.
 
-A lab that the twin sheds is still called `stalled` on one leaf's word, which is [F334](F334-overloaded-lab-is-called-stalled.md).
+An overloaded lab was still called `stalled` on one leaf's word, which was [F334](F334-overloaded-lab-is-called-stalled.md).

@@ -101,6 +101,7 @@ impl Aggregator {
             Down::PingLabs { labs, at_once } => {
                 parent.outbox.push(self.labs.ping_labs(&labs, at_once, now));
             }
+            Down::CheckLab(lab) => self.labs.check_lab(lab, now),
             Down::ClockSlipped => parent.queue_delay = QueueDelay::default(),
             Down::PeaksFetch(number, fetch) => self.fetch_peaks(id, number, fetch, now),
             Down::CatchUpHint(hint) => {
@@ -193,6 +194,10 @@ impl Aggregator {
             }
             RelayOutput::Ended(fanout) => {
                 self.parents.get_mut(&self.origins.remove(&fanout)?)?.fanouts -= 1;
+                return None;
+            }
+            RelayOutput::Silent(lab) => {
+                self.parents.values_mut().for_each(|parent| parent.outbox.push(Up::Silent(lab)));
                 return None;
             }
             RelayOutput::RoutesChanged => {

@@ -93,3 +93,9 @@ fn a_lab_that_is_stalled_at_one_leaf_and_late_at_the_other_is_not_waited_for() {
     let (late, stalled) = (Outcome::Late, Outcome::Missing(Reason::Stalled));
     assert_eq!(passed_up(&[(0, late), (1, late), (0, stalled)]), [late, stalled]);
 }
+
+#[test]
+fn a_lab_that_is_stalled_at_one_leaf_and_shed_at_the_other_is_overloaded() {
+    let [stalled, shed] = [Reason::Stalled, Reason::Overloaded].map(Outcome::Missing);
+    assert_eq!(passed_up(&[(0, Outcome::Late), (1, shed), (0, stalled)]), [Outcome::Late, shed]);
+}

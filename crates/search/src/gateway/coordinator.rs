@@ -229,7 +229,7 @@ impl Coordinator {
                 self.pending_batches.entry(id).and_modify(|batch| batch.merge(reply, heard));
                 self.advance(id, now);
             }
-            RelayOutput::Ended(_) | RelayOutput::RoutesChanged => {}
+            RelayOutput::Ended(_) | RelayOutput::RoutesChanged | RelayOutput::Silent(_) => {}
         }
     }
 

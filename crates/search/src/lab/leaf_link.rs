@@ -98,7 +98,7 @@ impl LeafLink {
                 Down::CatchUpHint(catch_up_hint) if catch_up_hint.lab == self.lab => {
                     actions.catch_up_hint = Some(catch_up_hint);
                 }
-                Down::CatchUpHint(_) | Down::PingLabs { .. } => {}
+                Down::CatchUpHint(_) | Down::PingLabs { .. } | Down::CheckLab(_) => {}
                 Down::Shed(counts) => actions.shed = counts,
                 Down::Cancel(id) => {
                     self.held.cancel(id);

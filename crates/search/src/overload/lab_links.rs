@@ -18,6 +18,8 @@ pub(crate) struct LabLinks {
     pub late: Vec<LabId>,
     /// How late each lab's pongs were, and when it said so.
     lags: FxHashMap<LabId, (Duration, Instant)>,
+    /// When it last called each of these slow labs silent.
+    silent: FxHashMap<LabId, Instant>,
     /// The labs of the latest comparison.
     pub compared: Vec<LabId>,
     pub state: State,
@@ -49,6 +51,15 @@ impl LabLinks {
     pub fn handle_lags(&mut self, lags: Vec<(LabId, u32)>, now: Instant) {
         self.lags.retain(|_, (_, said)| now - *said < FRESH_FOR);
         self.lags.extend(lags.into_iter().map(|(lab, lag)| (lab, (ms(lag.into()), now))));
+    }
+
+    pub fn handle_silent(&mut self, lab: LabId, now: Instant) {
+        self.silent.retain(|_, said| now - *said < FRESH_FOR);
+        self.silent.insert(lab, now);
+    }
+
+    pub fn is_silent(&self, lab: LabId, now: Instant) -> bool {
+        self.silent.get(&lab).is_some_and(|said| now - *said < FRESH_FOR)
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {

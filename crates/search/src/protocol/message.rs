@@ -39,6 +39,8 @@ pub enum Down {
         /// Otherwise each ping waits for a frame that leaves anyway.
         at_once: bool,
     },
+    /// To a leaf: ping this lab, and put it on probation unless it answers.
+    CheckLab(LabId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub enum Up {
     LateLinks(Vec<LabId>),
     /// By how many milliseconds these labs' latest pongs were late.
     LinkLags(Vec<(LabId, u32)>),
+    /// From a leaf, again and again: this slow lab would be overdue if it were not slow.
+    Silent(LabId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 20;
+const VERSION: u8 = 21;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -65,6 +65,7 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     Shed(ShedCounts),
     ClockSlipped,
     PingLabs(Vec<LabId>, bool),
+    CheckLab(LabId),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -101,6 +102,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Shed(counts) => WireDown::Shed(*counts),
             Down::ClockSlipped => WireDown::ClockSlipped,
             Down::PingLabs { labs, at_once } => WireDown::PingLabs(labs.clone(), *at_once),
+            Down::CheckLab(lab) => WireDown::CheckLab(*lab),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -141,6 +143,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::Cancel(id) => Down::Cancel(id),
             WireDown::Shed(counts) => Down::Shed(counts),
             WireDown::ClockSlipped => Down::ClockSlipped,
+            WireDown::CheckLab(lab) => Down::CheckLab(lab),
             WireDown::PingLabs(labs, at_once) => Down::PingLabs { labs, at_once },
         });
     }

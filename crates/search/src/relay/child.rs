@@ -57,6 +57,8 @@ pub(crate) struct Child<Link> {
     pub excused_silence: Option<(Instant, Instant)>,
     /// Without that excuse it would be on probation.
     pub is_excused_from_probation: bool,
+    /// When this node last told its parents that the excuse is being used.
+    pub reported_silent: Option<Instant>,
     pub routes: Vec<Route>,
     pub routes_version: u64,
     outbox: Vec<Down>,
@@ -88,6 +90,7 @@ impl<Link> Child<Link> {
             extra_patience: Duration::ZERO,
             excused_silence: None,
             is_excused_from_probation: false,
+            reported_silent: None,
             routes: Vec::new(),
             routes_version: 0,
             outbox: Vec::new(),
@@ -260,10 +263,15 @@ impl<Link> Child<Link> {
         })
     }
 
+    /// For how long it has been silent, if it is excused for being slow.
+    pub fn silence_excused(&self, now: Instant) -> Duration {
+        let since = self.excused_silence.map_or(now, |(since, _)| since + self.extra_patience);
+        now.saturating_duration_since(since)
+    }
+
     /// What its health would be by now, if it were not excused for being slow.
     pub fn health_unexcused(&self, now: Instant, tuning: &Tuning) -> Health {
-        let Some((since, _)) = self.excused_silence else { return Health::Live };
-        let silence = now.saturating_duration_since(since + self.extra_patience);
+        let silence = self.silence_excused(now);
         if silence > ms(tuning.stalled_ms) + self.round_trip() {
             Health::Stalled
         } else if silence > ms(tuning.hedge_after_ms) + self.round_trip() / 4 {
@@ -278,13 +286,24 @@ impl<Link> Child<Link> {
         if self.due(tuning).is_none_or(|due| now < due) {
             return false;
         }
-        (self.next_ping, self.send_at) = (now, Some(now));
         let before = self.health;
+        self.worsen(now, tuning);
+        self.health != before
+    }
+
+    /// It is overdue on another link. If it owes anything here, it is being watched already.
+    pub fn suspect(&mut self, now: Instant, tuning: &Tuning) {
+        if self.health == Health::Live && self.outstanding.is_empty() {
+            self.worsen(now, tuning);
+        }
+    }
+
+    fn worsen(&mut self, now: Instant, tuning: &Tuning) {
+        (self.next_ping, self.send_at) = (now, Some(now));
         let grace = ms(tuning.stalled_ms.saturating_sub(tuning.hedge_after_ms)) + self.round_trip();
-        (self.health, self.review_at) = match before {
+        (self.health, self.review_at) = match self.health {
             Health::Live => (Health::Suspect, now + grace),
             Health::Suspect | Health::Stalled => (Health::Stalled, now + PROBATION_PING),
         };
-        self.health != before
     }
 }

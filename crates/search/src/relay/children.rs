@@ -129,6 +129,12 @@ impl<Link> Children<Link> {
         rated.min().map(|(cost, _, id)| (id, cost < SUSPECT_COST))
     }
 
+    /// The children that answer, and behind which `lab` is up.
+    pub fn offering(&self, lab: LabId) -> impl Iterator<Item = ChildId> {
+        let up = self.paths.get(&lab).into_iter().flatten().filter(|path| path.cost < Route::DOWN);
+        up.map(|path| path.child).filter(|id| self.by_id[id].health == Health::Live)
+    }
+
     /// Whether only the lab itself can say if it allows the search. One that has not been heard of
     /// since this node started may block anyone.
     pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {

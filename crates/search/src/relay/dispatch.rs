@@ -54,10 +54,12 @@ impl<T: Tier> Dispatcher<'_, T> {
         let shed = self.tier.send(self.children, fanout, plan, self.now);
         self.retry(fanout, &shed, SecondTry::OtherNode);
         for place in shed {
-            let slot = &fanout.slots[place];
+            let slot = &mut fanout.slots[place];
+            let shed_for = slot.tries.iter().filter(|(_, is_awaited)| !is_awaited);
+            let mut nodes = shed_for.filter_map(|(id, _)| self.children.by_id.get(id));
+            let is_silent = nodes.all(|node| node.is_excused_from_probation);
+            slot.was_shed |= !is_silent;
             if !slot.awaits_any() {
-                let mut nodes = slot.tries.iter().filter_map(|(id, _)| self.children.by_id.get(id));
-                let is_silent = nodes.all(|node| node.is_excused_from_probation);
                 let reason = if is_silent { Reason::SlowAndStalled } else { Reason::Overloaded };
                 fanout.give_up(place, reason);
             }

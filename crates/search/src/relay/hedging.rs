@@ -51,6 +51,15 @@ impl<T: Tier> Relay<T> {
                     fanout.record(place, Outcome::Late);
                 }
                 Outcome::Missing(reason) if is_hoped_for && !reason.is_final() => {}
+                Outcome::Missing(Reason::SlowAndStalled)
+                    if dispatch.tier.doubts_silence(
+                        dispatch.children,
+                        &fanout.slots[place],
+                        now,
+                    ) =>
+                {
+                    fanout.give_up(place, Reason::Overloaded);
+                }
                 Outcome::Missing(Reason::Unreachable) => {
                     let lab = fanout.slots[place].target.lab;
                     fanout.give_up(place, T::without_path(dispatch.children, lab));
@@ -78,6 +87,7 @@ impl<T: Tier> Relay<T> {
             if let Some(child) = self.children.by_id.get_mut(&id) {
                 child.is_excused_from_probation = health == Health::Stalled;
             }
+            self.report_silence(id, now);
             self.hedge(id, NEVER_SHED, now);
             self.stop_waiting(
                 id,

@@ -58,6 +58,7 @@ impl<T: Tier> Relay<T> {
         fanout.hurry_if_ahead(&reply, now);
         let mut failures = Vec::new();
         for (&(_, outcome), &place) in reply.outcomes.iter().zip(&places) {
+            fanout.slots[place].was_shed |= outcome == Outcome::Missing(Reason::Overloaded);
             if outcome == Outcome::Late {
                 fanout.slots[place].note_late_at(child_id);
             } else if fanout.slots[place].stop_awaiting(child_id) {

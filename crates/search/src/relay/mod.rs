@@ -10,6 +10,7 @@ pub(crate) mod fanout;
 mod fetches;
 mod hedging;
 mod merging;
+mod second_opinion;
 pub(crate) mod slow_links;
 pub(crate) mod tier;
 pub(crate) mod upper_tier;
@@ -19,6 +20,7 @@ use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use spectra::LabId;
 
 use self::child::{Child, Health};
 use self::children::Children;
@@ -47,6 +49,8 @@ pub(crate) enum RelayOutput {
     Ended(u64),
     Peaks(u64, PeaksReply),
     RoutesChanged,
+    /// This slow lab is overdue, which the parents should know.
+    Silent(LabId),
 }
 
 pub(crate) struct Relay<T: Tier> {
@@ -110,7 +114,7 @@ impl<T: Tier> Relay<T> {
     fn hear(&mut self, id: ChildId, message: Up, now: Instant) -> Result<(), Violation> {
         let Some(child) = self.children.get_mut(id) else { return Ok(()) };
         // A child that hears nothing from here still sends these, so they lift no suspicion.
-        let is_unasked = matches!(message, Up::Routes { .. } | Up::Outline { .. });
+        let is_unasked = matches!(message, Up::Routes { .. } | Up::Outline { .. } | Up::Silent(_));
         if !is_unasked && child.health == Health::Stalled {
             self.outputs.push(RelayOutput::RoutesChanged);
         }
@@ -140,6 +144,10 @@ impl<T: Tier> Relay<T> {
                 child.routes_version = version;
                 self.children.set_routes(id, routes);
                 self.outputs.push(RelayOutput::RoutesChanged);
+            }
+            Up::Silent(lab) => {
+                self.tier.handle_other(&mut child.link, message, now)?;
+                self.ask_others_to_check(id, lab, now);
             }
             Up::Outline { .. } | Up::Backlog(_) | Up::LateLinks(_) | Up::LinkLags(_) => {
                 self.tier.handle_other(&mut child.link, message, now)?

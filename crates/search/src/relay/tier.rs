@@ -6,7 +6,7 @@ use spectra::LabId;
 
 use super::child::Child;
 use super::children::Children;
-use super::fanout::Fanout;
+use super::fanout::{Fanout, Slot};
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, Outcome, Reason, Reply, Route, Up};
 
@@ -64,6 +64,11 @@ pub(crate) trait Tier {
     /// Why a lab is missing that none of the children who answer can reach.
     fn without_path(children: &Children<Self::Link>, lab: LabId) -> Reason {
         if children.has_silent_path(lab) { Self::SILENCE } else { Reason::Unreachable }
+    }
+
+    /// Whether one child's word that the slot's slow lab is silent may well be that child's fault.
+    fn doubts_silence(&self, _: &Children<Self::Link>, _: &Slot, _now: Instant) -> bool {
+        false
     }
 
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry>;

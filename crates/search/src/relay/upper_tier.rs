@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::child::Health;
 use super::children::Children;
-use super::fanout::Fanout;
+use super::fanout::{Fanout, Slot};
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
 use crate::overload::backlog::{FULL_AT, LAGGING_FULL_AT};
 use crate::overload::lag::AggregatorLoad;
@@ -62,6 +62,11 @@ impl Tier for UpperTier {
         Vec::new()
     }
 
+    /// A gateway hears only what a regional has checked.
+    fn doubts_silence(&self, leaves: &Children<AggregatorLoad>, slot: &Slot, now: Instant) -> bool {
+        *self == UpperTier::Regional && leaves.is_heard_elsewhere(slot, now)
+    }
+
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
         use Reason::{Behind, Damaged, Overloaded, SlowAndStalled, Stalled, Unproven};
         let is_of_one_node = matches!(
@@ -102,6 +107,7 @@ impl Tier for UpperTier {
             Up::Backlog(backlog) => load.handle_backlog(backlog),
             Up::LateLinks(labs) if labs.len() <= MAX_LABS => load.links.handle_late(labs),
             Up::LinkLags(lags) if lags.len() <= MAX_LABS => load.links.handle_lags(lags, now),
+            Up::Silent(lab) => load.links.handle_silent(lab, now),
             _ => return Err(Violation),
         }
         Ok(())

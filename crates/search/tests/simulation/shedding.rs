@@ -229,6 +229,19 @@ fn a_slow_lab_that_stops_is_called_stalled_as_soon_as_any_other_lab() {
 }
 
 #[test]
+fn a_slow_lab_that_one_leaf_stops_hearing_is_not_called_stalled() {
+    let mut federation = Federation::new();
+    federation.set_core(0..1, SLOW_CORE);
+    federation.offer(ms(5000), 0.0);
+    federation.mesh.deafen(federation.leaves[0][0], federation.nodes[0], ms(60_000));
+    let sent = federation.offer(ms(5000), 0.0);
+    federation.mesh.run_for(ms(1000));
+    let missing =
+        sent.iter().flat_map(|(_, it)| federation.mesh.answers[&it.id].1.missing.values());
+    assert_eq!(missing.filter(|reason| reason.to_string() == "stalled").count(), 0);
+}
+
+#[test]
 fn a_slow_lab_sheds_the_greedy_researchers_batches_first() {
     let mut federation = Federation::new();
     federation.set_core(0..3, SLOW_CORE / 2);

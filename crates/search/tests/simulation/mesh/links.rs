@@ -23,6 +23,12 @@ pub struct Link {
 }
 
 impl Mesh {
+    /// Holds up all that `child` says to `parent`.
+    pub fn deafen(&mut self, parent: NodeId, child: NodeId, duration: Duration) {
+        let links = self.links.iter_mut().filter(|it| (it.parent, it.child) == (parent, child));
+        links.for_each(|link| link.busy_until[1] = self.now + duration);
+    }
+
     pub(super) fn send(&mut self, link: usize, upward: bool, frame: Bytes) {
         if self.links[link].is_open {
             self.carry(link, upward, Event::Frame { link, upward, frame });
