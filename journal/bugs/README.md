@@ -189,6 +189,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F374 | [`up` never resumed once one of its gateways was revoked](F374-up-waits-for-a-revoked-gateway.md) |
 | F380 | [A gateway dropped its longer batches 2 s after SIGTERM](F380-sigterm-drops-long-batches.md) |
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
+| F382 | [A leaf that lost its labs cost batches those labs, although its twin was sound](F382-cut-leaf-uses-up-the-hedges.md) |
 | F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |
 | F392 | [A row for a scan that the run lacks went to the spectrum in that place](F392-place-stands-in-for-an-absent-scan.md) |
 | F383 | [After a leaf's clock had slipped, batches lacked its labs with nearly all their time left](F383-slipped-leaf-costs-healthy-labs.md) |

@@ -2,7 +2,7 @@
 //! another path can answer.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use spectra::{LabId, Query};
 use spectramesh_search::*;
@@ -98,4 +98,36 @@ fn a_lab_that_is_stalled_at_one_leaf_and_late_at_the_other_is_not_waited_for() {
 fn a_lab_that_is_stalled_at_one_leaf_and_shed_at_the_other_is_overloaded() {
     let [stalled, shed] = [Reason::Stalled, Reason::Overloaded].map(Outcome::Missing);
     assert_eq!(passed_up(&[(0, Outcome::Late), (1, shed), (0, stalled)]), [Outcome::Late, shed]);
+}
+
+#[test]
+fn all_that_a_leaf_owed_goes_to_its_twin_once_it_has_withdrawn_the_route() {
+    let mut now = Instant::now();
+    let (mut relay, [first, twin]) = regional([0, 1], now);
+    let (parent, (_, request)) = (relay.add_parent(now), next_request(&mut relay, now).unwrap());
+    // That is far more than the budget for hedges.
+    (0..2000)
+        .for_each(|_| relay.handle_parent_message(parent, Down::Request(request.clone()), now));
+    let asked = |relay: &mut Aggregator, leaf, now| {
+        let frames = relay.poll(now).into_iter().filter_map(|command| match command {
+            Command::SendDown(to, frame) if to == leaf => Some(frame),
+            _ => None,
+        });
+        Vec::from_iter(frames.flatten().filter_map(|message| match message {
+            Down::Request(request) => Some(request),
+            _ => None,
+        }))
+    };
+    for request in asked(&mut relay, first, now) {
+        relay.handle_child_message(
+            first,
+            Up::Reply(Reply::refusing(&request, Reason::Stalled)),
+            now,
+        );
+    }
+    let at_once = asked(&mut relay, twin, now).len();
+    let routes = vec![Route::new(LAB, Route::DOWN)];
+    relay.handle_child_message(first, Up::Routes { version: 1, routes }, now);
+    now += Duration::from_millis(60);
+    assert_eq!(at_once + asked(&mut relay, twin, now).len(), 2000);
 }

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use spectra::LabId;
 
 use super::fanout::Fanout;
 use crate::overload::route_change::RouteWatch;
@@ -51,6 +53,8 @@ pub(crate) struct Child<Link> {
     pub is_avoided: bool,
     /// It is avoided for its links to its labs, and so is no place for what its twin sheds either.
     pub has_slow_links: bool,
+    /// It is avoided for these labs alone, since its paths to them have failed.
+    pub shunned_until: FxHashMap<LabId, Instant>,
     /// It may be silent for this much longer than usual.
     pub extra_patience: Duration,
     /// From when to when a slow lab may be silent. It replaces the usual rule for suspicion.
@@ -87,6 +91,7 @@ impl<Link> Child<Link> {
             health: Health::Live,
             is_avoided: false,
             has_slow_links: false,
+            shunned_until: FxHashMap::default(),
             extra_patience: Duration::ZERO,
             excused_silence: None,
             is_excused_from_probation: false,

@@ -31,12 +31,14 @@ pub(crate) struct Children<Link> {
     paths: FxHashMap<LabId, SmallVec<[Path; 4]>>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
     guards: FxHashMap<LabId, GuardedSearches>,
+    /// The labs that are stalled behind one child and up behind another, and since when they are covered.
+    pub(super) disputed: FxHashMap<LabId, Option<Instant>>,
 }
 
 impl<Link> Default for Children<Link> {
     fn default() -> Self {
-        let (by_id, changed, paths, guards) = Default::default();
-        Children { by_id, changed, paths, guards }
+        let (by_id, changed, paths, guards, disputed) = Default::default();
+        Children { by_id, changed, paths, guards, disputed }
     }
 }
 
@@ -116,8 +118,9 @@ impl<Link> Children<Link> {
         let paths = self.paths.get(&lab)?.iter().filter(|path| allowed(path.child));
         let rated = paths.filter_map(|&Path { child: id, cost, .. }| {
             let child = &self.by_id[&id];
+            let is_avoided = child.is_avoided || child.shunned_until.contains_key(&lab);
             let cost = match child.health {
-                Health::Live if child.is_avoided && cost < SUSPECT_COST => {
+                Health::Live if is_avoided && cost < SUSPECT_COST => {
                     (cost + AVOIDED_COST).min(SUSPECT_COST - 1)
                 }
                 Health::Live => cost,
@@ -133,6 +136,20 @@ impl<Link> Children<Link> {
     pub fn offering(&self, lab: LabId) -> impl Iterator<Item = ChildId> {
         let up = self.paths.get(&lab).into_iter().flatten().filter(|path| path.cost < Route::DOWN);
         up.map(|path| path.child).filter(|id| self.by_id[id].health == Health::Live)
+    }
+
+    /// The children that call `lab` stalled.
+    pub fn stalled_at(&self, lab: LabId) -> impl Iterator<Item = ChildId> {
+        let paths = self.paths.get(&lab).into_iter().flatten();
+        paths.filter(|path| path.cost == Route::DOWN).map(|path| path.child)
+    }
+
+    /// Whether the child is on probation, or no longer offers `lab` as up.
+    pub fn is_down(&self, id: ChildId, lab: LabId) -> bool {
+        let path = self.paths.get(&lab).into_iter().flatten().find(|path| path.child == id);
+        path.is_none_or(|path| {
+            path.cost >= Route::DOWN || self.by_id[&id].health == Health::Stalled
+        })
     }
 
     /// Whether only the lab itself can say if it allows the search. One that has not been heard of

@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use super::children::Children;
 use super::extra_work::ExtraWorkBudget;
-use super::fanout::Fanout;
+use super::fanout::{Fanout, Slot};
 use super::tier::{Plan, SecondTry, Tier};
-use crate::Reason;
+use crate::{ChildId, Reason};
 
 /// What dispatching needs of a relay, borrowed apart from its fan-outs.
 pub(super) struct Dispatcher<'a, T: Tier> {
@@ -38,16 +38,32 @@ impl<T: Tier> Dispatcher<'_, T> {
                 SecondTry::OtherNode => {
                     self.children.other_node(lab, T::DEAREST_OTHER_NODE, is_untried)
                 }
-                _ => self.children.best(lab, is_untried).filter(|(_, up)| *up).map(|(id, _)| id),
+                _ => self.untried_path(slot),
             };
             Some((place, Some(child?)))
         });
         let mut plan: Plan = plan.collect();
         plan.sort_unstable();
         plan.dedup();
-        if !plan.is_empty() && (how != SecondTry::Hedge || self.hedges.spend(plan.len())) {
+        if how == SecondTry::Hedge {
+            // Paths that are down get no new work, so only what they owed can be moved for free.
+            let is_free = |&(place, _): &(usize, _)| {
+                let Slot { tries, target, .. } = &fanout.slots[place];
+                tries.iter().all(|&(child, _)| self.children.is_down(child, target.lab))
+            };
+            if !self.hedges.spend(plan.iter().filter(|it| !is_free(it)).count()) {
+                plan.retain(is_free);
+            }
+        }
+        if !plan.is_empty() {
             self.send(fanout, plan);
         }
+    }
+
+    /// The best child that has not been asked for the slot's lab, if the lab is up that way.
+    pub fn untried_path(&self, slot: &Slot) -> Option<ChildId> {
+        let best = self.children.best(slot.target.lab, |id| !slot.has_tried(id));
+        best.filter(|&(_, is_up)| is_up).map(|(id, _)| id)
     }
 
     fn send(&mut self, fanout: &mut Fanout, plan: Plan) {

@@ -101,6 +101,8 @@ pub(crate) struct Fanout {
     /// The places of the labs that have a cut of their own, and when they may be given up.
     pub slow: Vec<usize>,
     slow_until: Option<Instant>,
+    /// Verdicts for which no hedge could be afforded, and when they are looked at again.
+    pub postponed: Option<(Instant, Vec<(usize, Outcome)>)>,
     /// In order of ordinal.
     pub slots: Vec<Slot>,
     /// The slots' ordinals again, in a few cache lines.
@@ -138,6 +140,7 @@ impl Fanout {
             flush_at: Some(now + hold),
             slow: Vec::new(),
             slow_until: None,
+            postponed: None,
             slots: request.targets.iter().map(slot).collect(),
             ordinals: request.targets.iter().map(|target| target.ordinal).collect(),
             awaited: request.targets.len(),
@@ -234,7 +237,11 @@ impl Fanout {
 
     /// When the fan-out has something to do even if no reply comes.
     pub fn alarm(&self) -> Instant {
-        [self.flush_at, self.slow_until].into_iter().flatten().fold(self.expires, Instant::min)
+        let postponed = self.postponed.as_ref().map(|(until, _)| *until);
+        [self.flush_at, self.slow_until, postponed]
+            .into_iter()
+            .flatten()
+            .fold(self.expires, Instant::min)
     }
 
     /// The lab is given up at `until`, or once only such labs are awaited if that is later.

@@ -15,6 +15,8 @@ const MAX_LATE_TOGETHER: usize = 3;
 const BUSY_AT: f64 = 0.1;
 /// This is time enough for a verdict on a silent child, and for a second trip after that.
 const AMPLE_TIME: Duration = ms(3000);
+/// A child withdraws a route soon after its verdict, and from then on a second try is free.
+const ROUTES_FOLLOW_WITHIN: Duration = ms(50);
 
 /// Which of a relay's fan-outs are meant.
 type Which = fn(&Fanout) -> bool;
@@ -24,6 +26,25 @@ const NEVER_SHED: Which = |fanout| !fanout.may_be_shed();
 impl<T: Tier> Relay<T> {
     /// A child has replied, and said that the labs at these places are late or missing.
     pub(super) fn handle_failures(&mut self, id: u64, failures: &[(usize, Outcome)], now: Instant) {
+        self.work_around(id, failures, Some(now + ROUTES_FOLLOW_WITHIN), now);
+    }
+
+    pub(super) fn reconsider_verdicts(&mut self, id: u64, now: Instant) {
+        let Some(fanout) = self.fanouts.get_mut(&id) else { return };
+        if let Some((_, failures)) = fanout.postponed.take_if(|(until, _)| *until <= now) {
+            self.work_around(id, &failures, None, now);
+            self.note_unsent(id, now);
+        }
+    }
+
+    /// A verdict for which only the budget forbids a second try is put off until `later`, if given.
+    fn work_around(
+        &mut self,
+        id: u64,
+        failures: &[(usize, Outcome)],
+        later: Option<Instant>,
+        now: Instant,
+    ) {
         let (mut dispatch, fanouts) = self.dispatch(now);
         let Some(fanout) = fanouts.get_mut(&id) else { return };
         // A child may be deaf, so its verdict ends the other tries only if they bear it out.
@@ -51,6 +72,13 @@ impl<T: Tier> Relay<T> {
                     fanout.record(place, Outcome::Late);
                 }
                 Outcome::Missing(reason) if is_hoped_for && !reason.is_final() => {}
+                Outcome::Missing(Reason::Stalled | Reason::PathStalled | Reason::Unreachable)
+                    if let Some(later) = later
+                        && dispatch.tier.second_try(outcome) == Some(SecondTry::Hedge)
+                        && dispatch.untried_path(&fanout.slots[place]).is_some() =>
+                {
+                    fanout.postponed.get_or_insert((later, Vec::new())).1.push((place, outcome));
+                }
                 Outcome::Missing(Reason::SlowAndStalled)
                     if dispatch.tier.doubts_silence(
                         dispatch.children,

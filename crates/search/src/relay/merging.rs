@@ -72,6 +72,13 @@ impl<T: Tier> Relay<T> {
                 failures.push((place, outcome));
             }
         }
+        if !self.children.disputed.is_empty() {
+            let covered =
+                reply.outcomes.iter().zip(&places).filter(|((_, it), _)| *it == Outcome::Covered);
+            covered.for_each(|(_, &place)| {
+                self.children.note_covered(fanout.slots[place].target.lab, now)
+            });
+        }
         if !failures.is_empty() {
             self.handle_failures(reply.id, &failures, now);
         }

@@ -6,6 +6,7 @@ pub(crate) mod child;
 pub(crate) mod children;
 mod dispatch;
 pub(crate) mod extra_work;
+mod failed_paths;
 pub(crate) mod fanout;
 mod fetches;
 mod hedging;
@@ -173,6 +174,7 @@ impl<T: Tier> Relay<T> {
             self.review_children(now, now - due);
             let due = self.fanouts.values().filter(|fanout| fanout.alarm() <= now);
             for id in due.map(|fanout| fanout.id).collect::<Vec<_>>() {
+                self.reconsider_verdicts(id, now);
                 self.advance(id, now);
             }
             self.wake_by(self.fanouts.values().map(Fanout::alarm).min(), now);

@@ -20,7 +20,7 @@ pub(crate) type Plan = Vec<(usize, Option<ChildId>)>;
 pub(crate) enum SecondTry {
     /// The first try is over, and so cannot be adding to anyone's load.
     Free,
-    /// Only within the budget for hedges.
+    /// Only within the budget for hedges, unless the paths that were tried are down.
     Hedge,
     /// Only if another path leads to another of the lab's nodes.
     OtherNode,

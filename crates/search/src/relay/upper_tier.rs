@@ -125,6 +125,9 @@ impl Tier for UpperTier {
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         children.review_links(now);
+        if *self == UpperTier::Regional {
+            children.review_paths(now);
+        }
         for child in children.by_id.values_mut() {
             child.has_slow_links = child.link.links.is_avoided(now);
             child.is_avoided = child.link.review(usual, now) || child.has_slow_links;

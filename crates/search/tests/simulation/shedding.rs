@@ -241,6 +241,32 @@ fn a_slow_lab_that_one_leaf_stops_hearing_is_not_called_stalled() {
     assert_eq!(missing.filter(|reason| reason.to_string() == "stalled").count(), 0);
 }
 
+/// The batches that lack a lab with half of their time left, when the first region's first leaf
+/// stops hearing its labs so many times for so long.
+fn lost_to_a_deaf_leaf(times: usize, length: Duration) -> Vec<Vec<Reason>> {
+    let (mut federation, mut sent) = (Federation::new(), Vec::new());
+    federation.offer(ms(2000), 0.0);
+    for _ in 0..times {
+        for &node in federation.nodes.iter().step_by(3) {
+            federation.mesh.deafen(federation.leaves[0][0], node, length);
+        }
+        sent.extend(federation.offer(length + ms(600), 0.0));
+    }
+    federation.mesh.run_for(ms(1000));
+    let answers = sent.iter().map(|(_, it)| (it.cut_off, &federation.mesh.answers[&it.id]));
+    let early = answers.filter(|(cut_off, (at, _))| *at + ms(430) < *cut_off);
+    let reasons = early.map(|(_, (_, answer))| Vec::from_iter(answer.missing.values().copied()));
+    reasons.filter(|reasons| !reasons.is_empty()).collect()
+}
+
+#[test]
+fn a_leaf_that_loses_its_labs_again_and_again_costs_no_batch_that_has_time_left() {
+    for length in [800, 3000] {
+        let lost = lost_to_a_deaf_leaf(8, ms(length));
+        assert!(lost.is_empty(), "{length} ms: {} batches, as {:?}", lost.len(), lost[0]);
+    }
+}
+
 #[test]
 fn a_slow_lab_sheds_the_greedy_researchers_batches_first() {
     let mut federation = Federation::new();
