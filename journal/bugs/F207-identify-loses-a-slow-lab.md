@@ -51,4 +51,4 @@ That file also has floods on several thin links, and `leaf/holding/tests.rs` has
 On real processes, `identify` kept the lab beside ten small batches a second, and so did the other researcher. A lab that was killed with work held for it was `unreachable` at once, and whole as soon as it was back.
 By reading, forged pongs cannot cause a panic, no held request is left without a reply, and look-ups are never held. The probes of C6, F100, F160 and F207 pass.
 
-Three faults were found. [F330](F330-window-stays-shut.md) and [F331](F331-withheld-pongs-fill-a-window.md) are fixed, and [F333](F333-thin-lab-stays-shed-after-a-stop.md) is open.
+Three faults were found. [F330](F330-window-stays-shut.md), [F331](F331-withheld-pongs-fill-a-window.md) and [F333](F333-thin-lab-stays-shed-after-a-stop.md) are fixed.

@@ -76,7 +76,8 @@ impl LabLink {
 
     /// The lab has spoken of a request, and so has read it.
     fn note_word(&mut self, id: u64, now: Instant) {
-        self.shedder.add_pending(self.holding.window.handle_word(id, now));
+        let read = self.holding.window.handle_word(id, now);
+        self.shedder.add_pending(read, self.holding.window.is_thin());
     }
 }
 
@@ -162,6 +163,7 @@ impl Tier for Leaf {
                     earlier(child.send_at, child.link.holding.wants_frame(now).then_some(tick));
                 continue;
             }
+            child.link.holding.window.pass_by(entries.len());
             child.link.pings.note_request();
             child.ask(fanout, smallvec![target], entries, tick);
         }
@@ -204,7 +206,8 @@ impl Tier for Leaf {
     }
 
     fn handle_pong(link: &mut LabLink, trip: Duration, lag: Duration, now: Instant) {
-        link.shedder.add_pending(link.holding.window.handle_pong(now - trip, now));
+        let read = link.holding.window.handle_pong(now - trip, now);
+        link.shedder.add_pending(read, link.holding.window.is_thin());
         link.shedder.handle_pong(lag, now);
         link.pings.handle_pong(lag, now);
     }
@@ -269,6 +272,7 @@ impl Tier for Leaf {
             child.link.pings.note_request();
             child.post(Down::Request(request), now);
         }
+        child.link.shedder.note_frame(child.link.holding.window.note_frame(now));
         if child.link.holding.wants_ping(now) {
             child.ping_with_next_frame(now);
         }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::overload::company::LONGEST_BUDGET;
-use crate::overload::shedding::Offer;
+use crate::overload::shedding::{Excuse, Offer};
 use crate::tuning::ms;
 
 /// The window holds what the link carries in this time and two round trips. That keeps it busy
@@ -31,11 +31,19 @@ pub(super) struct Window {
     on_the_way: VecDeque<Flight>,
     /// How long the latest frame took to be read, unless that was prompt. Zero if it is not known.
     slowness: Option<Duration>,
+    slowness_before: Option<Duration>,
     used: Option<Instant>,
     pinged: Option<Instant>,
     /// When the latest ping left that had none of this work before it, and what such a ping last took.
     drained: Option<Instant>,
     drained_trip: Duration,
+    /// A thin link looks prompt by a long round trip, which may have been a surge's queue.
+    doubts_round_trip: bool,
+    /// The spectra that it has let out since it was last empty, and those that have passed it by.
+    let_out: usize,
+    passed: usize,
+    /// Those that will with the next frame.
+    passing: usize,
 }
 
 struct Flight {
@@ -53,10 +61,15 @@ impl Default for Window {
             size: FIRST_SIZE,
             on_the_way: VecDeque::new(),
             slowness: Some(Duration::ZERO),
+            slowness_before: None,
             used: None,
             pinged: None,
             drained: None,
             drained_trip: Duration::MAX,
+            doubts_round_trip: false,
+            let_out: 0,
+            passed: 0,
+            passing: 0,
         }
     }
 }
@@ -82,7 +95,29 @@ impl Window {
         let spectra = spectra.max(1);
         let (load, round_trip) = (self.load() + spectra, round_trip.min(self.drained_trip));
         self.used = Some(now);
+        if self.on_the_way.is_empty() {
+            (self.let_out, self.passed) = (0, 0);
+        }
+        self.let_out += spectra;
         self.on_the_way.push_back(Flight { offer, spectra, load, left: now, round_trip });
+    }
+
+    /// Notes a request that leaves with the next frame, without being held.
+    pub fn pass_by(&mut self, spectra: usize) {
+        self.passing += spectra;
+    }
+
+    /// A frame leaves. Returns what the window adds to the wait of its other requests.
+    pub fn note_frame(&mut self, now: Instant) -> Excuse {
+        self.passed += std::mem::take(&mut self.passing);
+        if !self.is_thin() || self.used.is_none_or(|then| now > then + IDLE) {
+            return Excuse::default();
+        }
+        Excuse {
+            share: self.let_out as f64 / (self.let_out + self.passed) as f64,
+            // A single slow frame may have met a stop.
+            wait: self.slowness.min(self.slowness_before).unwrap_or_default(),
+        }
     }
 
     /// A ping costs both ends a frame. While the link is prompt and nothing waits, replies do as well.
@@ -96,7 +131,7 @@ impl Window {
     pub fn note_ping(&mut self, now: Instant) {
         self.pinged = Some(now);
         if self.on_the_way.is_empty() {
-            self.drained = Some(now);
+            (self.drained, self.doubts_round_trip) = (Some(now), false);
         }
     }
 
@@ -136,14 +171,20 @@ impl Window {
         let flight = &self.on_the_way[place];
         let pace = flight.pace(now);
         let size = flight.load as f64 * pace.min(2.0);
+        self.doubts_round_trip |= self.is_thin() && pace >= 1.0 && flight.round_trip > PROMPT;
+        self.slowness_before = self.slowness;
         self.slowness = (pace < 1.0).then(|| now - flight.left);
         // A window that was not filled has not been shown to be too large.
         self.size = if pace < 1.0 { size } else { size.max(self.size) };
     }
 
     fn is_draining(&self, now: Instant) -> bool {
+        self.doubts_round_trip
+            || self.is_thin() && self.drained.is_none_or(|then| now > then + DRAIN_EVERY)
+    }
+
+    pub fn is_thin(&self) -> bool {
         self.slowness.is_some_and(|it| !it.is_zero())
-            && self.drained.is_none_or(|then| now > then + DRAIN_EVERY)
     }
 
     fn load(&self) -> usize {

@@ -74,6 +74,26 @@ pub(crate) struct Offer {
     pub budget: Duration,
 }
 
+/// A request that awaits its reply.
+struct Sent {
+    offer: Offer,
+    /// When that would be back if the lab took no time.
+    due: Instant,
+    /// The share of its wait that is no sign of load. It is known once the request has left.
+    excused: Option<f64>,
+    was_held: bool,
+}
+
+/// The wait behind a window of held work on a thin link. That queue cannot grow, and a cut cannot
+/// shorten it. So a cut that steered by it would shed ever more, and never end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Excuse {
+    /// The window's share of what is on the link.
+    pub share: f64,
+    /// How long a window takes. That is no excuse for a request with less time.
+    pub wait: Duration,
+}
+
 /// The cut that all labs of a leaf share.
 pub(crate) struct LeafShedder {
     recent: RecentPriorities,
@@ -86,11 +106,10 @@ pub(crate) struct LeafShedder {
 
 /// One node of a lab: how far behind it is, and its own cut.
 pub(crate) struct LabShedder {
-    /// Oldest first, each with the time at which a reply would be back if the lab took no time.
-    /// They outlive their batches, as the frames do.
-    pending: VecDeque<(Offer, Instant)>,
+    /// Oldest first. They outlive their batches, as the frames do.
+    pending: VecDeque<Sent>,
     /// Those that hold up only their own researcher's.
-    giving_way: VecDeque<(Offer, Instant)>,
+    giving_way: VecDeque<Sent>,
     /// The delay of the requests that the leaf holds back from it.
     pub held_delay: f64,
     replies: LatestDelay,
@@ -129,7 +148,7 @@ impl LeafShedder {
     ) -> bool {
         let is_sent = self.lets_through(lab, offer, now);
         if is_sent {
-            lab.pending.push_back((offer, due));
+            lab.pending.push_back(Sent { offer, due, excused: None, was_held: false });
         }
         is_sent
     }
@@ -253,25 +272,36 @@ impl LabShedder {
 
     /// From when to when its silence is excused, if it is slow and owes a reply.
     pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
-        let (offer, due) = self.pending.front()?;
+        let Sent { offer, due, .. } = self.pending.front()?;
         // Long deadlines let a queue stand without a cut. A hedge would put it on the link twice.
         let has_queue = offer.budget > SLOW_LAB_SILENCE && last_heard > *due + USUAL_BUDGET;
         let since = last_heard.max(*due);
         (self.is_slow() || has_queue).then(|| (since, since + SLOW_LAB_SILENCE))
     }
 
-    /// Takes in requests that were held back, now that the lab has read them.
-    pub fn add_pending(&mut self, read: Vec<(Offer, Instant)>) {
+    /// Takes in requests that were held back, now that the lab has read them. On a thin link a reply
+    /// takes long by itself, so one shows a queue only if it stands behind another.
+    pub fn add_pending(&mut self, read: Vec<(Offer, Instant)>, is_thin: bool) {
         for (offer, due) in read {
-            let place = self.pending.iter().rposition(|(_, earlier)| *earlier <= due);
-            self.pending.insert(place.map_or(0, |place| place + 1), (offer, due));
+            let is_excused = is_thin && !self.pending.iter().any(|sent| sent.was_held);
+            let sent = Sent { offer, due, excused: Some(f64::from(is_excused)), was_held: true };
+            let place = self.pending.iter().rposition(|earlier| earlier.due <= due);
+            self.pending.insert(place.map_or(0, |place| place + 1), sent);
+        }
+    }
+
+    /// The requests that were admitted since the last frame leave, with this `excuse`.
+    pub fn note_frame(&mut self, excuse: Excuse) {
+        for sent in self.pending.iter_mut().rev().take_while(|sent| sent.excused.is_none()) {
+            sent.excused = Some(if excuse.wait <= sent.offer.budget { excuse.share } else { 0.0 });
         }
     }
 
     /// Whether the request could not be answered in time, behind those that have been sent.
     fn turns_away(&mut self, offer: Offer, now: Instant) -> bool {
-        let delay_behind = |(_, due): &(Offer, Instant)| offer.delay(*due, now);
-        let own = self.giving_way.iter().find(|(it, _)| it.researcher == offer.researcher);
+        let delay_behind = |sent: &Sent| offer.delay(sent.due, now);
+        let own =
+            self.giving_way.iter().find(|Sent { offer: it, .. }| it.researcher == offer.researcher);
         let behind_own = own.map(delay_behind).filter(|&delay| delay > HOPELESS_DELAY);
         // The lab would have reported that queue, and gateways must not take the flood for over.
         if let Some(delay) = behind_own {
@@ -283,7 +313,7 @@ impl LabShedder {
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
         match take(&mut self.pending, id) {
-            Some((offer, due)) => self.replies.note(offer.delay(due, now), now),
+            Some(sent) => self.replies.note(sent.delay(now), now),
             None => _ = take(&mut self.giving_way, id),
         }
     }
@@ -291,24 +321,23 @@ impl LabShedder {
     /// The request holds up nobody else from now on, so only the `queue` that it joins counts as its
     /// delay. A flood finds that queue long. A burst does not, and is over before any cut could help.
     pub fn handle_gave_way(&mut self, id: u64, queue: Duration, now: Instant) {
-        if let Some((offer, due)) = take(&mut self.pending, id) {
+        if let Some(sent @ Sent { offer, due, .. }) = take(&mut self.pending, id) {
             let since = now.checked_sub(queue).map_or(due, |began| began.min(due));
             self.replies.note(offer.delay(since, now), now);
-            self.giving_way.push_back((offer, due));
-            while self.giving_way.pop_front_if(|(_, due)| *due + LONGEST_DEADLINE < now).is_some() {
-            }
+            self.giving_way.push_back(sent);
+            while self.giving_way.pop_front_if(|it| it.due + LONGEST_DEADLINE < now).is_some() {}
         }
     }
 
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
         for sent in [&mut self.pending, &mut self.giving_way] {
-            while sent.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+            while sent.pop_front_if(|it| it.due + LOST_AFTER + lag < now).is_some() {}
         }
     }
 
     fn delay(&self, now: Instant) -> f64 {
-        let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
+        let oldest = self.pending.front().map_or(0.0, |sent| sent.delay(now));
         oldest.max(self.replies.at(now))
     }
 }
@@ -319,7 +348,14 @@ impl Offer {
     }
 }
 
-fn take(sent: &mut VecDeque<(Offer, Instant)>, id: u64) -> Option<(Offer, Instant)> {
+impl Sent {
+    /// What cuts steer by.
+    fn delay(&self, now: Instant) -> f64 {
+        self.offer.delay(self.due, now) * (1.0 - self.excused.unwrap_or(0.0))
+    }
+}
+
+fn take(sent: &mut VecDeque<Sent>, id: u64) -> Option<Sent> {
     // Replies nearly always come in order.
-    sent.remove(sent.iter().position(|(offer, _)| offer.id == id)?)
+    sent.remove(sent.iter().position(|it| it.offer.id == id)?)
 }

@@ -51,6 +51,8 @@ pub struct Federation {
     pub greedy_cut_off: Duration,
     /// With so many unanswered, that researcher sends no more, as in a run of `identify`.
     pub greedy_in_flight: Option<usize>,
+    /// The spectra in each of the others' batches and of that researcher's, if they are not random.
+    pub batch_sizes: Option<[usize; 2]>,
     /// Apart from the mesh's own, so that a change to the mesh leaves the load as it was.
     random: StdRng,
     gateways: Vec<NodeId>,
@@ -123,6 +125,7 @@ impl Federation {
             greedy_selection: Selection::default(),
             greedy_cut_off: CUT_OFF,
             greedy_in_flight: None,
+            batch_sizes: None,
             random,
             gateways,
             view,
@@ -185,7 +188,9 @@ impl Federation {
     fn send(&mut self, is_greedy: bool) {
         let (random, now) = (&mut self.random, self.mesh.now);
         let researcher = if is_greedy { 0 } else { random.random_range(1..RESEARCHERS) };
-        let packed = PackedBatch::new(&vec![lab::query(); random.random_range(1..200)]);
+        let size = self.batch_sizes.map(|sizes| sizes[usize::from(is_greedy)]);
+        let size = size.unwrap_or_else(|| random.random_range(1..200));
+        let packed = PackedBatch::new(&vec![lab::query(); size]);
         let (name, node) = (researcher.to_string(), self.gateways[researcher % REGIONS]);
         let Role::Gateway(gateway) = &mut self.mesh.nodes[node].role else { unreachable!() };
         if let Ok(priority) = gateway.admit(&name, now) {

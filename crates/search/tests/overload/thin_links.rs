@@ -67,3 +67,50 @@ fn a_flood_that_waits_at_every_leaf_is_refused() {
     let (flood, others) = flood(24, ms(15_000));
     assert!(flood.complete() + flood.refused() >= 0.95 && others.good() >= 0.9);
 }
+
+/// One lab's link takes so long for each full batch of a run, and the others send small batches.
+fn with_a_run(batch_ms: u64) -> Federation {
+    let mut federation = with_thin_links(1, ms(batch_ms) / 200);
+    federation.batch_sizes = Some([2, 200]);
+    federation.offer(10.0, ms(3000));
+    (federation.greedy_rate, federation.greedy_cut_off) = (20.0, ms(4900));
+    federation.greedy_in_flight = Some(4);
+    federation
+}
+
+#[test]
+fn a_run_on_a_thin_link_has_the_lab_again_soon_after_a_stop() {
+    for (batch_ms, stop_ms) in [(200, 1000), (280, 0), (280, 3000), (330, 500), (400, 10_000)] {
+        let mut federation = with_a_run(batch_ms);
+        federation.offer(10.0, ms(6000));
+        federation.stop(&[federation.labs[0]], ms(stop_ms));
+        federation.offer(10.0, ms(stop_ms + 2000));
+        let (run, others) = observe(federation, 10.0, 10);
+        assert!(run.complete() == 1.0 && others.good() >= 0.98, "{batch_ms} ms, {stop_ms} ms");
+    }
+}
+
+#[test]
+fn a_run_whose_replies_take_long_too_has_the_lab_again_soon_after_a_stop() {
+    for phase_ms in [0, 70, 140, 210] {
+        let mut federation = with_a_run(280);
+        federation.mesh.lab(federation.labs[0]).cost.spectrum = us(400);
+        federation.offer(10.0, ms(6000 + phase_ms));
+        federation.stop(&[federation.labs[0]], ms(3000));
+        federation.offer(10.0, ms(5000));
+        let (run, others) = observe(federation, 10.0, 10);
+        assert!(run.complete() == 1.0 && others.good() >= 0.98, "{phase_ms} ms");
+    }
+}
+
+#[test]
+fn the_cut_for_a_surge_on_a_thin_link_ends_although_a_run_goes_on() {
+    let mut federation = with_a_run(330);
+    federation.offer(10.0, ms(6000));
+    let usual_sizes = federation.batch_sizes.replace([100, 200]);
+    federation.offer(20.0, ms(4500));
+    federation.batch_sizes = usual_sizes;
+    federation.offer(10.0, ms(8000));
+    let (run, others) = observe(federation, 10.0, 10);
+    assert!(run.complete() == 1.0 && others.good() >= 0.98);
+}
