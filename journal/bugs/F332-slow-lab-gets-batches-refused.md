@@ -1,6 +1,6 @@
 # F332: one slow lab gets a researcher's wide batches refused
 
-The fix of [F221](F221-flood-of-wide-searches-costs-others.md) caused it. It is partly fixed, and open.
+Found by a review of the fixes. The fix of [F221](F221-flood-of-wide-searches-costs-others.md) caused it.
 
 ## How it showed
 
@@ -13,19 +13,20 @@ A batch kept its turn at the gateway until it was answered. It [waits at the lea
 
 ## Fix
 
-A turn lasts for a second at most (`gateway/pacing.rs`). So however slow a lab is, the work of 40,000 default spectra enters each second.
+A turn ends after 0.1 s if the mesh keeps up, which is when the gateway's backlog is under 0.05. A few slow labs do not move that backlog, and a flood does.
+While the mesh is behind, a turn lasts until the answer, and for a second at most (`gateway/pacing.rs`).
 
-## What is left
+So however slow a lab is, one researcher can send each gateway 80 full batches a second of the widest ordinary search, or 2,000 of the default one.
 
-A researcher who sends more than that to one gateway is still refused beside a slow lab, after half of the deadline. That is over 8 full batches a second of the widest ordinary search, or 200 of the default one.
-A turn should end once most labs have answered, but the gateway's task hears only of the whole answer. That was not tried.
-F221's fix stays, since that bug cost other researchers their batches, and this one only makes a heavy researcher send again.
+## What was tried
+
+The limit of a second came first, and alone it let in only a tenth of that. Ending a turn once most labs have answered would gain little, since aggregators hold their results for 0.3 s while one lab is awaited.
 
 ## Tests
 
-`batches_that_wait_for_a_slow_lab_get_none_of_the_next_ones_refused` has the rule. `probes/slow_lab_gets_wide_batches_refused.py` sends 7 and then 20 batches a second, and is expected to fail for the second.
-Before this fix, 31 of 105 and 147 of 300 were refused. With it none of the first are, and F221's probe still passes.
+`a_batch_that_waits_for_a_slow_lab_keeps_its_turn_only_while_the_mesh_is_behind` and `batches_that_wait_for_a_slow_lab_get_none_of_the_next_ones_refused` have the rules.
+`probes/slow_lab_gets_wide_batches_refused.py` sends 7 and then 20 batches a second. Before the fix, 31 of 105 and 147 of 300 were refused. Now none is, and F221's probe still passes.
 
 ## Cost
 
-A flood whose batches take over a second now enters faster than it is served, and is left to the cuts.
+A flood enters faster until the backlog shows it. One that burdens only a few labs is left to their cuts.

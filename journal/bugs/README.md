@@ -9,7 +9,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
-| F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F405 | [After a lost disk, an old upload can still be deposited a second time](F405-emptied-node-forgets-a-superseded-upload.md) |
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
@@ -166,6 +165,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
 | F331 | [A lab that withheld its pongs could make its leaf remember requests without end](F331-withheld-pongs-fill-a-window.md) |
+| F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
 | F340 | [Far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |

@@ -12,6 +12,7 @@ use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
 use super::freshness::{self, HeadStart, Pinned};
+use super::pacing::Turn;
 use super::resource_shares::out_of_memory;
 use super::retired::RetiredLists;
 use super::{Gateway, lease_refresh, selection};
@@ -66,7 +67,7 @@ pub(super) async fn search(
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
     let pacing = &gateway.shares.pacing;
-    let _turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;
+    let turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
     selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
     let (researcher, priority) = ((*caller.researcher).into(), caller.priority);
@@ -86,7 +87,7 @@ pub(super) async fn search(
     drop(selection);
     let era = batch.params.era;
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
-    let search = ask_labs(gateway, caller, batch, head_start, cut_off);
+    let search = ask_labs(gateway, caller, batch, head_start, turn, cut_off);
     let (answer, is_fresh) = members.check_beside(gateway, search).await;
     let (answer, is_stale) = (answer?, !is_fresh);
     if is_even_contest {
@@ -107,6 +108,7 @@ async fn ask_labs(
     caller: &Caller,
     batch: Batch,
     mut head_start: HeadStart<'_>,
+    turn: Option<Turn>,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
     let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
@@ -116,9 +118,11 @@ async fn ask_labs(
         gateway.driver.handle(|waiters, now| waiters.submit(batch, begun, cut_off, now));
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
-    let answer = match room {
-        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer).await?,
-        None => answer.await?,
+    let backlog = || gateway.driver.handle(|waiters, _| waiters.backlog());
+    let answer = match (room, turn) {
+        (Some(room), _) => CancelOnDrop::new(gateway, id, room).wait(answer).await?,
+        (None, Some(turn)) => turn.wait_for(answer, backlog).await?,
+        (None, None) => answer.await?,
     };
     lease_refresh::follow_up(gateway, &answer);
     Ok(answer)

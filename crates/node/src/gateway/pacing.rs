@@ -4,6 +4,7 @@
 //! behind all of it. These batches have the time to wait here instead.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,21 +19,43 @@ use super::deadline::Deadline;
 const WORK_FOR_ONE: usize = 40_000;
 /// A batch with no more time than this has none to wait, and soon leaves the mesh anyway.
 const USUAL_DEADLINE: Duration = Duration::from_secs(1);
+/// A mesh that a batch has burdened shows it within this long.
+const SHORTEST_TURN: Duration = Duration::from_millis(100);
+/// The mesh keeps up under this backlog, which is half of what gateways allow a heavy researcher.
+const KEEPS_UP_UNDER: f64 = 0.05;
 
-/// It ends when it is dropped, or once its batch has had the usual deadline. By then the batch mostly
-/// waits for a few slow labs, for which nobody may be refused.
+/// It ends when it is dropped, or once its batch has had the usual deadline.
 pub(super) struct Turn {
-    _end: oneshot::Sender<()>,
+    end: oneshot::Sender<()>,
 }
 
 impl Turn {
     fn holding(room: OwnedSemaphorePermit, longest: Duration) -> Turn {
-        let (_end, ended) = oneshot::channel();
+        let (end, ended) = oneshot::channel();
         tokio::spawn(async move {
             _ = tokio::time::timeout(longest, ended).await;
             drop(room);
         });
-        Turn { _end }
+        Turn { end }
+    }
+
+    /// Waits for the batch's `answer`, and ends the turn as soon as the mesh keeps up. The batch then
+    /// waits only for a few slow or far labs, for which nobody may be refused.
+    pub async fn wait_for<T>(
+        self,
+        answer: impl Future<Output = T>,
+        backlog: impl Fn() -> f64,
+    ) -> T {
+        let mut answer = pin!(answer);
+        loop {
+            match tokio::time::timeout(SHORTEST_TURN, &mut answer).await {
+                Ok(answer) => return answer,
+                Err(_) if self.end.is_closed() || backlog() < KEEPS_UP_UNDER => break,
+                Err(_) => {}
+            }
+        }
+        drop(self);
+        answer.await
     }
 }
 
@@ -77,7 +100,6 @@ impl Pacing {
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
     use std::time::Instant;
 
     use futures::FutureExt;
@@ -124,6 +146,19 @@ mod tests {
         let (pacing, mut under_way) = (Pacing::default(), Vec::new());
         for _ in 0..9 {
             under_way.push(turn(&pacing, "ada", 60, 0).await.unwrap());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_that_waits_for_a_slow_lab_keeps_its_turn_only_while_the_mesh_is_behind() {
+        for (backlog, has_room) in [(0.01, true), (0.2, false)] {
+            let pacing = Pacing::default();
+            for _ in 0..8 {
+                let turn = turn(&pacing, "ada", 60, 0).await.unwrap().unwrap();
+                tokio::spawn(turn.wait_for(std::future::pending::<()>(), move || backlog));
+            }
+            let next = tokio::time::timeout(2 * SHORTEST_TURN, turn(&pacing, "ada", 60, 0));
+            assert_eq!(next.await.is_ok(), has_room);
         }
     }
 }

@@ -32,11 +32,16 @@ impl Waiters {
         self.coordinator.admit(researcher, now).map_err(explain)
     }
 
+    /// The delay that many of the mesh's labs share. A few slow ones do not move it.
+    pub fn backlog(&self) -> f64 {
+        self.coordinator.backlog().delay()
+    }
+
     pub fn measure(&self, metrics: &mut Metrics) {
         let in_flight = self.coordinator.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         let help = "The share of their time that requests wait at labs.";
-        metrics.gauge("backlog", help, self.coordinator.backlog().delay());
+        metrics.gauge("backlog", help, self.backlog());
         let help = "The share of a light researcher's batches that is admitted.";
         metrics.gauge("admitted_share", help, self.coordinator.admitted_share());
     }
