@@ -48,7 +48,7 @@ today's command sent the very same bytes for every one, though it reads 704 of t
 The commands of 8bd944f and of today took turns at a lab of three nodes.
 
 - A withdrawn or retired deposit came back under a new number. That is [F310](F310-withdrawn-old-deposit-returns.md), and is fixed.
-- An old upload that the lab has not yet recorded is on no list, and could be duplicated. That is [F312](F312-unrecorded-old-upload-is-duplicated.md), and is fixed.
+- An old upload that the lab has not yet recorded is on no list, and can be duplicated. That breaks a promise, and is the open bug [F312](F312-unrecorded-old-upload-is-duplicated.md).
 - A table that `lab watch` leaves breaks none. It is named with its fault, its run is not deposited again, and the lab goes on asking for a lost deposit until `deposit` restores it.
 - Nor do the unreleased builds. What is promised is the upgrade from a release, and their deposits are still restored by their own commands.
 - Files with two readings were deposited at once with one node down, and after a wait with the directory down.

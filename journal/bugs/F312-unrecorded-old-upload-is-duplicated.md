@@ -1,6 +1,8 @@
 # F312: an old upload without a receipt can be deposited a second time
 
-Found by the review of [F196](F196-rewritten-deposit-is-not-restored.md), whose fix left it.
+Found by the reviewer of an earlier fix.
+
+This bug is open. It is what the fix of [F196](F196-rewritten-deposit-is-not-restored.md) leaves.
 
 ## How it showed
 
@@ -15,35 +17,16 @@ The command looks for the old reading on the lab's list, which has only recorded
 
 ## Fix
 
-If the lab's list has neither reading and says `unsettled`, the command asks the lab to **supersede** the old reading's digest, and then reads the list again.
-The lab answers once that file is listed, or never will be (`lab/src/machine/requests/superseding.rs`).
+One fix was built (bf833c4a), passed the probe and 200,000 schedules of the simulation, and was undone. The command had all the lab's nodes but one mark the old reading as superseded, so that it could never get a number.
+But such a mark refused valid deposits for good ([F445](F445-mark-refuses-a-valid-deposit.md)), and after a restore and a lost disk it gave up a deposit that had a receipt ([F446](F446-mark-gives-up-a-receipt.md)).
+A node that lost its disk also forgot its marks, so the duplicate could still happen. A duplicate that is listed and can be withdrawn is the lesser harm.
 
-1. A node that neither holds the file nor knows a number for it writes a mark into its ledger. From then on it does not commit the file, and tells no peer that it has kept a copy.
-2. The mark spreads to the other nodes that lack the file.
-3. A record needs two nodes. So when all nodes but one have saved the mark, the file cannot get one, and the command goes on. When the last node returns, it stops settling the file.
-4. If two nodes hold the file, its record may be on its way. They take no mark and settle it as usual, and the command then finds it on the list.
+That attempt also showed the probe to be wrong. Its upload had the `SEQ` line after `CHARGE`, and the command of 8bd944f writes it first. It now has the bytes that this command was seen to send.
 
-No deposit with a receipt is at risk. Its holders take no mark, a number counts for more than a mark, and no file is erased.
+These were only thought through:
 
-| Rejected | Why |
+| Idea | Why not |
 |---|---|
 | Waiting while the list says `unsettled` | It says so whenever a node is down or receives any upload. A lab of three could then not deposit such files with one node away, even if it never ran the old release |
 | Listing the uploads that a node has not yet recorded | It misses the node that is down, and a running node records them within seconds anyway |
-| Withdrawing the old digest | It would erase a deposit that gets its receipt between the list and the withdrawal |
-| Having the directory refuse the old digest | A restore of the directory would forget that, so the ledger must keep it anyway |
-
-## Tests
-
-The last two tests of `custody/rewritten.rs` stage an upload on one node and on two. `lab/tests/simulation/superseding.rs` runs the usual schedules of faults while files are deposited and superseded at once.
-It requires that no superseded file gets a number unless a disk was lost, and that every other promise holds.
-
-The probe's upload had its `SEQ` line after `CHARGE`, and the command of 8bd944f writes it first. So it was another file, which no fix could have known. It now has the bytes that this command was seen to send,
-and fails before the fix as it did.
-
-## Cost
-
-- The lab has one more endpoint and one more kind of line in its ledger. The messages between its nodes have version 10.
-- The command needs all of a lab's nodes but one for files with two readings. It needs that one too if a running node holds the old upload and has not yet settled it.
-- Superseded bytes are refused with 409 for good, whoever sends them. A lab keeps at most 65,536 marks, and after that the command waits for a settled list.
-- The old upload stays in `log/` of its one node, which logs its digest. It is never searched or copied. It is no deposit, so withdrawing the new reading does not erase it.
-- A node that loses its disk has no marks until it next compares with a peer. If the node with the old upload returns just then, the two can still record it ([F405](F405-emptied-node-forgets-a-superseded-upload.md)).
+| Recording the old reading's digest with the new deposit, so that the directory refuses it later | It is a mark too. After a restore nothing tells an upload with a receipt from one without, so it would bring back F446 |

@@ -9,8 +9,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
-| F405 | [After a lost disk, an old upload can still be deposited a second time](F405-emptied-node-forgets-a-superseded-upload.md) |
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 
@@ -160,7 +160,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
 | F310 | [After an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
 | F311 | [A place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |
-| F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F320 | [One node of an earlier era lost a lab whose other nodes were current](F320-node-of-an-old-era.md) |
 | F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
@@ -190,9 +189,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F380 | [A gateway dropped its longer batches 2 s after SIGTERM](F380-sigterm-drops-long-batches.md) |
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
 | F382 | [A leaf that lost its labs cost batches those labs, although its twin was sound](F382-cut-leaf-uses-up-the-hedges.md) |
+| F383 | [After a leaf's clock had slipped, batches lacked its labs with nearly all their time left](F383-slipped-leaf-costs-healthy-labs.md) |
 | F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |
 | F392 | [A row for a scan that the run lacks went to the spectrum in that place](F392-place-stands-in-for-an-absent-scan.md) |
-| F383 | [After a leaf's clock had slipped, batches lacked its labs with nearly all their time left](F383-slipped-leaf-costs-healthy-labs.md) |
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
 | F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |
 | F412 | [`follow` never searched the end of a file that is above a lab's budget](F412-follow-starves-later-batches.md) |
@@ -205,3 +204,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F433 | [A Latin-1 table made one run of two](F433-latin-1-table-merges-runs.md) |
 | F434 | [Titles that end in a doubtful number let another run's table pass](F434-doubtful-titles-hide-a-foreign-table.md) |
 | F440 | [A chimeric search's own table was refused as another run's](F440-chimeric-table-is-refused.md) |
+| F445 | [A lab refused a valid new deposit for good](F445-mark-refuses-a-valid-deposit.md) |
+| F446 | [After a restore and a lost disk, a deposit with a receipt was given up](F446-mark-gives-up-a-receipt.md) |

@@ -35,13 +35,6 @@ pub struct Withdrawal {
     pub deposit: u32,
 }
 
-/// Unless the lab lists this file now, it never will.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Superseded {
-    pub lab: String,
-    pub digest: String,
-}
-
 /// A majority of the directory has recorded that the lab has left the mesh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {

@@ -11,7 +11,7 @@ use crate::{
     Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
     LookupRequest, PeaksRequest, PolicyChange, PolicyVersion, Problem, QValuesAnswer,
     QValuesRequest, Renumbered, RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer,
-    SearchLog, SearchRequest, Superseded, Withdrawal,
+    SearchLog, SearchRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -20,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, supersede, withdraw, leave, list_searches, policy, policy_version, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, leave, list_searches, policy, policy_version, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -141,19 +141,6 @@ fn deposit() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn list_deposits() {}
-
-/// Keep an upload that got no receipt from being added later.
-///
-/// It changes nothing for a file that is a deposit. It is safe to retry, and cannot be undone.
-#[utoipa::path(put, path = "/v1/superseded/{digest}", tag = "lab",
-    params(("digest" = String, Path, description = "The BLAKE3 hash of the file, in hexadecimal.")),
-    responses(
-        (status = 200, description = "The file is on the lab's confirmed list now, or never will be.", body = Superseded),
-        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
-        (status = 503, description = "Not decided; send it again.", body = Problem, content_type = "application/problem+json"),
-    )
-)]
-fn supersede() {}
 
 /// Withdraw a deposit, for good.
 ///

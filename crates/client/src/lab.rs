@@ -5,10 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use api::{
-    Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Superseded,
-    Withdrawal,
-};
+use api::{Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Withdrawal};
 use futures::{Stream, TryStreamExt};
 use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
@@ -65,11 +62,6 @@ impl Lab {
     /// Has every deposit and withdrawal that was confirmed before the call. It needs the directory.
     pub async fn confirmed_deposits(&self) -> Result<DepositList, Error> {
         self.get("/v1/deposits?confirmed=true").await
-    }
-
-    /// Afterwards, the file with this digest is on the confirmed list, or never will be.
-    pub async fn supersede(&self, digest: &str) -> Result<Superseded, Error> {
-        self.ask(&Method::PUT, &format!("/v1/superseded/{digest}")).await
     }
 
     /// Who searched the node that answers, on the last `days` days on which anyone did.

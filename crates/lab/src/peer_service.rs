@@ -104,7 +104,7 @@ impl PeerService {
             self.driver.note_file(digest);
         }
         if let Some(rules) = link.while_working(self.verify_and_sync(digest)).await? {
-            return self.vouch(link, digest, rules).await;
+            return link.send(Message::Kept(rules)).await;
         }
         link.send(Message::Lacking).await?;
         let copy = link.receive_file(storage, None).await?;
@@ -113,19 +113,7 @@ impl PeerService {
             storage.blocking(move |disk| disk.library.import(digest, copy)).await
         };
         let rules = link.while_working(import).await?.rules;
-        self.vouch(link, digest, rules).await
-    }
-
-    async fn vouch(
-        &self,
-        link: &mut PeerLink,
-        digest: Digest,
-        rules: ReadingRules,
-    ) -> Result<(), LinkError> {
         self.driver.note_file(digest);
-        if self.driver.query(|machine| machine.is_superseded(&digest)) {
-            return Err(LinkError::Withheld);
-        }
         link.send(Message::Kept(rules)).await
     }
 

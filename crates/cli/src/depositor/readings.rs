@@ -67,7 +67,7 @@ async fn choose_between(
     corrected: anyhow::Result<Prepared>,
     lab: &Lab,
 ) -> anyhow::Result<Choice> {
-    let list = settled_list(&original, corrected.as_ref().ok(), lab).await?;
+    let list = lab.confirmed_deposits().await?;
     let record_of = |prepared: &Prepared| {
         let digest = prepared.digest()?;
         anyhow::Ok(list.deposits.iter().find(|record| record.digest == digest))
@@ -102,23 +102,6 @@ async fn choose_between(
         }
     };
     Ok(Choice { prepared: original.warning_of(Some(warning)), follows_withdrawal: false })
-}
-
-/// The lab's list. If the corrected reading would be a new deposit, the original one is on this list
-/// or never will be, although some node may hold an upload of it that got no receipt.
-async fn settled_list(
-    original: &Prepared,
-    corrected: Option<&Prepared>,
-    lab: &Lab,
-) -> anyhow::Result<api::DepositList> {
-    let list = lab.confirmed_deposits().await?;
-    let Some(corrected) = corrected.filter(|_| list.unsettled) else { return Ok(list) };
-    let (old, new) = (original.digest()?, corrected.digest()?);
-    if list.deposits.iter().any(|record| record.digest == old || record.digest == new) {
-        return Ok(list);
-    }
-    lab.supersede(&old).await?;
-    Ok(lab.confirmed_deposits().await?)
 }
 
 impl Prepared {

@@ -3,8 +3,6 @@
 use std::fs;
 use std::path::Path;
 
-use library::Library;
-
 use crate::lab::*;
 
 const RUN: &str = "BEGIN IONS\nSCANS=7\nPEPMASS=270.655\nCHARGE=2+\n200.1 5\nEND IONS\n";
@@ -79,64 +77,4 @@ async fn a_file_that_was_deposited_in_both_readings_restores_both() {
     assert_eq!(curator.to_restore().await, [1, 2, 3]);
     run(&curator, folder.path(), LIBRARY).await;
     assert_eq!(curator.to_restore().await, [3]);
-}
-
-/// A lab of three, and what the old command sent for `LIBRARY`. That lies without a record on the
-/// disks of the first `holders` nodes, which are down.
-async fn with_unrecorded_upload(holders: usize, folder: &Path) -> (Lab, Vec<u8>) {
-    let mut lab = Lab::of_nodes(3).await;
-    lab.curator(LAB).deposit(1).await;
-    fs::write(folder.join("old.mgf"), RUN.replace("SCANS=7", "SEQ=PEPK")).unwrap();
-    let sent = RUN.replace("SCANS=7", "SEQ=PEPK[Crotonaldehyde]").replace(" 5\n", " 5.0\n");
-    for node in &NODES[..holders] {
-        lab.curator(node).await_holding(1).await;
-        lab.mesh.kill(node);
-        let items = formats::read_library(sent.as_bytes(), "old.mgf").unwrap();
-        let entries = items.map(|item| match item {
-            Ok(formats::LibraryItem::Entry(entry)) => Ok(entry),
-            other => Err(format!("{other:?}")),
-        });
-        let (log, digest) =
-            (Library::open(&lab.data(node)).unwrap(), blake3::hash(sent.as_bytes()));
-        log.stage("old.mgf", digest.into(), entries).unwrap().unwrap();
-    }
-    (lab, sent.into_bytes())
-}
-
-async fn count_when_settled(curator: &Curator) -> usize {
-    eventually(async || match curator.client().confirmed_deposits().await {
-        Ok(list) if !list.unsettled => Ok(list.deposits.len()),
-        outcome => Err(format!("{outcome:?}")),
-    })
-    .await
-}
-
-#[tokio::test]
-async fn an_old_upload_on_a_node_that_was_down_is_not_added_to_the_corrected_reading() {
-    let folder = tempfile::tempdir().unwrap();
-    let (mut lab, sent) = with_unrecorded_upload(1, folder.path()).await;
-    let curator = lab.curator(NODES[1]);
-    let said = run(&curator, folder.path(), LIBRARY).await;
-    assert!(said.contains("as deposit 2,"), "{said}");
-
-    NODES[1..].iter().for_each(|node| lab.reboot(node, |_| {}));
-    lab.mesh.restart(LAB).unwrap();
-    assert_eq!(count_when_settled(&curator).await, 2);
-    assert!(log_file(&lab.data(LAB), &sent).exists(), "only what was withdrawn is erased");
-    assert_eq!(lab.curator(LAB).deposit(2).await, 3);
-    assert_eq!(lab.curator(LAB).post("name=old.mgf", sent).await.unwrap().status, 409);
-}
-
-/// Its record may be on its way, so the lab cannot give it up.
-#[tokio::test]
-async fn an_old_upload_that_two_nodes_hold_becomes_the_deposit() {
-    let folder = tempfile::tempdir().unwrap();
-    let (mut lab, sent) = with_unrecorded_upload(2, folder.path()).await;
-    let (curator, digest) = (lab.curator(NODES[2]), blake3::hash(&sent).to_string());
-    assert!(curator.client().without_retries().supersede(&digest).await.is_err());
-
-    NODES[..2].iter().for_each(|node| lab.mesh.restart(node).unwrap());
-    assert_eq!(count_when_settled(&curator).await, 2);
-    let said = run(&curator, folder.path(), LIBRARY).await;
-    assert!(said.contains("as deposit 2,") && said.contains("an earlier release made"), "{said}");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, Superseded, Withdrawal};
+use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, Withdrawal};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
@@ -120,18 +120,6 @@ fn expected_digest(headers: &HeaderMap) -> Result<Option<Digest>, Problem> {
     let wrong =
         |_| Problem::bad_request("If-Match takes one digest of 64 digits, as a receipt has it");
     Ok(Some(blake3::Hash::from_hex(digits).map_err(wrong)?.into()))
-}
-
-pub async fn supersede(
-    State(api): State<Arc<CuratorApi>>,
-    Path(digest): Path<String>,
-    headers: HeaderMap,
-) -> Result<Json<Superseded>, Problem> {
-    api.authorize(&headers)?;
-    let wrong = |_| Problem::bad_request("name the file by its BLAKE3 digest, of 64 digits");
-    let file = blake3::Hash::from_hex(&digest).map_err(wrong)?;
-    api.driver.request(Request::Supersede(file.into())).await?;
-    Ok(Json(Superseded { lab: api.lab.clone(), digest }))
 }
 
 pub async fn leave(

@@ -65,7 +65,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Problem {
         let status = match &refusal {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
-            Refusal::Retired(_) | Refusal::Withdrawn | Refusal::Superseded => StatusCode::CONFLICT,
+            Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
             Refusal::Left => StatusCode::FORBIDDEN,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use api::Problem;
 use axum::Router;
 use axum::http::StatusCode;
-use axum::routing::{delete, get, put};
+use axum::routing::{delete, get};
 
 use self::context::CuratorApi;
 
@@ -23,7 +23,6 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
     Router::new()
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
-        .route("/v1/superseded/{digest}", put(deposits::supersede))
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))

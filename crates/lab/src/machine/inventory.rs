@@ -26,7 +26,7 @@ pub struct Inventory {
     unsearchable: BTreeSet<u32>,
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
-    /// Files that want a record, and when to go and make one.
+    /// Files that have no record and are not withdrawn, and when to go and make one.
     uncommitted: BTreeMap<Digest, Instant>,
     /// Those of the uncommitted that the peers have refused, and of which nothing is in memory.
     put_aside: HashSet<Digest>,
@@ -38,7 +38,9 @@ pub struct Inventory {
 
 impl Inventory {
     pub fn new(ledger: Ledger, files: Vec<Digest>, index: IndexContents, turn: &Turn) -> Self {
-        let uncommitted = files.iter().filter(|file| ledger.wants_record(file));
+        let is_uncommitted =
+            |file: &&Digest| ledger.number_of(file).is_none() && !ledger.is_withdrawn(file);
+        let uncommitted = files.iter().filter(is_uncommitted);
         let mut inventory = Inventory {
             uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
             put_aside: HashSet::new(),
@@ -169,22 +171,6 @@ impl Inventory {
         is_new
     }
 
-    /// Of a file that is held or recorded, this node may have vouched for a copy.
-    pub fn supersede_unless_held(&mut self, digest: Digest) {
-        if !self.holds(&digest) && self.ledger.number_of(&digest).is_none() {
-            self.ledger.supersede(digest);
-        }
-    }
-
-    /// Stops settling the files that no peer will ever keep. They stay in the log.
-    pub fn give_up(&mut self, is_unwanted: impl Fn(&Digest) -> bool, turn: &mut Turn) {
-        for digest in Vec::from_iter(self.uncommitted.keys().copied().filter(is_unwanted)) {
-            tracing::warn!(digest = library::hex(&digest), "an unsettled file was superseded");
-            self.ledger.supersede(digest);
-            self.review(digest, turn);
-        }
-    }
-
     /// Says whether that was news.
     pub fn leave(&mut self) -> bool {
         let is_new = self.ledger.leave();
@@ -251,7 +237,7 @@ impl Inventory {
         let (number, is_held) = (self.ledger.number_of(&digest), self.holds(&digest));
         // If it is still uncommitted, it may have been sent and staged again.
         self.put_aside.remove(&digest);
-        if is_held && self.ledger.wants_record(&digest) {
+        if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
             self.uncommitted.entry(digest).or_insert(turn.after(LEFT_TO_ITS_REQUEST));
             return;
         }
@@ -276,7 +262,9 @@ impl Inventory {
         let needed = (1..=self.ledger.count()).filter(|&number| self.is_needed(number));
         assert!(needed.eq(self.unsearchable.iter().copied()), "the unsearchable are listed");
         assert!(self.lost.is_subset(&self.unsearchable), "what is lost is unsearchable");
-        let is_uncommitted = |digest: &&Digest| self.ledger.wants_record(digest);
+        let is_uncommitted = |digest: &&Digest| {
+            self.ledger.number_of(digest).is_none() && !self.ledger.is_withdrawn(digest)
+        };
         let uncommitted = BTreeSet::from_iter(self.files.iter().filter(is_uncommitted));
         assert!(self.uncommitted.keys().eq(uncommitted), "the files without a record are listed");
         assert!(self.put_aside.iter().all(|file| self.uncommitted.contains_key(file)));

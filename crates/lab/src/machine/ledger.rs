@@ -10,9 +10,6 @@ use std::sync::Arc;
 use directory::{RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
 
-/// So that they fit a frame between two nodes, beside the withdrawn.
-const MAX_SUPERSEDED: usize = 1 << 16;
-
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fact {
@@ -20,7 +17,6 @@ pub enum Fact {
     Recorded(RecordedDeposit),
     Retired(u32),
     Withdrawn(Digest),
-    Superseded(Digest),
     Left,
 }
 
@@ -38,9 +34,6 @@ pub struct Ledger {
     withdrawn: BTreeSet<Digest>,
     /// The exclusive or of those digests, by which two nodes see that they have the same.
     withdrawn_sum: Digest,
-    /// The files that this node helps to no number (`requests/superseding.rs`). It only grows.
-    superseded: Arc<BTreeSet<Digest>>,
-    superseded_sum: Digest,
     has_joined: bool,
     has_left: bool,
     /// How often records were dropped.
@@ -60,7 +53,6 @@ impl Ledger {
                 Fact::Recorded(record) => drop(records.insert(record.number, record)),
                 Fact::Retired(number) => retired.push(number),
                 Fact::Withdrawn(digest) => drop(ledger.withdraw(digest)),
-                Fact::Superseded(digest) => ledger.supersede(digest),
                 Fact::Left => drop(ledger.leave()),
             }
         }
@@ -87,7 +79,6 @@ impl Ledger {
             .chain(self.records_after(0).cloned().map(Fact::Recorded))
             .chain(self.retired.iter().copied().map(Fact::Retired))
             .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
-            .chain(self.superseded.iter().copied().map(Fact::Superseded))
             .chain(self.has_left.then_some(Fact::Left));
         (all.collect(), true)
     }
@@ -177,14 +168,6 @@ impl Ledger {
         true
     }
 
-    pub fn supersede(&mut self, digest: Digest) {
-        if self.superseded.len() < MAX_SUPERSEDED && !self.superseded.contains(&digest) {
-            Arc::make_mut(&mut self.superseded).insert(digest);
-            self.superseded_sum.iter_mut().zip(digest).for_each(|(sum, byte)| *sum ^= byte);
-            self.unsaved.push(Fact::Superseded(digest));
-        }
-    }
-
     pub fn join(&mut self) {
         self.unsaved.extend((!self.has_joined).then_some(Fact::Joined));
         self.has_joined = true;
@@ -265,26 +248,6 @@ impl Ledger {
 
     pub fn is_withdrawn(&self, digest: &Digest) -> bool {
         self.withdrawn.contains(digest)
-    }
-
-    pub fn superseded(&self) -> &Arc<BTreeSet<Digest>> {
-        &self.superseded
-    }
-
-    pub fn superseded_sum(&self) -> Digest {
-        self.superseded_sum
-    }
-
-    /// A number counts for more than the mark.
-    pub fn is_superseded(&self, digest: &Digest) -> bool {
-        self.superseded.contains(digest) && self.number_of(digest).is_none()
-    }
-
-    /// Whether a file has no number, and should get one.
-    pub fn wants_record(&self, digest: &Digest) -> bool {
-        self.number_of(digest).is_none()
-            && !self.is_withdrawn(digest)
-            && !self.superseded.contains(digest)
     }
 
     pub fn has_joined(&self) -> bool {

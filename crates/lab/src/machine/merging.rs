@@ -1,8 +1,7 @@
 //! Taking what a peer says into the ledger.
 //!
-//! Withdrawals and a departure are always taken, for they name what they remove by identity. So do
-//! the marks of superseded files. All else is taken only from a peer with the same history. A peer
-//! never makes a node drop anything.
+//! Withdrawals and a departure are always taken, for they name what they remove by identity. All else
+//! is taken only from a peer with the same history. A peer never makes a node drop anything.
 
 use super::inventory::Inventory;
 use super::ledger::absent_from;
@@ -40,9 +39,6 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
     }
     for &digest in theirs.withdrawn.iter().flatten() {
         needs_read |= inventory.withdraw(digest);
-    }
-    for &digest in theirs.superseded.iter().flatten() {
-        inventory.supersede_unless_held(digest);
     }
     needs_read |= theirs.summary.has_left && inventory.leave();
     MergeOutcome { agreement, needs_read }

@@ -161,11 +161,13 @@ impl LabMachine {
             }
             Event::Compared(peer, Ok((name, theirs))) => {
                 let agreement = comparison::take_in(&theirs, services, turn);
-                let Services { inventory, peers, reconciler, .. } = services;
-                peers.on_answer(peer, name, theirs, agreement, inventory.ledger());
-                if reconciler.is_reconciled() {
-                    inventory.give_up(|file| peers.have_all_superseded(file), turn);
-                }
+                services.peers.on_answer(
+                    peer,
+                    name,
+                    theirs,
+                    agreement,
+                    services.inventory.ledger(),
+                );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
             Event::Offered { peer, digest, kept } => {
@@ -248,15 +250,7 @@ impl LabMachine {
     pub fn may_keep(&self, digest: &Digest) -> bool {
         let inventory = &self.services.inventory;
         let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED;
-        !inventory.ledger().is_withdrawn(digest)
-            && !self.is_superseded(digest)
-            && (has_room || inventory.holds(digest))
-    }
-
-    /// If so, a peer must not be told that its copy is kept. It is asked once the machine knows of
-    /// the copy, since the mark may have come while the copy was on its way.
-    pub fn is_superseded(&self, digest: &Digest) -> bool {
-        self.services.inventory.ledger().is_superseded(digest)
+        !inventory.ledger().is_withdrawn(digest) && (has_room || inventory.holds(digest))
     }
 
     /// Whether a peer may have a file, or be told that there is none. A node that has not checked

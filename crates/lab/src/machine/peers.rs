@@ -2,10 +2,8 @@
 //! pass on what they know. Each asks each other once a second, and at once when something waits.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use library::Digest;
 use search::{Lease, PolicyVersion};
 
 use super::lease::PeerLeases;
@@ -24,8 +22,6 @@ struct Question {
     round: Ticket,
     sent: Summary,
     has_sent_withdrawn: bool,
-    /// An answer leaves these out if the peer has the same.
-    superseded: Arc<BTreeSet<Digest>>,
 }
 
 /// Each ticket is that of the latest comparison with such an outcome.
@@ -34,8 +30,6 @@ struct Peer {
     name: String,
     /// What it last said of itself.
     summary: Option<Summary>,
-    /// The marks that its disk had at its latest answer.
-    superseded: Arc<BTreeSet<Digest>>,
     question: Option<Question>,
     /// With none, it is asked at once.
     next_at: Option<Instant>,
@@ -137,16 +131,6 @@ impl Peers {
         self.all.iter().all(|peer| peer.settled >= ticket)
     }
 
-    pub fn have_all_superseded(&self, digest: &Digest) -> bool {
-        self.all.iter().all(|peer| peer.superseded.contains(digest))
-    }
-
-    /// How many have not said since then that this file is superseded at their disk.
-    pub fn free_to_keep(&self, digest: &Digest, ticket: Ticket) -> usize {
-        let is_bound = |peer: &Peer| peer.answered >= ticket && peer.superseded.contains(digest);
-        self.all.iter().filter(|peer| !is_bound(peer)).count()
-    }
-
     /// Whether one that answered last time has yet to do so again.
     pub fn is_any_awaited(&self, ticket: Ticket) -> bool {
         self.all.iter().any(|peer| !peer.is_down && peer.answered < ticket)
@@ -196,7 +180,6 @@ impl Peers {
                 round: self.round,
                 sent: state.summary.clone(),
                 has_sent_withdrawn: state.withdrawn.is_some(),
-                superseded: ledger.superseded().clone(),
             });
             peer.next_at = Some(turn.after(COMPARE_EVERY));
             turn.act(Action::Compare(id, state));
@@ -213,14 +196,9 @@ impl Peers {
         own: &Ledger,
     ) {
         let peer = &mut self.all[id];
-        let Question { round, sent, has_sent_withdrawn, superseded } =
+        let Question { round, sent, has_sent_withdrawn } =
             peer.question.take().expect("only a question is answered");
         let SyncMessage { summary: theirs, standing, is_saved, holds_unsettled, .. } = state;
-        peer.superseded = match state.superseded {
-            _ if !is_saved => Arc::default(),
-            Some(listed) => Arc::new(listed.into_iter().collect()),
-            None => superseded,
-        };
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }

@@ -25,8 +25,6 @@ pub enum Request {
     Deposit(NewDeposit),
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
     CatchUp,
-    /// Is answered when this file is on the list, or never will be.
-    Supersede(Digest),
     Withdraw(DepositName),
     Leave,
     /// Is answered when the node has the policy of each peer that answers soon.

@@ -19,17 +19,6 @@ pub enum Refusal {
          instance by compressing it"
     )]
     Withdrawn,
-    #[error(
-        "these bytes are what an earlier release made of some files, and the lab was told to take \
-         their corrected reading instead; to deposit them all the same, change them, for instance \
-         by compressing the file and sending it as it is"
-    )]
-    Superseded,
-    #[error(
-        "the lab may still be saving an earlier upload of these files; try again, and start any of \
-         its nodes that are down"
-    )]
-    Undecided,
     #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(

@@ -20,7 +20,6 @@ pub struct Summary {
     pub published: u32,
     pub retired: Arc<[u32]>,
     pub withdrawn_sum: Digest,
-    pub superseded_sum: Digest,
     pub has_left: bool,
     pub policy: PolicyVersion,
 }
@@ -49,8 +48,6 @@ pub struct SyncMessage {
     /// All of them, or nothing if the receiver seems to have the same.
     pub withdrawn: Option<Vec<Digest>>,
     /// Likewise.
-    pub superseded: Option<Box<[Digest]>>,
-    /// Likewise.
     pub decisions: Option<Box<Decisions>>,
 }
 
@@ -67,7 +64,6 @@ impl SyncMessage {
             published: ledger.published(),
             retired: ledger.retired().clone(),
             withdrawn_sum: ledger.withdrawn_sum(),
-            superseded_sum: ledger.superseded_sum(),
             has_left: ledger.has_left(),
             policy: PolicyVersion::default(),
         };
@@ -81,8 +77,6 @@ impl SyncMessage {
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
             withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)
                 .then(|| ledger.withdrawn().iter().copied().collect()),
-            superseded: (theirs.superseded_sum != summary.superseded_sum)
-                .then(|| ledger.superseded().iter().copied().collect()),
             decisions: None,
             summary,
         }

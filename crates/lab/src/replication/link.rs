@@ -18,7 +18,7 @@ use crate::machine::SyncMessage;
 use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
-const VERSION: u8 = 10;
+const VERSION: u8 = 9;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the digests of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 48 << 20;

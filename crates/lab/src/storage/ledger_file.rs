@@ -72,7 +72,6 @@ fn lines(facts: &[Fact]) -> String {
             }
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
-            Fact::Superseded(digest) => format!("superseded {}", hex(digest)),
             Fact::Left => "left".to_owned(),
         };
         format!("{text} {}\n", checksum(&text))
@@ -100,7 +99,6 @@ fn parse(line: &str) -> Option<Fact> {
         }
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
-        ["superseded", digest] => Fact::Superseded(digest_of(digest)?),
         ["left"] => Fact::Left,
         _ => return None,
     })

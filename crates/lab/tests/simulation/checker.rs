@@ -34,8 +34,6 @@ pub struct Promises {
     pub receipts: Vec<(u32, Digest, Instant)>,
     pub withdrawals: Vec<(Digest, Instant)>,
     pub left_at: Option<Instant>,
-    /// Files that a list lacked after they had been superseded.
-    pub superseded: BTreeSet<Digest>,
     /// Ada is blocked, at every node or in the end.
     pub blocked_everywhere_at: Option<Instant>,
     pub is_blocked: bool,

@@ -254,11 +254,7 @@ impl World {
             (self.nodes[id].peers[peer], self.nodes[id].disk.files.contains_key(&digest));
         let serve = move |world: &mut World, caller| match &world.nodes[other].running {
             Some(running) if can_send && running.machine.may_keep(&digest) => {
-                world.store_file(other, digest, move |world, is_stored| {
-                    let running = world.nodes[other].running.as_ref();
-                    let is_superseded = running.is_some_and(|it| it.machine.is_superseded(&digest));
-                    world.reply(caller, is_stored && !is_superseded);
-                });
+                world.store_file(other, digest, |world, is_kept| world.reply(caller, is_kept));
             }
             _ => world.reply(caller, false),
         };

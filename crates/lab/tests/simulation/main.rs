@@ -16,7 +16,6 @@ mod gateway;
 mod node;
 mod recovery;
 mod search_links;
-mod superseding;
 mod tails;
 mod world;
 

@@ -73,7 +73,6 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
     match ledger.number_of(digest) {
         _ if ledger.has_left() => Err(Refusal::Left),
         _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
-        _ if ledger.is_superseded(digest) => Err(Refusal::Superseded),
         Some(number) if ledger.is_retired(number) => Err(Refusal::Retired(number)),
         _ => Ok(()),
     }

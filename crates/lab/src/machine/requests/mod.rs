@@ -8,7 +8,6 @@ pub mod comparison;
 mod confirmation;
 pub mod policy_change;
 mod removal;
-mod superseding;
 
 use self::admission::Admission;
 use self::catch_up::CatchUp;
@@ -16,7 +15,6 @@ use self::commit::Commit;
 use self::comparison::Comparison;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::Removal;
-use self::superseding::Superseding;
 use super::protocol::{Action, Request, RequestId, Response};
 use super::services::Services;
 use super::turn::Turn;
@@ -26,7 +24,6 @@ enum Progress {
     Commit(Commit),
     CatchUp(CatchUp),
     Removal(Removal),
-    Superseding(Superseding),
     PolicyCatchUp(PolicyCatchUp),
     PolicyChange(PolicyChange),
     Comparison(Box<Comparison>),
@@ -51,9 +48,6 @@ impl Requests {
                 Progress::Removal(Removal::begin(Some(deposit), services, turn))
             }
             Request::Leave => Progress::Removal(Removal::begin(None, services, turn)),
-            Request::Supersede(digest) => {
-                Progress::Superseding(Superseding::begin(digest, services, turn))
-            }
             Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
@@ -83,7 +77,6 @@ impl Requests {
                 }
                 Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
-                Progress::Superseding(superseding) => superseding.step(services, turn).map(done),
                 Progress::PolicyCatchUp(catch_up) => {
                     catch_up.is_over(services, turn).then_some(Ok(Response::Done))
                 }
