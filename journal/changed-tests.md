@@ -69,4 +69,27 @@ These were checked later, by reading unless the verdict says otherwise:
 | `recovery.rs` (F205) | One test no longer expects to fail, and a loop moved into a function | Stricter. The loop has the same stops and rates |
 | `a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm` | It watches 3 s longer | Stricter. The old assertion is kept |
 
-One change still awaits such a check. The test of F221 now sets the length of a turn to an hour, since turns end after a second (F332). Its assertions are the same.
+These were checked last, by reading. None of them was run:
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `test_late_answers.py` (D5) | A proxy cuts the answer, where a gateway was stopped while it wrote. The socket now takes all 1.4 MB at once | As strict for the three clients. **Something was lost:** it also showed that a real gateway does not finish a long answer late. The next row's test shows that for the HTTP server, but no test in CI would fail if the gateway gave it too late a `cut_at`, or none |
+| `a_long_response_is_cut_short_rather_than_finished_late`, now `a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late` (D5) | The write needs a real socket, which holds the old megabyte | As strict. It has the same two cases with a length that no socket holds, and the whole answer must have its exact length |
+| Three tests of restores, from `disks.rs` to `old_deposits.rs` (F69, F145) | A deposit is now restored by the rules that first read it | Two moved with their assertions, among them the only one that 8bd944f had. The third required a warning that the peptides may differ, and is obsolete. Its successor requires the same peptides. Its case of an MSP site's count is checked only in the reader now, in `original_rules.rs` |
+| The lab simulation's checker: `copies` | A removal is confirmed only once a second node has it | Stricter. A lab of two needs two disks instead of one, and labs of one and three need what they did. The old case of a stopped peer is now a refusal, which must still be on one disk and must still hold. Curators also list deposits now, so the seeds give other schedules |
+| `a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does` (F221) | Its turns last an hour, since real ones end after a second (F332) | As strict. Without the hour, its last step would pass even if a dropped turn gave no room back. That a turn lasts as long as its batch is given up on purpose, and two new tests say when it ends |
+| `renumbering.rs` (F320) | Its helper was split, to be shared with a new test | The same view, request and assertions |
+| The search simulation's `records.rs` | Four functions moved there | Only the visibility of one changed |
+| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | `SEQ` now comes first in its upload | The old one was wrong: `write_entry` of 8bd944f puts it first, so no fix could have known the old bytes. The scene, times and verdict are the same |
+| The tests of F312's fix, and the probe of F405 | They went when that fix was undone | Obsolete. They tested only the fix, and F312 is open again with its probe |
+| `a_lab_that_the_directory_has_forgotten_keeps_its_id_to_itself` (F370) | It required the next free id, which was the bug | As strict for what it names. The forgotten lab keeps its id, and the other does not get it, even if its name would draw it |
+| `folders_of_the_fifth_format_recover_together_and_admit_a_replica` (F370) | Its client is `lab-0000` instead of `lab-0` | The old one was wrong: the folder's lab is `lab-0000`, and acting under another lab's id is now refused. The steps and assertions are the same |
+| `another_format_is_named_and_left_alone` (F353) | Format 9 now exists | The same. It still takes the first format that is unknown |
+| `sealing_tests.rs` (F353), and the server of `http/tests.rs` (F380) | Their helpers end a search as a replica does, and can stop the server | No old assertion changed, and no old test stops the server |
+| The lab simulation's harness (F350, F353) | A check-in counts retirements, and a second test has backups with uncommitted tails | The first test has no tails, and keeps its seeds, faults and tallies |
+| The lab simulation's `DropUnpublished` (F353) | A lab may now have the directory drop its unpublished records | **Looser in one corner,** in both tests. The checker looks for lost promises after a drop, as after a restore. So a receipt is excused if the lab has lost a disk, its disks no longer vouch for the number, and the directory had it only unpublished. Before, that record had to keep it, and nothing asks now whether the drop was right. A lab that lost no disk is excused nothing |
+| The search simulation's labs and mesh (F234), and `federation.rs` (F333) | Replies are made as a real lab's are, and batches may have fixed sizes | No older test extends a pin or fixes a size, so their replies and draws are the same |
+| `switch-off-rules`: the budget for hedges (F382) | Its line changed | It switches off the same budget, and names the same test |
+| `check`: an early `deadline`, and SIGTERM beside another fault | Both had been excused | Stricter. All that was a breach still is, and two more are planted. Beside another fault it still excuses a client that gave up or was in its handshake |
+| `up`, when it resumes (F374) | It does not wait for revoked nodes | A new mesh waits for all, as before, and a resumed one for every node that is still a member |
+| `probes/run --check` | One more condition | Stricter |
