@@ -73,7 +73,7 @@ These were checked last, by reading. None of them was run:
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `test_late_answers.py` (D5) | A proxy cuts the answer, where a gateway was stopped while it wrote. The socket now takes all 1.4 MB at once | As strict for the three clients. **Something was lost:** it also showed that a real gateway does not finish a long answer late. The next row's test shows that for the HTTP server, but no test in CI would fail if the gateway gave it too late a `cut_at`, or none |
+| `test_late_answers.py` (D5) | A proxy cuts the answer, where a gateway was stopped while it wrote. The socket now takes all 1.4 MB at once | As strict for the three clients. **Something was lost:** it also showed that a real gateway does not finish a long answer late. The next row's test shows that for the HTTP server, but no test in CI would fail if the gateway gave it too late a `cut_at`, or none. `an_answer_is_neither_begun_nor_finished_after_its_deadline` has since been added for that |
 | `a_long_response_is_cut_short_rather_than_finished_late`, now `a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late` (D5) | The write needs a real socket, which holds the old megabyte | As strict. It has the same two cases with a length that no socket holds, and the whole answer must have its exact length |
 | Three tests of restores, from `disks.rs` to `old_deposits.rs` (F69, F145) | A deposit is now restored by the rules that first read it | Two moved with their assertions, among them the only one that 8bd944f had. The third required a warning that the peptides may differ, and is obsolete. Its successor requires the same peptides. Its case of an MSP site's count is checked only in the reader now, in `original_rules.rs` |
 | The lab simulation's checker: `copies` | A removal is confirmed only once a second node has it | Stricter. A lab of two needs two disks instead of one, and labs of one and three need what they did. The old case of a stopped peer is now a refusal, which must still be on one disk and must still hold. Curators also list deposits now, so the seeds give other schedules |
@@ -87,7 +87,7 @@ These were checked last, by reading. None of them was run:
 | `another_format_is_named_and_left_alone` (F353) | Format 9 now exists | The same. It still takes the first format that is unknown |
 | `sealing_tests.rs` (F353), and the server of `http/tests.rs` (F380) | Their helpers end a search as a replica does, and can stop the server | No old assertion changed, and no old test stops the server |
 | The lab simulation's harness (F350, F353) | A check-in counts retirements, and a second test has backups with uncommitted tails | The first test has no tails, and keeps its seeds, faults and tallies |
-| The lab simulation's `DropUnpublished` (F353) | A lab may now have the directory drop its unpublished records | **Looser in one corner,** in both tests. The checker looks for lost promises after a drop, as after a restore. So a receipt is excused if the lab has lost a disk, its disks no longer vouch for the number, and the directory had it only unpublished. Before, that record had to keep it, and nothing asks now whether the drop was right. A lab that lost no disk is excused nothing |
+| The lab simulation's `DropUnpublished` (F353) | A lab may now have the directory drop its unpublished records | **Looser in one corner,** in both tests. The checker looks for lost promises after a drop, as after a restore. So a receipt is excused if the lab has lost a disk, its disks no longer vouch for the number, and the directory had it only unpublished. Before, that record had to keep it, and nothing asks now whether the drop was right. A lab that lost no disk is excused nothing. The excuse has since been limited to schedules that restored a tail, so the older test is as strict as it was, and passes 60,000 seeds |
 | The search simulation's labs and mesh (F234), and `federation.rs` (F333) | Replies are made as a real lab's are, and batches may have fixed sizes | No older test extends a pin or fixes a size, so their replies and draws are the same |
 | `switch-off-rules`: the budget for hedges (F382) | Its line changed | It switches off the same budget, and names the same test |
 | `check`: an early `deadline`, and SIGTERM beside another fault | Both had been excused | Stricter. All that was a breach still is, and two more are planted. Beside another fault it still excuses a client that gave up or was in its handshake |

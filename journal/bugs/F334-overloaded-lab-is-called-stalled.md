@@ -30,5 +30,7 @@ That was chance: of 200 seeds, it fails on 9 without the reports and on 11 with 
 
 ## Cost
 
+In the probe, answers that lack the lab as `deadline` rose from 57 to about 120 of 2,160. We did not trace that.
+
 The search protocol is version 21. A slow lab gets up to ten more pings a second while it is silent, and if it has really stopped it is `stalled` about 0.1 s later than before.
 A deaf leaf still keeps a slow lab for 2 s, in which the lab is missing as `overloaded`.

@@ -79,7 +79,9 @@ impl World {
                 let dropped = self.directory.present_history(lab).to_vec();
                 self.directory.histories[lab].push(dropped);
                 let outcome = self.change_lab(lab, Some(era), LabChange::DropUnpublished);
-                self.drop_lost_promises(lab);
+                if self.directory.tails.was_any_restored() {
+                    self.drop_lost_promises(lab);
+                }
                 outcome
             }
             DirectoryChange::Leave => {

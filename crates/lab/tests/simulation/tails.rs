@@ -26,6 +26,10 @@ impl Tails {
         self.is_logging = false;
     }
 
+    pub fn was_any_restored(&self) -> bool {
+        !self.forks.is_empty()
+    }
+
     /// Whether a reader at `cursor` has seen revisions that are now a tail's. Real replicas tell that
     /// from their logs, which are not simulated.
     pub fn have_replaced(&self, cursor: Cursor) -> bool {

@@ -133,3 +133,28 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
         Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::fair_share::FairShare;
+    use super::*;
+
+    #[test]
+    fn an_answer_is_neither_begun_nor_finished_after_its_deadline() {
+        let (researcher, taken_back) = (Arc::from("ada"), CancellationToken::new());
+        let (arrival, length) = (Instant::now(), Duration::from_secs(3600));
+        let caller = Caller {
+            memory: FairShare::new(1 << 24, 1 << 24).claim(&researcher, &taken_back),
+            researcher,
+            arrival,
+            outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
+            priority: Priority::default(),
+            taken_back,
+            disconnect: CancellationToken::new(),
+        };
+        let deadline = caller.deadline(length);
+        let response = caller.reply_by(deadline, vec![b' '; 1 << 20]).unwrap();
+        let expiry = response.extensions().get::<Expiry>().unwrap();
+        assert!(expiry.at < expiry.cut_at && expiry.cut_at < arrival + length);
+    }
+}
