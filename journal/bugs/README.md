@@ -195,6 +195,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
 | F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |
 | F412 | [`follow` never searched the end of a file that is above a lab's budget](F412-follow-starves-later-batches.md) |
+| F420 | [A backup could undo a removal that was made while the directory ran on empty disks](F420-backup-undoes-a-removal-of-another-key.md) |
 | F425 | [A residue's whole mass was taken for a rare modification](F425-whole-mass-taken-for-a-rare-shift.md) |
 | F426 | [An mzML that was damaged in the middle counted as cut off](F426-damaged-xml-counts-as-cut-off.md) |
 | F427 | [Python and the web page cut ids at 250 characters](F427-ids-cut-at-250-characters.md) |

@@ -95,6 +95,7 @@ impl ChangeFeed {
 
     fn pass(&mut self, page: &Delta) {
         self.cursor = page.cursor;
+        self.held.end_foreign_exclusions(page.cursor.era, &page.revocations);
         self.labs.extend(page.labs.iter().map(|lab| lab.id));
         let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
         self.listed.extend(retirements.map(|one| one.revocation.clone()));

@@ -70,6 +70,11 @@ pub struct Stamp {
 impl Stamp {
     /// Sorts after every other.
     pub(crate) const LAST: Stamp = Stamp { era: Era(u64::MAX), revision: u64::MAX };
+
+    /// Later than all that is done in the era, and so the name of no exclusion.
+    pub(crate) fn end_of(era: Era) -> Stamp {
+        Stamp { era, revision: u64::MAX }
+    }
 }
 
 impl Cursor {

@@ -11,7 +11,7 @@ use spectra::LabId;
 
 use crate::revocation::{Seal, in_force};
 use crate::storage::file;
-use crate::{Exclusion, Hearing, Revocation, SealedRevocation};
+use crate::{Era, Exclusion, Hearing, Revocation, SealedRevocation};
 
 /// The revocations that a node holds. Its endpoint shuts out every node that they name.
 pub struct HeldRevocations {
@@ -77,6 +77,25 @@ impl HeldRevocations {
         }
     }
 
+    /// A directory cannot name the exclusions that were sealed with another key, as before it began
+    /// again on empty disks. Only a lifting of the present era ends those: any other may be older
+    /// than they are, and have come back with a backup.
+    pub(crate) fn end_foreign_exclusions(&self, present: Era, heard: &[SealedRevocation]) {
+        let mut contents = self.contents();
+        let before = contents.seals.len();
+        for SealedRevocation { revocation, seal } in heard {
+            if let Revocation::Lifted(subject, _) = revocation
+                && *revocation == Revocation::lifted_in(present, subject.clone())
+            {
+                contents.seals.retain(|held, old| {
+                    old.key_id == seal.key_id
+                        || !matches!(held, Revocation::Excluded(of, _) if of == subject)
+                });
+            }
+        }
+        contents.is_unsaved |= contents.seals.len() < before;
+    }
+
     /// Whether the token of this hash has been revoked or replaced.
     pub fn has_token(&self, hash: [u8; 32]) -> bool {
         self.contents().seals.contains_key(&Revocation::Token(hash))
@@ -128,15 +147,7 @@ impl HeldRevocations {
 impl KnownSeals {
     /// Says whether anything changed.
     fn insert(&mut self, SealedRevocation { revocation, seal }: &SealedRevocation) -> bool {
-        let is_new = self.seals.insert(revocation.clone(), *seal) != Some(*seal);
-        // A directory that began again on empty disks cannot name the exclusions of the one before.
-        if let (true, Revocation::Lifted(subject, _)) = (is_new, revocation) {
-            self.seals.retain(|held, old| {
-                old.key_id == seal.key_id
-                    || !matches!(held, Revocation::Excluded(of, _) if of == subject)
-            });
-        }
-        is_new
+        self.seals.insert(revocation.clone(), *seal) != Some(*seal)
     }
 
     fn shut_out(&self) -> Revoked {

@@ -9,7 +9,7 @@ use net::{Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::Stamp;
+use crate::{Era, Stamp};
 
 /// Snapshots of every release hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +42,12 @@ pub enum Exclusion {
 }
 
 impl Revocation {
+    /// A lifting that ends nothing by name, and says that the administrator undid the exclusion in
+    /// this era. While that lasts, it is later than all that a directory with another key has done.
+    pub(crate) fn lifted_in(era: Era, subject: Exclusion) -> Revocation {
+        Revocation::Lifted(subject, vec![Stamp::end_of(era)])
+    }
+
     /// Whether nodes of this role are told of it.
     pub(crate) fn concerns(&self, role: Role) -> bool {
         match self {

@@ -129,7 +129,12 @@ impl Core {
         if self.machine.read().has_lost(read) {
             return Err(DirectoryError::Overtaken);
         }
-        self.obey(admin, Command::Amend { read, amendment }).await
+        let liftings = self.machine.read().state.liftings_for(&amendment);
+        self.obey(admin, Command::Amend { read, amendment }).await?;
+        if !liftings.is_empty() {
+            self.write(Command::RevokeAgain(liftings)).await?;
+        }
+        Ok(())
     }
 
     async fn changes(

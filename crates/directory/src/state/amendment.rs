@@ -44,6 +44,22 @@ impl Amendment {
 }
 
 impl State {
+    /// For each exclusion that it undoes, the [lifting of this era](Revocation::lifted_in), unless
+    /// that is recorded.
+    pub(crate) fn liftings_for(&self, amendment: &Amendment) -> Vec<Revocation> {
+        let subjects = match amendment {
+            Amendment::SetGroup { group, researchers, is_member: true } => (researchers.iter())
+                .map(|name| Exclusion::FromGroup { researcher: name.clone(), group: group.clone() })
+                .collect(),
+            Amendment::SetSuspended { lab, suspended: false } => {
+                Vec::from_iter(self.lab_ids.get(lab).copied().map(Exclusion::Suspension))
+            }
+            _ => Vec::new(),
+        };
+        let all = subjects.into_iter().map(|one| Revocation::lifted_in(self.eras.current, one));
+        all.filter(|lifting| !self.holds(lifting)).collect()
+    }
+
     /// Whether it would reverse something that was done after `read`. Its own first copy is no such
     /// thing, so it may be applied twice.
     pub(super) fn has_overtaken(&self, read: Cursor, amendment: &Amendment) -> bool {

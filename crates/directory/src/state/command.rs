@@ -55,7 +55,8 @@ pub enum Command {
     AddNewLab(NewLab),
     /// Only the first counts.
     SetSealKey(SealKey),
-    /// What a node has given back, after a replica has checked the seals.
+    /// What a node has given back, after a replica has checked the seals. Or the liftings that
+    /// follow an amendment.
     RevokeAgain(Vec<Revocation>),
     /// See [`Revocation::Name`]. The name's known `serials` go in the same command, since there may
     /// be no leader for a moment after it.
