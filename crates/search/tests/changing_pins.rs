@@ -286,3 +286,51 @@ fn the_second_wave_must_vouch_too_if_the_view_could_not_be_renewed() {
     let second = gateway.next_request().unwrap();
     assert_eq!((pins(&second), second.params.require_lease), (vec![(1, 10), (2, 10)], true));
 }
+
+/// Lab 0 cannot vouch, lab 1 has hits, and lab 2 has stalled.
+fn answer_without_a_read(gateway: &mut Gateway) -> (Batch, Answer) {
+    let older = gateway.batch();
+    let first = gateway.submit(older.clone());
+    let [unproven, stalled] = [Reason::Unproven, Reason::Stalled].map(Outcome::Missing);
+    gateway.reply(&first, &[(0, unproven), (1, COVERED), (2, stalled)], &[(1, 9), (1, 5), (1, 2)]);
+    let answer = gateway.answer();
+    (gateway.now, gateway.cut_off) = (gateway.cut_off, gateway.cut_off + Duration::from_secs(1));
+    (older, answer)
+}
+
+#[test]
+fn a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read() {
+    let mut gateway = Gateway::new();
+    let (older, mut answer) = answer_without_a_read(&mut gateway);
+    (0..2).for_each(|lab| gateway.set_lab(lab, 11, &[4]));
+    let batch = gateway.view.route_unproven(&older, &answer).unwrap();
+    gateway.coordinator.submit(batch, gateway.cut_off, gateway.now);
+    let second = gateway.next_request().unwrap();
+    assert_eq!(pins(&second), [(0, 11)]);
+    assert!(!second.targets[0].requires_lease(&second.params));
+    gateway.reply(&second, &[(0, COVERED)], &[(0, 7), (0, 3)]);
+
+    answer.fill_in(gateway.answer(), &older.params.options);
+    assert_eq!(hits(&answer), [(1, 9), (0, 7), (1, 5)]);
+    assert_eq!(answer.missing, [(2, Reason::Stalled)].into());
+    let counts = answer.roster.iter().map(|member| (member.deposits, member.retired.len()));
+    assert_eq!(Vec::from_iter(counts), [(11, 1), (10, 0), (10, 0)]);
+}
+
+#[test]
+fn it_is_not_asked_again_in_another_era_or_among_other_members() {
+    let changes: [fn(&mut Gateway); 3] = [
+        |gateway| gateway.view.doubt_all(),
+        |gateway| gateway.set_lab(3, 1, &[]),
+        |gateway| {
+            gateway.view.set_era(EraId(7));
+            gateway.set_lab(0, 10, &[]);
+        },
+    ];
+    for change in changes {
+        let mut gateway = Gateway::new();
+        let (older, answer) = answer_without_a_read(&mut gateway);
+        change(&mut gateway);
+        assert!(gateway.view.route_unproven(&older, &answer).is_none());
+    }
+}

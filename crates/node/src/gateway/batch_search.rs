@@ -79,15 +79,25 @@ pub(super) async fn search(
         work,
         ..BatchParams::default()
     };
-    let Pinned { batch, head_start, members } =
+    let Pinned { batch, head_start, members, late_read } =
         freshness::pin_batch(gateway, params, packed, &selection, cut_off).await;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
-    let era = batch.params.era;
+    let (era, params) = (batch.params.era, batch.params.clone());
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
-    let search = ask_labs(gateway, caller, batch, head_start, turn, cut_off);
+    let search = async {
+        let mut answer = ask_labs(gateway, caller, batch, head_start, turn, cut_off).await?;
+        if let Some(late_read) = late_read
+            && let Some(batch) = late_read.route_unproven(gateway, &mut answer, cut_off).await
+            && let Ok(later) =
+                ask_labs(gateway, caller, batch, HeadStart::none(gateway), None, cut_off).await
+        {
+            answer.fill_in(later, &params.options);
+        }
+        Ok::<_, Problem>(answer)
+    };
     let (answer, is_fresh) = members.check_beside(gateway, search).await;
     let (answer, is_stale) = (answer?, !is_fresh);
     if is_even_contest {

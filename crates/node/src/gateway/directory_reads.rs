@@ -24,6 +24,10 @@ const LANES: usize = 4;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct ReadNumber(u64);
 
+/// A request's wish for a read that begins after this one.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted(ReadNumber);
+
 #[derive(Clone, Copy)]
 pub(super) struct Read {
     number: ReadNumber,
@@ -59,11 +63,21 @@ impl DirectoryReads {
         let _ = last_begun.wait_for(|begun| *begun >= Some(moment)).await;
     }
 
-    /// Waits until the view has all that the directory holds now, and says whether that was within
-    /// `patience`. There is nothing to wait for if the directory is known to take longer.
-    pub fn renewal(&self, patience: Duration) -> Option<impl Future<Output = bool> + use<>> {
-        let Progress { latest, trying_since, usual } = *self.progress.lock();
+    /// Asks for a read with all that the directory holds now.
+    pub fn want_one(&self) -> Wanted {
+        let latest = self.progress.lock().latest;
         self.is_awaited.notify_one();
+        Wanted(latest)
+    }
+
+    /// Waits until that read is in the view, and says whether that was within `patience`. There is
+    /// nothing to wait for if the directory is known to take longer.
+    pub fn renewal(
+        &self,
+        Wanted(latest): Wanted,
+        patience: Duration,
+    ) -> Option<impl Future<Output = bool> + use<>> {
+        let Progress { trying_since, usual, .. } = *self.progress.lock();
         let is_late =
             usual > patience || trying_since.is_some_and(|since| since.elapsed() > patience);
         if is_late || *self.is_detoured.borrow() {
@@ -79,6 +93,15 @@ impl DirectoryReads {
                 () = sleep_until(give_up.into()) => false,
             }
         })
+    }
+
+    /// Likewise, for as long as a directory that is well may take.
+    pub async fn late_renewal(&self, wanted: Wanted) -> bool {
+        if *self.in_view.borrow() > wanted.0 {
+            return true;
+        }
+        let Some(renewal) = self.renewal(wanted, 3 * self.usual_time()) else { return false };
+        renewal.await
     }
 
     /// Whether a batch had better begin while it waits for its read.
@@ -229,5 +252,20 @@ impl Reader {
         let read = reads.begin();
         self.last_begun = read.asked_at.monotonic;
         read
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_read_counts_only_if_it_began_after_it_was_wanted() {
+        let reads = DirectoryReads::default();
+        let (earlier, wanted) = (reads.begin(), reads.want_one());
+        reads.note_in_view(earlier);
+        assert!(!reads.late_renewal(wanted).await);
+        reads.note_in_view(reads.begin());
+        assert!(reads.late_renewal(wanted).await);
     }
 }

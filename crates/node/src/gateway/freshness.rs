@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use directory::Census;
-use search::{Batch, BatchId, BatchParams, PackedBatch, Selection};
+use search::{Answer, Batch, BatchId, BatchParams, PackedBatch, Reason, Selection};
 use tokio::time::{sleep, timeout_at};
 
 use super::Gateway;
+use super::directory_reads::Wanted;
 
 /// A batch waits for the directory no longer than this, nor for more than two fifths of its time.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,6 +26,13 @@ pub(super) struct Pinned<'a> {
     pub batch: Batch,
     pub head_start: HeadStart<'a>,
     pub members: Members,
+    pub late_read: Option<LateRead>,
+}
+
+/// A batch that has gone out without its read of the directory, which may still come.
+pub(super) struct LateRead {
+    batch: Batch,
+    wanted: Wanted,
 }
 
 /// Whether a view lists every lab that had joined when a batch came.
@@ -51,8 +59,9 @@ pub(super) async fn pin_batch<'a>(
     cut_off: Instant,
 ) -> Pinned<'a> {
     let patience = (cut_off.saturating_duration_since(Instant::now()) * 2 / 5).min(READ_TIMEOUT);
-    let (mut head_start, mut is_renewed) = (HeadStart { gateway, id: None }, false);
-    if let Some(renewal) = gateway.directory_reads.renewal(patience) {
+    let (mut head_start, mut is_renewed) = (HeadStart::none(gateway), false);
+    let wanted = gateway.directory_reads.want_one();
+    if let Some(renewal) = gateway.directory_reads.renewal(wanted, patience) {
         if gateway.directory_reads.are_slow() && !params.is_costly() {
             let (batch, _) = route(gateway, params.clone(), packed.clone(), selection);
             head_start.id =
@@ -72,7 +81,8 @@ pub(super) async fn pin_batch<'a>(
         }
         None => Members::Stale,
     };
-    Pinned { batch, head_start, members }
+    let late_read = (!is_renewed).then(|| LateRead { batch: batch.clone(), wanted });
+    Pinned { batch, head_start, members, late_read }
 }
 
 /// Returns the view's census too, unless asking about it would only hold the batch up.
@@ -107,6 +117,29 @@ pub(super) async fn look_for_a_majority(gateway: Arc<Gateway>) {
     }
 }
 
+impl LateRead {
+    /// Waits for the read if some labs could not vouch, and returns a batch for those alone.
+    /// If the time runs out first, they are missing for that reason.
+    pub async fn route_unproven(
+        self,
+        gateway: &Gateway,
+        answer: &mut Answer,
+        cut_off: Instant,
+    ) -> Option<Batch> {
+        answer.unproven().next()?;
+        let route = |answer: &Answer| {
+            gateway.directory_cache.read().view.route_unproven(&self.batch, answer)
+        };
+        let asked = route(answer)?.targets;
+        let renewal = gateway.directory_reads.late_renewal(self.wanted);
+        let Ok(is_renewed) = timeout_at(cut_off.into(), renewal).await else {
+            answer.missing.extend(asked.iter().map(|target| (target.ordinal, Reason::Deadline)));
+            return None;
+        };
+        is_renewed.then(|| route(answer))?
+    }
+}
+
 impl Members {
     /// Waits for `search`, and says too whether the members are fresh.
     pub async fn check_beside<T>(
@@ -123,6 +156,12 @@ impl Members {
             has_agreed = &mut agreed => (search.await, has_agreed),
             found = &mut search => (found, timeout_at(give_up.into(), agreed).await == Ok(true)),
         }
+    }
+}
+
+impl HeadStart<'_> {
+    pub fn none(gateway: &Gateway) -> HeadStart<'_> {
+        HeadStart { gateway, id: None }
     }
 }
 

@@ -4,5 +4,6 @@ pub(crate) mod coordinator;
 mod next_try;
 pub(crate) mod pending_batch;
 pub(crate) mod selection;
+mod unproven;
 pub(crate) mod view;
 mod wave;
