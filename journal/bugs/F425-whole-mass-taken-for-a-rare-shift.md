@@ -20,4 +20,4 @@ By the corrected rules, a usual modification by either reading comes before a ra
 
 ## Cost
 
-Such a rare shift now needs its sign or its name. Without them the entry does not fit its precursor, and is refused.
+Such a rare shift now needs its sign or its name. Without them the entry does not fit its precursor, and is refused. [F456](F456-cysteinyl-read-as-oxidation.md) spares two routine ones.

@@ -171,10 +171,12 @@ fn from_mass(text: &str, decimals: usize, place: Place, book: &Rulebook) -> Opti
     let shift = mass - unmodified;
     if decimals > 0 {
         let is_usual = |it: &Modification| unimod::is_usual(it.name(), place);
+        let is_likely =
+            |it: &Modification| is_usual(it) || unimod::ROUTINE_SHIFTS.contains(&it.name());
         let (as_shift, as_whole) = (known(mass), known(shift));
         let is_whole = book.prefers_usual_whole_mass
             && as_whole.as_ref().is_some_and(is_usual)
-            && !as_shift.as_ref().is_some_and(is_usual);
+            && !as_shift.as_ref().is_some_and(is_likely);
         return as_shift
             .filter(|_| !is_whole)
             .or(as_whole)

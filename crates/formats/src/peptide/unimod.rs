@@ -79,6 +79,9 @@ const USUAL: [(&str, &str); 36] = [
     ("Cation:Na", "D E c"),
 ];
 
+/// Routine in some searches, and as heavy as their residue with a usual modification.
+pub(super) const ROUTINE_SHIFTS: [&str; 2] = ["Cysteinyl", "ValGly"];
+
 #[derive(Debug)]
 pub(super) struct Known {
     pub accession: u32,

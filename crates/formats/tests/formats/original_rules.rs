@@ -236,3 +236,9 @@ fn a_tag_that_swallows_the_rest_of_a_run_is_a_cut() {
     });
     assert_eq!(is_cut, [true, false]);
 }
+
+#[test]
+fn a_routine_shift_needs_no_sign() {
+    assert_eq!(readings(mgf("SEQ=AC[119.0041]K")), ["AC[Cysteinyl]K"; 2]);
+    assert_eq!(readings(mgf("SEQ=AK[156.0899]R")), ["AK[ValGly]R"; 2]);
+}
