@@ -208,4 +208,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F440 | [A chimeric search's own table was refused as another run's](F440-chimeric-table-is-refused.md) |
 | F445 | [A lab refused a valid new deposit for good](F445-mark-refuses-a-valid-deposit.md) |
 | F446 | [After a restore and a lost disk, a deposit with a receipt was given up](F446-mark-gives-up-a-receipt.md) |
+| F455 | [A cut XML file with a byte order mark was refused as malformed](F455-cut-xml-with-a-byte-order-mark.md) |
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |

@@ -150,10 +150,15 @@ struct Tracked<'a> {
 impl Read for Tracked<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.text.read(buffer)?;
-        if let Some(place) = memchr::memmem::rfind(&buffer[..count], b"</") {
+        let mut text = &buffer[..count];
+        // The parser does not count a byte order mark.
+        if self.offset == 0 {
+            text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+        }
+        if let Some(place) = memchr::memmem::rfind(text, b"</") {
             self.last_end_tag = self.offset + place as u64;
         }
-        self.offset += count as u64;
+        self.offset += text.len() as u64;
         Ok(count)
     }
 }

@@ -243,3 +243,12 @@ fn a_quote_that_is_lost_anywhere_in_xml_is_no_cut() {
         }
     }
 }
+
+#[test]
+fn a_byte_order_mark_does_not_make_a_cut_malformed() {
+    let file = format!("\u{feff}{}", samples::mzml());
+    for length in file.find("<spectrum ").unwrap()..file.trim_end().len() {
+        let found = Inspection::of(&file.as_bytes()[..length], "file").unwrap();
+        assert!(found.problems.last().unwrap().cut_off, "{length}: {:?}", found.problems);
+    }
+}
