@@ -23,4 +23,6 @@ if there are over nine titles to a number, as with a date, or if most have two d
 
 ## Cost
 
-In a run of fewer than ten spectra with a date such as `2024.5.5` in their titles, rows that give only a place are refused. The error says what to do.
+Rows that give only a place are refused if the title there has a date such as `2024.5.5`, and fewer than ten titles are the same up to the end of that date.
+That is so in a very small run, and in any run with titles such as `spectrum17_2024.5.5`. The error says what to do.
+SCIEX's titles were refused too, until [F457](F457-early-sciex-cycles.md) was fixed.

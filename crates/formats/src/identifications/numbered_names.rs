@@ -114,6 +114,8 @@ fn may_be_charge(part: &str) -> bool {
 #[derive(Clone, Default)]
 pub(super) struct NameSurvey {
     runs: HashMap<u64, Evidence>,
+    /// How many titles have a run and two equal numbers, but go on with what cannot be a charge.
+    lookalikes: HashMap<(u64, u64), i64>,
 }
 
 #[derive(Clone, Default)]
@@ -138,8 +140,9 @@ impl Evidence {
     }
 
     /// A scan is there once for each charge that is tried, but a date in title after title.
-    fn has_dates_or_times(&self) -> bool {
-        !(0..=MAX_TITLES_OF_A_SCAN * self.scans.len() as i64).contains(&self.equal_less_unequal)
+    fn has_dates_or_times(&self, lookalikes: i64) -> bool {
+        let most = MAX_TITLES_OF_A_SCAN * self.scans.len() as i64;
+        self.equal_less_unequal < 0 || self.equal_less_unequal + lookalikes > most
     }
 }
 
@@ -167,11 +170,29 @@ impl NameSurvey {
                 run.equal_less_unequal -= 1;
             }
         }
+        self.add_lookalikes(&parts);
+    }
+
+    /// SCIEX's `Locus:1.1.1.100.2` shows that `Locus:1.1.1.99.2` is not scan 1 with a charge of 99.
+    fn add_lookalikes(&mut self, parts: &[&str]) {
+        let repeats = (1..parts.len()).filter_map(|first| match parts[first..] {
+            [number, again, next, ..] if number == again && !may_be_charge(next) => {
+                Some((first, number.parse().ok()?))
+            }
+            _ => None,
+        });
+        for (first, number) in repeats.take(3) {
+            let name = (hash_of(&parts[..first].join(".")), number);
+            if self.lookalikes.len() < MAX_RUNS || self.lookalikes.contains_key(&name) {
+                *self.lookalikes.entry(name).or_default() += 1;
+            }
+        }
     }
 
     /// Whether the other titles show that its number is something else.
     pub fn rules_out(&self, name: NumberedName) -> bool {
-        self.runs.get(&name.run).is_some_and(Evidence::has_dates_or_times)
+        let lookalikes = self.lookalikes.get(&(name.run, name.scan)).copied().unwrap_or(0);
+        self.runs.get(&name.run).is_some_and(|run| run.has_dates_or_times(lookalikes))
     }
 
     pub fn scan(&self, name: NumberedName) -> Option<u64> {

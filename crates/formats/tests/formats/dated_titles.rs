@@ -145,3 +145,22 @@ fn a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack() {
     let dated = Vec::from_iter(titles.iter().map(|title| (title.as_str(), 500.0)));
     assert_eq!(annotate(table, &mgf(&dated), "a_1.mgf"), "1 AAK", "no scan has ten titles");
 }
+
+#[test]
+fn the_early_cycles_of_a_sciex_run_are_found_by_their_places() {
+    let table = r#"<msms_pipeline_analysis><msms_run_summary base_name="a_1">
+        <spectrum_query start_scan="2" assumed_charge="2" precursor_neutral_mass="997.9854">
+        <search_result><search_hit hit_rank="1" peptide="AAK"/></search_result>
+        </spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
+    let outcome = |titles: &[String]| {
+        let spectra = Vec::from_iter(titles.iter().map(|title| (title.as_str(), 500.0)));
+        annotate(table, &mgf(&spectra), "a_1.mgf")
+    };
+    let mut titles = Vec::from_iter((96..120).map(|cycle| format!("Locus:1.1.1.{cycle}.2")));
+    assert_eq!(outcome(&titles), "1 AAK");
+    titles.swap(0, 23);
+    assert_eq!(outcome(&titles), "1 AAK");
+
+    titles[1] = "a_1.3.3.2".into();
+    assert!(outcome(&titles).contains("may be a date"), "they say nothing of another run");
+}
