@@ -57,6 +57,8 @@ impl<'a> Placing<'a> {
             *site == Site::NTerminus && !self.either.contains(&place)
         };
         let mut is_taken = self.placed.iter().enumerate().any(is_own);
+        // The order in which they were written says nothing, and must not change the peptide's name.
+        self.either.sort_by_key(|&place| self.placed[place].1.accession());
         for place in std::mem::take(&mut self.either) {
             if is_taken {
                 self.placed[place].0 = FIRST;

@@ -242,3 +242,11 @@ fn a_routine_shift_needs_no_sign() {
     assert_eq!(readings(mgf("SEQ=AC[119.0041]K")), ["AC[Cysteinyl]K"; 2]);
     assert_eq!(readings(mgf("SEQ=AK[156.0899]R")), ["AK[ValGly]R"; 2]);
 }
+
+#[test]
+fn the_order_of_a_first_residues_masses_does_not_matter() {
+    for notation in ["S[+42][+229]AK", "S[+229][+42]AK", "S(+229.16)(+42.01)AK"] {
+        let expected = ["[Acetyl][TMT6plex]-SAK", "[Acetyl]-S[TMT6plex]AK"];
+        assert_eq!(readings(mgf(&format!("SEQ={notation}"))), expected, "{notation}");
+    }
+}
