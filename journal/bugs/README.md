@@ -212,3 +212,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |
 | F457 | [A SCIEX run with a few early cycles was refused with a table of places](F457-early-sciex-cycles.md) |
 | F465 | [The order of two masses on a first residue changed the peptide's name](F465-order-of-masses-changes-the-name.md) |
+| F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |

@@ -1,6 +1,8 @@
 """The Python package."""
 
 import gzip
+import re
+import zlib
 
 import matchms
 import numpy
@@ -118,6 +120,18 @@ def test_an_id_in_mzml_keeps_its_letters(tmp_path, encoding):
     path = tmp_path / "run.mzML"
     path.write_text((ODD_FOLDER / "renamed-terms.mzML").read_text().replace('id="a"', 'id="1µg R&D"'), encoding)
     assert [spectrum.id for spectrum in spectramesh.spectra.entries_of(path)] == ["1µg R&D"]
+
+
+@pytest.mark.parametrize("count", [10, 1000])
+def test_every_whole_spectrum_comes_before_the_cut_in_a_packed_mzml(tmp_path, count):
+    text = (ODD_FOLDER / "renamed-terms.mzML").read_text()
+    first = re.search("<spectrum .*?</spectrum>", text, re.DOTALL)
+    packer, path, found = zlib.compressobj(wbits=31), tmp_path / "cut.mzML.gz", []
+    before_cut = text[: first.start()] + first[0] * count
+    path.write_bytes(packer.compress(before_cut.encode()) + packer.flush(zlib.Z_SYNC_FLUSH))
+    with pytest.raises(spectramesh.SpectrumError, match="cannot be read to its end"):
+        found.extend(spectramesh.spectra.entries_of(path))
+    assert len(found) == count
 
 
 def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_queries):

@@ -10,8 +10,8 @@ import codecs
 import re
 import struct
 import zlib
-from collections.abc import Iterator
-from typing import IO, Any, cast
+from collections.abc import Iterable, Iterator
+from typing import Any, cast
 from xml.etree.ElementTree import Element, XMLPullParser
 
 from .mgf import charges_in, number_in
@@ -49,7 +49,7 @@ def _as_latin_1(error: Any) -> tuple[str, int]:
 codecs.register_error(ELSE_LATIN_1, _as_latin_1)
 
 
-def entries(text: IO[str]) -> Iterator[dict[str, Any] | ValueError]:
+def entries(text: Iterable[str]) -> Iterator[dict[str, Any] | ValueError]:
     """Each MS2 spectrum, or what is wrong with it. Raises if the rest is out of reach."""
     groups: _Groups = {}
     for element in _elements(text):
@@ -62,7 +62,7 @@ def entries(text: IO[str]) -> Iterator[dict[str, Any] | ValueError]:
                 yield fault
 
 
-def _elements(text: IO[str]) -> Iterator[Element]:
+def _elements(text: Iterable[str]) -> Iterator[Element]:
     """Each element as it ends, without its namespace. Only a spectrum or a group keeps its children."""
     parents: list[Element] = []
     holders = 0
@@ -83,10 +83,10 @@ def _elements(text: IO[str]) -> Iterator[Element]:
             parents[-1].remove(element)
 
 
-def _events(text: IO[str]) -> Iterator[tuple[str, Element]]:
+def _events(text: Iterable[str]) -> Iterator[tuple[str, Element]]:
     parser: Any = XMLPullParser(["start", "end"])
     rest = ""
-    while piece := text.read(128 << 10):
+    for piece in text:
         # An entity may go on in the next piece, but not past a tag's end.
         whole, end, rest = (rest + piece).rpartition(">")
         parser.feed(_BARE_AMPERSAND.sub("&amp;", whole + end))

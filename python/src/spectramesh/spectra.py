@@ -2,19 +2,22 @@
 
 from __future__ import annotations
 
+import codecs
+import contextlib
 import gzip
 import io
 import math
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import IO, Any, cast
+from typing import Any
 
 from . import mgf, mzml
 from .errors import SpectrumError
 
 MAX_PRECURSOR_MZ = 40_000
 MAX_ID_BYTES = 1024
+PIECE_BYTES = 128 << 10
 #: The least number that a 32-bit float rounds to infinity.
 INFINITE_INTENSITY = 2.0**128 - 2.0**103
 
@@ -126,13 +129,27 @@ def _charge(charge: Any) -> int | None:
 
 def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any] | ValueError]:
     with open(path, "rb") as raw:
-        file = cast(IO[bytes], gzip.open(raw)) if raw.peek(2).startswith(b"\x1f\x8b") else raw
+        file = gzip.open(raw) if raw.peek(2).startswith(b"\x1f\x8b") else raw
         try:
-            head = file.read(128 << 10).lstrip(b"\xef\xbb\xbf \t\r\n")
+            head = _head(file).lstrip(b"\xef\xbb\xbf \t\r\n")
             file.seek(0)
             if head.startswith(b"<") and any(tag in head for tag in (b"<mzML", b"<indexedmzML", b":mzML ")):
-                yield from mzml.entries(io.TextIOWrapper(file, "utf-8-sig", errors=mzml.ELSE_LATIN_1))
+                yield from mzml.entries(codecs.iterdecode(_pieces(file), "utf-8-sig", mzml.ELSE_LATIN_1))
             else:
                 yield from mgf.entries(io.TextIOWrapper(file, "utf-8", errors="replace"))
         except Exception as fault:
             raise SpectrumError(f"{path} cannot be read to its end: {fault}") from fault
+
+
+def _pieces(file: io.BufferedIOBase) -> Iterator[bytes]:
+    """Where a packed file is cut off, `read` would drop what it has gathered."""
+    return iter(lambda: file.read1(PIECE_BYTES), b"")
+
+
+def _head(file: io.BufferedIOBase) -> bytes:
+    """A cut is left for the reader to report, after the entries before it."""
+    head, pieces = b"", _pieces(file)
+    with contextlib.suppress(EOFError):
+        while len(head) < PIECE_BYTES and (piece := next(pieces, b"")):
+            head += piece
+    return head[:PIECE_BYTES]
