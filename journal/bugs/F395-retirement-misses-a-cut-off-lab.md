@@ -1,4 +1,4 @@
-# F395: a retirement does not reach a lab and a gateway that are both cut off from the directory
+# F395: a retirement does not reach a part of the mesh in which no node hears the directory
 
 Found by a tester of the core, as what the fix of [F350](F350-retired-deposit-keeps-its-hits.md) would leave.
 
@@ -6,13 +6,15 @@ Found by a tester of the core, as what the fix of [F350](F350-retired-deposit-ke
 
 ## How it showed
 
-A lab and all gateways were cut off from the directory, and not from each other. The administrator retired a deposit. Over 10 s later an answer had its hits, with `stale_members`.
+A lab, all gateways and all aggregators were cut off from the directory, and not from each other. The administrator retired a deposit. Over 10 s later an answer had its hits, with `stale_members`.
 
 ## Why there is no fix
 
 Take two runs. In the first, the directory is down and nothing is retired. In the second, it runs behind a cut, and a deposit is retired.
-The gateway, the aggregators and the lab get the same messages in both, so they answer alike. In the first run they [must cover the lab](../../docs/reference/promises.md#2-fresh), with that deposit's hits.
+No node that the gateway or the lab can reach, directly or through others, hears the directory. So they all get the same messages in both runs, and answer alike. In the first run they [must cover the lab](../../docs/reference/promises.md#2-fresh), with that deposit's hits.
 So they give those hits in the second run too.
+
+This shows nothing about a mesh in which an aggregator or another gateway still hears the directory. That is [F450](F450-retirement-is-not-passed-on.md), which this page claimed at first.
 
 That leaves two ways, and neither stops the hits without giving up something that is promised:
 
@@ -24,4 +26,4 @@ A curator's withdrawal has no such gap, because it is made at the lab.
 
 ## Tests
 
-`probes/retirement_misses_a_cut_off_lab.py` shows it, and is expected to fail.
+`probes/retirement_reaches_no_node.py` shows it, and is expected to fail.
