@@ -13,7 +13,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
-| F450 | [A retirement does not reach a cut-off lab and gateway by way of the nodes that hear the directory](F450-retirement-is-not-passed-on.md) |
+| F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
 
 ## Shown to have no fix
 

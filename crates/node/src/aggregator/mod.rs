@@ -5,12 +5,12 @@ mod labs;
 
 use std::sync::Arc;
 
-use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
+use directory::{DirectoryClient, HeldRevocations, LatestRetirements, News, NodeStatus, check_in};
 use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
-use search::{Aggregator, ParentNode, Route};
+use search::{Aggregator, CatchUpHint, EraId, ParentNode, Route};
 
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
@@ -31,13 +31,22 @@ pub async fn run(
     });
     net::http::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
+    let report = move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
         is_top_tier: own.is_top_tier,
         offences: own.driver.recent_offences(),
         ..NodeStatus::default()
-    }));
+    };
+    let told = driver.clone();
+    tokio::spawn(check_in::forever_with_hooks(
+        endpoint.clone(),
+        directory,
+        revocations,
+        report,
+        std::future::pending,
+        move |news| note_retirements(&told, news),
+    ));
     for parent in &config.parents {
         let driver = driver.clone();
         tokio::spawn(redial(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
@@ -60,6 +69,14 @@ pub async fn run(
     });
     shutdown.await;
     Ok(())
+}
+
+fn note_retirements(driver: &Driver<Aggregator>, news: &News) {
+    let era = EraId(news.cursor.era.number());
+    for &LatestRetirements { lab, skipped, ref retired } in &news.retirements {
+        let recorded = CatchUpHint { lab, era, skipped, retired: retired[..].into() };
+        driver.handle(|leaf, _| leaf.note_retired(recorded));
+    }
 }
 
 /// Gateways are parents, and dial in striped links. Everyone else who dials is a child.

@@ -59,11 +59,18 @@ pub struct LeafLink {
     lab: LabId,
     queue_delay: QueueDelay,
     held: HeldRequests,
+    /// The latest [`Down::Retired`].
+    recorded: Option<Box<CatchUpHint>>,
 }
 
 impl LeafLink {
     pub fn new(lab: LabId) -> LeafLink {
-        LeafLink { lab, queue_delay: QueueDelay::default(), held: HeldRequests::default() }
+        LeafLink {
+            lab,
+            queue_delay: QueueDelay::default(),
+            held: HeldRequests::default(),
+            recorded: None,
+        }
     }
 
     /// How long the latest frame waited before it was read.
@@ -98,7 +105,14 @@ impl LeafLink {
                 Down::CatchUpHint(catch_up_hint) if catch_up_hint.lab == self.lab => {
                     actions.catch_up_hint = Some(catch_up_hint);
                 }
-                Down::CatchUpHint(_) | Down::PingLabs { .. } | Down::CheckLab(_) => {}
+                Down::Retired(recorded) if recorded.lab == self.lab => {
+                    actions.catch_up_hint = Some(recorded.clone());
+                    self.recorded = Some(Box::new(recorded));
+                }
+                Down::CatchUpHint(_)
+                | Down::Retired(_)
+                | Down::PingLabs { .. }
+                | Down::CheckLab(_) => {}
                 Down::Shed(counts) => actions.shed = counts,
                 Down::Cancel(id) => {
                     self.held.cancel(id);
@@ -152,10 +166,13 @@ impl LeafLink {
         count: usize,
         now: Instant,
     ) {
-        if let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round) {
+        let current = self.current_for(&waiting.request, state);
+        if let Some(state) = &current
+            && let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round)
+        {
             waiting.request.targets[0].pin.deposits = deposits;
         }
-        let verdict = self.admit(&waiting, state, access);
+        let verdict = self.admit(&waiting, current.as_ref(), access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
             actions.needs_lease |=
@@ -172,7 +189,24 @@ impl LeafLink {
         actions.add_to_log(&request, verdict);
         match verdict {
             Ok(_) => actions.add_search(request, count),
-            Err(reason) => actions.refuse(&request, reason, state),
+            Err(reason) => actions.refuse(&request, reason, current.as_ref().unwrap_or(state)),
+        }
+    }
+
+    /// The node's state with the retirements that the leaf knows the pin to lack, once it has them.
+    fn current_for<'a>(
+        &self,
+        request: &Request,
+        state: &SearchableState<'a>,
+    ) -> Option<SearchableState<'a>> {
+        match (&self.recorded, request.targets.as_slice()) {
+            (Some(recorded), &[target])
+                if state.era == Some(recorded.era)
+                    && target.is_outdated_by(recorded, &request.params) =>
+            {
+                state.accepting(recorded)
+            }
+            _ => Some(*state),
         }
     }
 
@@ -181,7 +215,7 @@ impl LeafLink {
     fn admit(
         &self,
         Waiting { request, round, .. }: &Waiting,
-        state: &SearchableState,
+        state: Option<&SearchableState>,
         access: &mut Access,
     ) -> Result<u64, Obstacle> {
         let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
@@ -189,7 +223,7 @@ impl LeafLink {
         let spectra = u32::from(*spectra).max(request.entries.len() as u32);
         let has_budget =
             *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
-        state.check(self.lab, request, *round)?;
+        state.ok_or(Obstacle::PinIsNew)?.check(self.lab, request, *round)?;
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
         }
