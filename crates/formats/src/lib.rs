@@ -48,7 +48,7 @@ pub use acquisition::Acquisition;
 pub use format::Format;
 pub use identifications::{
     AnnotatedRun, CONFIDENT_MARGIN, Confidence, Identifications, PinId, Summary,
-    WRONG_TARGETS_PER_DECOY, run_stem,
+    WRONG_TARGETS_PER_DECOY, path_as_text, run_stem,
 };
 pub use inspection::{Inspection, inspect};
 pub use peptide::{

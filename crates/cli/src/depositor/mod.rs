@@ -147,7 +147,7 @@ impl Selection {
         let passing = Identifications::read_by(table.rewound()?, &table_name, max_q, rules)?;
         let summary = passing.summary().clone();
         let path = std::path::absolute(run.path)?;
-        let items = passing.annotate(run.rewound()?, &path.to_string_lossy())?;
+        let items = passing.annotate(run.rewound()?, path)?;
         let mut items = items.with_rules(self.fixed.rules());
         items.try_for_each(|item| out.add(item))?;
         out.warn_of(items.warnings());

@@ -9,6 +9,7 @@ use super::numbered_names::NameSurvey;
 use super::reference::{Reference, run_in};
 use super::table::Match;
 use crate::fields::Charge;
+use crate::peptide::PROTON;
 use crate::record::Record;
 use crate::rulebook::Rulebook;
 
@@ -17,6 +18,8 @@ const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
 /// A place in the file says little, so the precursors must then be the same but for isotopes.
 const SAME_PRECURSOR_MZ: f64 = 0.03;
 const ISOTOPE_STEP: f64 = 1.003_35;
+/// How far from its centre a wide isolation window reaches.
+const MAX_ISOLATION_OFFSET_MZ: f64 = 25.0;
 
 /// Where a row's spectrum is.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,12 +27,22 @@ pub(super) enum Location {
     /// The entry of this index.
     Entry(u32),
     Absent,
-    /// The entry of this index has its name or number, but another precursor or charge.
-    Contradicted(u32),
+    /// An entry has its name or number, but another precursor or charge.
+    Contradicted(Contradiction),
     /// Several entries fit equally well.
     Ambiguous,
     /// It is absent, unless a number in a title is a scan after all.
     InDoubt,
+}
+
+/// What speaks against a row. A greater one is the likelier to be what the row meant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Contradiction {
+    /// The entry has the row's very title.
+    has_title: bool,
+    /// The row's ion may have been isolated along with the entry's, as in a chimeric spectrum.
+    pub is_in_window: bool,
+    pub entry: u32,
 }
 
 /// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
@@ -73,8 +86,7 @@ pub(super) fn locate(
     let mut doubted_scans = HashSet::new();
     // For each row, whether its number as a doubtful scan and as a place would not mean the same spectrum.
     let mut is_torn = vec![false; rows.len()];
-    // For each row, the entry that contradicts it, and whether that has its very title.
-    let mut contradictions: Vec<Option<(bool, u32)>> = vec![None; rows.len()];
+    let mut contradictions: Vec<Option<Contradiction>> = vec![None; rows.len()];
     for record in records {
         let name = record.numbered_name();
         let scan = record.stated_scan().or_else(|| match book.guess_scan {
@@ -100,7 +112,11 @@ pub(super) fn locate(
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
             let fit = fit(&rows[place], &record, &names, exact_precursors);
             if fit.is_none_or(|fit| !fit.plausible) {
-                let contradiction = (fit.is_some_and(|fit| fit.title), record.index);
+                let contradiction = Contradiction {
+                    has_title: fit.is_some_and(|fit| fit.title),
+                    is_in_window: is_in_window(&rows[place], &record),
+                    entry: record.index,
+                };
                 contradictions[place] = contradictions[place].max(Some(contradiction));
             }
             let Some(fit) = fit else { continue };
@@ -129,12 +145,21 @@ pub(super) fn locate(
     let is_in_doubt =
         |place: usize| is_torn[place] || rows[place].references.iter().any(is_doubted);
     let explain = |(place, location): (usize, Location)| match (location, contradictions[place]) {
-        (Location::Absent, Some((true, entry))) => Location::Contradicted(entry),
+        (Location::Absent, Some(by)) if by.has_title => Location::Contradicted(by),
         (Location::Absent, _) if is_in_doubt(place) => Location::InDoubt,
-        (Location::Absent, Some((false, entry))) => Location::Contradicted(entry),
+        (Location::Absent, Some(by)) => Location::Contradicted(by),
         _ => location,
     };
     keep_surest(&best).into_iter().enumerate().map(explain).collect()
+}
+
+fn is_in_window(row: &Match, record: &Record) -> bool {
+    let of_peptide = || {
+        let peptide = row.peptide.as_ref().ok().filter(|it| !it.has_hidden_mass())?;
+        Some(peptide.known_mass() / f64::from(row.charge.known()?) + PROTON)
+    };
+    let both = row.precursor_mz.or_else(of_peptide).zip(record.precursor_mz);
+    both.is_none_or(|(ours, theirs)| (ours - theirs).abs() <= MAX_ISOLATION_OFFSET_MZ)
 }
 
 /// A title that is a bare number shows nothing, since it may have been meant as the scan.

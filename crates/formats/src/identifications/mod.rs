@@ -14,6 +14,7 @@ mod tsv;
 
 use std::collections::{HashMap, HashSet};
 use std::io::{Read, Seek};
+use std::path::Path;
 
 use spectra::ReadingRules;
 
@@ -23,7 +24,7 @@ use self::numbered_names::NameSurvey;
 pub(crate) use self::numbered_names::NumberedName;
 pub use self::pin_id::PinId;
 pub(crate) use self::reference::{SCAN_LABELS, labelled_scan};
-pub use self::runs::run_stem;
+pub use self::runs::{path_as_text, run_stem};
 pub use self::table::Summary;
 use self::table::{Match, RunRows, Table};
 use crate::advice;
@@ -109,10 +110,11 @@ impl Identifications {
     pub fn annotate<'a>(
         self,
         mut run: impl Read + Seek + Send + 'a,
-        run_path: &str,
+        run_path: impl AsRef<Path>,
     ) -> Result<AnnotatedRun<'a>, FileError> {
-        let run_name = run_path.rsplit('/').next().unwrap_or(run_path);
-        let (book, rows) = (self.table.book, self.table.into_run(run_path));
+        let (book, rows) = (self.table.book, self.table.into_run(run_path.as_ref()));
+        let run_path = run_path.as_ref().to_string_lossy();
+        let run_name = run_path.rsplit('/').next().unwrap_or(&run_path);
         let RunRows { matches, is_declared_twice } =
             rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
         let survey = pass_over(&mut run, run_name, book, |format, records| {
@@ -140,12 +142,7 @@ impl Identifications {
             }
         }
         unlocated.reverse();
-        // Each spectrum counts once, since a chimeric search gives it other precursors' matches too.
-        let contradicting = unlocated.iter().filter_map(|(_, location)| match location {
-            Location::Contradicted(index) if !located.contains_key(index) => Some(*index),
-            _ => None,
-        });
-        let contradicted = HashSet::<u32>::from_iter(contradicting).len();
+        let contradicted = count_contradictions(&unlocated, &located);
         let records = Records::open_in(None, run, run_name, book)?;
         Ok(AnnotatedRun {
             records,
@@ -158,6 +155,24 @@ impl Identifications {
             contradicted,
         })
     }
+}
+
+/// A chimeric spectrum's further matches lie in its isolation window, and another run's lie anywhere.
+fn count_contradictions(
+    unlocated: &[(Match, Location)],
+    located: &HashMap<u32, Vec<Match>>,
+) -> usize {
+    let (mut rows, mut spectra) = (0, HashSet::new());
+    for (row, location) in unlocated {
+        let Location::Contradicted(by) = location else { continue };
+        // An m/z that comes from the peptide is less sure: the table may leave out modifications.
+        if !by.is_in_window && row.precursor_mz.is_some() {
+            rows += 1;
+        } else if !by.is_in_window || !located.contains_key(&by.entry) {
+            spectra.insert(by.entry);
+        }
+    }
+    rows + spectra.len()
 }
 
 /// Gives `read` the run's whole entries, and rewinds it.

@@ -1,12 +1,20 @@
 //! The runs that a table names, and which of them a file is.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use percent_encoding::percent_decode_str;
 
 use crate::rulebook::Rulebook;
 use crate::text::excerpt;
+use crate::transcoding::decode;
+
+/// A path as it is read from a table: UTF-8, and any other byte as Latin-1.
+pub fn path_as_text(path: &Path) -> Cow<'_, str> {
+    decode(path.as_os_str().as_encoded_bytes())
+}
 
 /// `C:\data\Run7.mzML.gz` and `Run7.raw` are the run `run7`.
 pub fn run_stem(path: &str) -> String {
@@ -46,7 +54,20 @@ pub(super) fn stem_of(run: &str) -> &str {
 }
 
 /// The one of `runs` whose path ends most like the file's.
-pub(super) fn choose<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str, String> {
+pub(super) fn choose<'a>(
+    runs: &'a BTreeSet<String>,
+    file: &Path,
+    book: &Rulebook,
+) -> Result<&'a str, String> {
+    // Some tools write the sign for an unknown letter in place of each byte that is not UTF-8.
+    let lossy = || choose_by_text(runs, &file.to_string_lossy());
+    match book.reads_beyond_ascii {
+        true => choose_by_text(runs, &path_as_text(file)).or_else(|why| lossy().or(Err(why))),
+        false => lossy(),
+    }
+}
+
+fn choose_by_text<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str, String> {
     let file = run_path(file);
     let shared = |run: &str| {
         run.rsplit('/').zip(file.rsplit('/')).take_while(|(theirs, ours)| theirs == ours).count()

@@ -1,6 +1,7 @@
 //! The first-ranked matches of a search, whatever file they came from.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use super::columns::{fold, is_match_q_value};
 use super::confidence::{self, Confidence, Score, ScoreKind};
@@ -205,9 +206,9 @@ impl Table {
     }
 
     /// A table of a single run fits a file of any name.
-    pub fn into_run(mut self, file: &str) -> Result<RunRows, String> {
+    pub fn into_run(mut self, file: &Path) -> Result<RunRows, String> {
         if self.run_paths.len() > 1 {
-            let run = runs::choose(&self.run_paths, file)?;
+            let run = runs::choose(&self.run_paths, file, self.book)?;
             self.matches.retain(|row| row.run == run);
             self.repeated_runs.retain(|repeated| repeated == run);
         }

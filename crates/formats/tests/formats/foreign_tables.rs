@@ -29,3 +29,17 @@ fn the_further_matches_of_a_chimeric_spectrum_do_not_count_against_its_table() {
     assert!(!is_refused(chimeric, &scans));
     assert!(is_refused(&chimeric.replace("1,A", "2,A").replace("1,E", "3,E"), &scans));
 }
+
+#[test]
+fn only_matches_in_the_isolation_window_are_taken_for_chimeric() {
+    let table = |others| format!("scan,peptide,mz\n1,PEPK,235.634\n{others}");
+    assert!(!is_refused(&table("1,AAK,225\n1,EEK,245\n1,DDK,255\n"), &["SCANS=1"]));
+    assert!(is_refused(&table("1,AAK,500\n1,EEK,600\n"), &["SCANS=1"]));
+}
+
+#[test]
+fn a_peptide_shows_its_window_if_the_table_states_no_precursor() {
+    let table = |other| format!("scan,peptide,charge\n1,PEPK,2\n1,{other},3\n2,{other},3\n");
+    assert!(!is_refused(&table("PEPEAK"), &["SCANS=1", "SCANS=2"]));
+    assert!(is_refused(&table("PEPTIDEPEPTIDEK"), &["SCANS=1", "SCANS=2"]));
+}

@@ -1,6 +1,9 @@
 //! Telling the runs of one table apart.
 
+use std::ffi::OsStr;
 use std::io::Cursor;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use spectra::ReadingRules::{self, Corrected, Original};
 use spectramesh_formats::Identifications;
@@ -8,7 +11,7 @@ use spectramesh_formats::Identifications;
 use crate::{any_mass, as_entry};
 
 /// The peptides that the table gives a run whose only spectrum is scan 5, or why it is refused.
-fn peptides(table: impl AsRef<[u8]>, run_name: &str, rules: ReadingRules) -> String {
+fn peptides(table: impl AsRef<[u8]>, run_name: impl AsRef<Path>, rules: ReadingRules) -> String {
     let run = Cursor::new("BEGIN IONS\nSCANS=5\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
     let table = Identifications::read_by(table.as_ref(), "table", None, rules);
     match table.and_then(|table| table.annotate(run, run_name)) {
@@ -76,4 +79,14 @@ fn a_latin_1_table_keeps_its_runs_apart_and_still_finds_its_titles() {
     let table = Identifications::read(&b"title\tpeptide\n\xd6l\tEEK\n"[..], "table", None);
     let items = table.unwrap().annotate(run, "run.mgf").unwrap().with_rules(any_mass());
     assert_eq!(items.flatten().count(), 1);
+}
+
+#[test]
+fn a_latin_1_file_name_picks_its_run() {
+    let file = OsStr::from_bytes(b"2\xb5g.mgf");
+    let latin_1 = b"file\tscan\tpeptide\n1\xb5g.raw\t5\tAAK\n2\xb5g.raw\t5\tEEK\n";
+    for rules in [Corrected, Original] {
+        assert_eq!(peptides(latin_1, file, rules), "EEK");
+        assert_eq!(peptides(&*String::from_utf8_lossy(latin_1), file, rules), "EEK");
+    }
 }

@@ -1,7 +1,7 @@
 //! Which identifications belong to which run, and why the other files are left.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use formats::{Format, Summary};
@@ -49,6 +49,7 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
             runs.entry(run_of(path)).or_default().spectra.push((path, format));
         }
     }
+    let latin_1_names = latin_1_names(&runs);
     let mut plan = Plan { files, steps: Vec::new() };
     for (path, file) in files {
         match &file.content {
@@ -69,7 +70,7 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
                     .for_each(|run| run.waits = true);
             }
             Content::Identifications(summary) => {
-                let names = runs_of_table(path, summary, &runs);
+                let names = runs_of_table(path, summary, &runs, &latin_1_names);
                 if names.is_empty() {
                     plan.leave(path, missing_runs(summary));
                 }
@@ -98,10 +99,23 @@ struct Run<'a> {
     waits: bool,
 }
 
+/// From what a table calls a run whose file's name is not UTF-8, to its name in `runs`.
+fn latin_1_names(runs: &BTreeMap<String, Run<'_>>) -> HashMap<String, String> {
+    let paths = runs.values().flat_map(|run| &run.spectra).map(|&(path, _)| path);
+    let names = |path| (formats::run_stem(&formats::path_as_text(path)), run_of(path));
+    paths.filter(|path| path.to_str().is_none()).map(names).collect()
+}
+
 /// The runs that a table names. One that names a single run may have been renamed along with it.
-fn runs_of_table(path: &Path, summary: &Summary, runs: &BTreeMap<String, Run<'_>>) -> Vec<String> {
-    let mut names =
-        Vec::from_iter(summary.runs.iter().filter(|run| runs.contains_key(*run)).cloned());
+fn runs_of_table(
+    path: &Path,
+    summary: &Summary,
+    runs: &BTreeMap<String, Run<'_>>,
+    latin_1_names: &HashMap<String, String>,
+) -> BTreeSet<String> {
+    let named = summary.runs.iter().filter(|run| runs.contains_key(*run));
+    let named_in_latin_1 = summary.runs.iter().filter_map(|run| latin_1_names.get(run));
+    let mut names = BTreeSet::from_iter(named.chain(named_in_latin_1).cloned());
     if names.is_empty() && summary.runs.len() <= 1 {
         names.extend(run_in_name(path, runs));
     }
@@ -295,5 +309,19 @@ mod tests {
         let sources = HashMap::from([("x".to_owned(), source)]);
         assert_eq!(plan_of(&files, &sources), ["leave results.sage.tsv", "x.mzML + x.tsv"]);
         assert!(plan_of(&files[..1], &sources).is_empty());
+    }
+
+    #[test]
+    fn a_table_finds_a_run_whose_file_has_a_latin_1_name() {
+        use std::os::unix::ffi::OsStrExt;
+
+        let place = tempfile::tempdir().unwrap();
+        let run = place.path().join(std::ffi::OsStr::from_bytes(b"1\xb5g.mzML"));
+        std::fs::write(&run, MZML).unwrap();
+        std::fs::write(place.path().join("all.tsv"), SAGE.replace("x.", "1µg.")).unwrap();
+        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
+        folder.look(place.path(), Instant::now()).unwrap();
+        let steps = plan(&folder.files, &HashMap::new());
+        assert!(matches!(&steps[..], [Step::Deposit(it)] if it.spectra == run), "{steps:?}");
     }
 }
