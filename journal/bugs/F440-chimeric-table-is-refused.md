@@ -13,6 +13,7 @@ The matches that fit were counted by spectrum, and those that contradict by row.
 ## Fix
 
 Each spectrum counts once. One that has a match of its own precursor and charge is judged by that.
+That excused too much. Since [F460](F460-merged-table-passes-again.md) it holds only for matches in the spectrum's isolation window.
 
 ## Tests
 

@@ -14,6 +14,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
+| F483 | [A table of two unnamed runs can pass with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 
 ## Shown to have no fix
 
@@ -212,5 +213,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F455 | [A cut XML file with a byte order mark was refused as malformed](F455-cut-xml-with-a-byte-order-mark.md) |
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |
 | F457 | [A SCIEX run with a few early cycles was refused with a table of places](F457-early-sciex-cycles.md) |
+| F460 | [A merged table of unnamed runs passed again, with wrong peptides](F460-merged-table-passes-again.md) |
+| F463 | [A run with a Latin-1 file name was no longer found in its table](F463-latin-1-file-name-finds-no-run.md) |
 | F465 | [The order of two masses on a first residue changed the peptide's name](F465-order-of-masses-changes-the-name.md) |
 | F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |
