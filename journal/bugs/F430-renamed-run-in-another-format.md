@@ -20,7 +20,7 @@ A run is all the files that have lain side by side under one name, directly or t
 - A run is withdrawn if a deposit is that was sent of any of these files, under any of their names, or of any file that was read under its present name.
 - It is a repeat if another of these files was deposited. Two files that have had the very same name are not copies: one took the other's place.
 
-A lone run that waits for its table under a new name is still not read. If it has gone before another format comes, `lab watch` has nothing to link the two.
+[F461](F461-new-runs-tied-to-an-old-file.md) and [F462](F462-run-that-was-not-read-is-revived.md) corrected this rule.
 
 ## Tests
 
@@ -31,4 +31,3 @@ and `a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alo
 
 - The state's file has version 3. Earlier ones are read.
 - A run that lies there in several formats is read once more for each plan that has a new step for it, even if it only waits for its table.
-- A new run that lay beside an old one of its name in another format is taken for its copy. Use `deposit` for it.

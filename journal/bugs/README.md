@@ -14,6 +14,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
+| F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
+| F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
+| F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
 | F483 | [A table of two unnamed runs can pass with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 
 ## Shown to have no fix
@@ -214,6 +217,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |
 | F457 | [A SCIEX run with a few early cycles was refused with a table of places](F457-early-sciex-cycles.md) |
 | F460 | [A merged table of unnamed runs passed again, with wrong peptides](F460-merged-table-passes-again.md) |
+| F461 | [`lab watch` tied new runs to an old file, and one withdrawal then held back all later ones](F461-new-runs-tied-to-an-old-file.md) |
+| F462 | [`lab watch` revived a withdrawn run whose renamed file it had not read](F462-run-that-was-not-read-is-revived.md) |
 | F463 | [A run with a Latin-1 file name was no longer found in its table](F463-latin-1-file-name-finds-no-run.md) |
 | F465 | [The order of two masses on a first residue changed the peptide's name](F465-order-of-masses-changes-the-name.md) |
 | F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |

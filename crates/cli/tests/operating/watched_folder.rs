@@ -301,3 +301,56 @@ async fn a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own() {
     let _watcher = operator.start("watch", &watch());
     assert_eq!(deposits_through(&operator, "z.mgf").await, "qc.mgf:1 tuesday.mzXML:1 z.mgf:1");
 }
+
+#[tokio::test]
+async fn a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "qc.mgf", run(1..2).replace("235.634", "500"));
+    put(&operator, "qc.mzXML", mzxml(1));
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "qc.mzXML is left").await;
+    drop(watcher);
+
+    let path = |name: &str| operator.path("new").join(name);
+    fs::rename(path("qc.mzXML"), path("monday.mzXML")).unwrap();
+    fs::rename(path("qc.mgf"), path("tuesday.mgf")).unwrap();
+    put(&operator, "monday.tsv", table(1..2));
+    put(&operator, "tuesday.tsv", table(1..2).replace("PEPK", "PEPK[+528.732]"));
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "monday.mzXML:1 tuesday.mgf:1 z.mgf:1");
+}
+
+#[tokio::test]
+async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it() {
+    let operator = Operator::of_labs(1).await;
+    let runs = [("kept", 1), ("withdrawn", 2)];
+    put(&operator, "kept.mzXML", mzxml(1));
+    // With an intensity of 6, so that it is another deposit.
+    put(&operator, "withdrawn.mzXML", mzxml(2).replace("ECg", "EDA"));
+    for (name, scan) in runs {
+        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1));
+    }
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "withdrawn.mzXML: saved").await;
+    drop(watcher);
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+
+    let path = |name: String| operator.path("new").join(name);
+    for (name, _) in runs {
+        fs::remove_file(path(format!("{name}.tsv"))).unwrap();
+        fs::rename(path(format!("{name}.mzXML")), path(format!("2027_{name}.mzXML"))).unwrap();
+    }
+    let watcher = operator.start("second", &watch());
+    operator.await_text("second.out", "2027_withdrawn.mzXML is left").await;
+    drop(watcher);
+
+    for (name, scan) in runs {
+        fs::remove_file(path(format!("2027_{name}.mzXML"))).unwrap();
+        put(&operator, &format!("2027_{name}.mgf"), run(scan..scan + 1));
+        put(&operator, &format!("2027_{name}.tsv"), table(scan..scan + 1));
+    }
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
+}

@@ -7,6 +7,7 @@ use anyhow::ensure;
 
 use super::folder::{Content, Folder, Stamp};
 use super::pairing::Step;
+use super::precursors::Precursors;
 use super::source::{Source, run_of};
 use super::state::State;
 
@@ -28,8 +29,8 @@ impl<'a> Copies<'a> {
         Self { runs, has_reloaded: false }
     }
 
-    /// Must succeed before the step is taken. A lone run that waits for its table under a new name
-    /// is not read, since there may be terabytes of those.
+    /// Must succeed before the step is taken. Even a lone run that waits for its table is read,
+    /// since it may be an old one under a new name.
     pub fn note(&mut self, step: &Step, state: &mut State) -> anyhow::Result<()> {
         let (file, is_left) = match step {
             Step::Leave { file, .. } => (file, true),
@@ -42,9 +43,11 @@ impl<'a> Copies<'a> {
             state.reload()?;
             self.has_reloaded = true;
         }
-        if files.len() > 1 || state.knows_name(&run) {
-            let read: anyhow::Result<Vec<_>> = files.iter().map(read_unchanged).collect();
-            state.note_side_by_side(&read?)?;
+        let read = files.iter().map(|&(path, stamp)| read_unchanged(path, stamp, files.len() > 1));
+        let read = read.collect::<anyhow::Result<Vec<_>>>()?;
+        for (_, ours) in &read {
+            let alike = read.iter().filter(|(_, theirs)| !ours.contradict(theirs));
+            state.note_side_by_side(&Vec::from_iter(alike.map(|(file, _)| file.clone())))?;
         }
         self.runs.remove(&run);
         Ok(())
@@ -52,8 +55,13 @@ impl<'a> Copies<'a> {
 }
 
 /// A file that has taken the name since the folder was looked at may be another run's.
-fn read_unchanged(&(path, stamp): &(&Path, Stamp)) -> anyhow::Result<Source> {
+fn read_unchanged(
+    path: &Path,
+    stamp: Stamp,
+    has_neighbours: bool,
+) -> anyhow::Result<(Source, Precursors)> {
     let source = Source::of(path, None)?;
+    let precursors = if has_neighbours { Precursors::of(path)? } else { Precursors::default() };
     ensure!(Stamp::of(path) == stamp, "{} has changed, and will be read again", path.display());
-    Ok(source)
+    Ok((source, precursors))
 }

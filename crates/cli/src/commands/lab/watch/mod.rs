@@ -7,6 +7,7 @@ mod agenda;
 mod copies;
 mod folder;
 mod pairing;
+mod precursors;
 mod sending;
 mod source;
 mod state;

@@ -56,15 +56,15 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
             Content::Spectra(_) => plan.deposit(path, None),
             Content::Other(reason) => plan.leave(path, reason.clone()),
-            // It may show that the run was deposited or withdrawn under another name.
-            Content::Unsettled if is_named_like_spectra(path) => {
-                runs.entry(run_of(path)).and_modify(|run| run.waits = true);
-            }
             Content::Unsettled | Content::Unreadable(_) => {
                 if let Content::Unreadable(reason) = &file.content {
                     plan.leave(path, reason.clone());
                 }
-                let name = run_in_name(path, &runs).filter(|_| is_named_like_a_table(path));
+                let name = match is_named_like_spectra(path) {
+                    // It may show that the run was deposited or withdrawn under another name.
+                    true => Some(run_of(path)),
+                    false => run_in_name(path, &runs).filter(|_| is_named_like_a_table(path)),
+                };
                 name.and_then(|name| runs.get_mut(&name))
                     .into_iter()
                     .for_each(|run| run.waits = true);
@@ -289,6 +289,17 @@ mod tests {
         };
         steps_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
         assert_eq!([steps_at(10, &[("x.mgf", "BEGIN IONS\n")]), steps_at(20, &[])], [0, 2]);
+    }
+
+    #[test]
+    fn a_run_waits_until_its_other_formats_can_be_read() {
+        let place = tempfile::tempdir().unwrap();
+        std::fs::write(place.path().join("x.mzML"), MZML).unwrap();
+        std::fs::write(place.path().join("x.tsv"), PLAIN).unwrap();
+        std::os::unix::fs::symlink("on a share that is away", place.path().join("x.mgf")).unwrap();
+        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
+        folder.look(place.path(), Instant::now()).unwrap();
+        assert!(matches!(plan(&folder.files, &HashMap::new())[..], [Step::Leave { .. }]));
     }
 
     #[test]

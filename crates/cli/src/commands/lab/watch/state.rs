@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use api::DepositList;
 use serde::{Deserialize, Serialize};
 
-use super::source::{Digest, Source, digest_of_name};
+use super::source::{Digest, Source};
 
 /// Version 1 had no `sources`, and version 2 no `side_by_side`.
 const VERSION: u32 = 3;
@@ -30,7 +30,8 @@ struct RunDigests {
     /// What each of those deposits was made of. A copy that was left is here under its own digest.
     #[serde(default)]
     sources: BTreeMap<Digest, BTreeSet<Source>>,
-    /// For a file's content, those that lay in the folder at the same time under its run's name.
+    /// For a file's content, those that lay in the folder at the same time under its run's name,
+    /// unless their precursors showed another run.
     #[serde(default)]
     side_by_side: BTreeMap<Digest, BTreeSet<Digest>>,
     /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
@@ -66,11 +67,6 @@ impl State {
     /// only just now.
     pub fn reload(&mut self) -> anyhow::Result<()> {
         self.save()
-    }
-
-    /// Whether a run of this name was ever made ready to send.
-    pub fn knows_name(&self, run: &str) -> bool {
-        self.contents.sent.contains_key(&digest_of_name(run))
     }
 
     /// Whether the run was ever sent as another deposit than this one.
@@ -127,15 +123,17 @@ impl State {
 
     /// Only their name shows that these files are one run, and that may change.
     pub fn note_side_by_side(&mut self, files: &[Source]) -> anyhow::Result<()> {
+        let mut is_news = false;
         for file in files {
             let RunDigests { sources, side_by_side, .. } = &mut self.contents;
-            sources.entry(file.spectra.bytes.clone()).or_default().insert(file.clone());
+            is_news |= sources.entry(file.spectra.bytes.clone()).or_default().insert(file.clone());
             let content = &file.spectra.content;
             for other in files.iter().map(|it| &it.spectra.content).filter(|it| *it != content) {
-                side_by_side.entry(content.clone()).or_default().insert(other.clone());
+                is_news |= side_by_side.entry(content.clone()).or_default().insert(other.clone());
             }
         }
-        self.save()
+        // Each start notes all files again. What an earlier call failed to save, `reload` has saved.
+        if is_news { self.save() } else { Ok(()) }
     }
 
     pub fn note_unanswered(&mut self, deposit: &Digest, is_unanswered: bool) -> anyhow::Result<()> {
@@ -178,7 +176,8 @@ impl State {
         }
         let lay_beside = run.spectra.content != earlier.spectra.content
             && self.files_of(run).contains(&earlier.spectra.content);
-        let had_its_name = ours().any(|seen| seen.is_other_format_of(earlier));
+        let had_its_name =
+            ours().any(|our| theirs.iter().any(|their| our.is_other_format_of(their)));
         lay_beside || (had_its_name && ours().any(|seen| seen.has_table_of(earlier)))
     }
 
