@@ -29,4 +29,4 @@ Three tests of `search/tests/early_deadline.rs` fail without the fix, one for ea
 
 When a lab's own clock leaps, each of its paths is tried before it is given up. A node that was paused sends a short reply for each request that expired meanwhile.
 
-A leap that uses up a request's time, and at most 0.1 s more, still ends it in silence if its labs have not answered yet.
+A leap of about a request's time still ended it in silence. That was [F464](F464-leap-ends-requests-in-silence.md), whose fix replaced the third point.

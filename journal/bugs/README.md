@@ -195,6 +195,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
 | F382 | [A leaf that lost its labs cost batches those labs, although its twin was sound](F382-cut-leaf-uses-up-the-hedges.md) |
 | F383 | [After a leaf's clock had slipped, batches lacked its labs with nearly all their time left](F383-slipped-leaf-costs-healthy-labs.md) |
+| F464 | [A leaf whose clock leapt by about the deadline ended its requests in silence](F464-leap-ends-requests-in-silence.md) |
 | F390 | [A gateway that could not reach the directory's leader kept losing far labs](F390-gateway-without-the-leader.md) |
 | F391 | [With a healthy directory, a lab of three with one node left was `unproven`](F391-short-deadline-calls-a-lab-unproven.md) |
 | F392 | [A row for a scan that the run lacks went to the spectrum in that place](F392-place-stands-in-for-an-absent-scan.md) |

@@ -131,3 +131,16 @@ fn a_leaf_whose_clock_leaps_tells_its_parent_of_the_requests_that_it_ends() {
     scene.run(1);
     assert_eq!(scene.passed_up, [OUT_OF_TIME]);
 }
+
+/// The request ends with the leap, or soon after it, and the parent has most of its time left.
+#[test]
+fn a_leaf_whose_clock_leaps_by_about_a_budget_tells_its_parent_too() {
+    for leap_ms in [800, 860, 900, 950] {
+        let mut scene = Scene::new(ChildKind::Lab(LAB), &[None]);
+        scene.ask();
+        scene.run(3);
+        scene.now += Duration::from_millis(leap_ms);
+        scene.run(8);
+        assert_eq!(scene.passed_up.last(), Some(&OUT_OF_TIME), "a leap of {leap_ms} ms");
+    }
+}

@@ -92,6 +92,8 @@ pub(crate) struct Fanout {
     pub packed: Arc<PackedBatch>,
     pub is_first_wave: bool,
     pub expires: Instant,
+    /// The clock may have leapt since it began, and the parent may wait for longer.
+    pub may_expire_early: bool,
     /// How long results wait for more, once the first `flush_at` has passed.
     pub straggler_hold: Duration,
     /// When results go up even though labs are still awaited. Each reply carries up to k hits for
@@ -135,6 +137,7 @@ impl Fanout {
             packed: request.entries.pack().clone(),
             params: request.params,
             expires: now + budget,
+            may_expire_early: false,
             is_first_wave: request.is_first_wave,
             straggler_hold: hold.min(STRAGGLER_HOLD),
             flush_at: Some(now + hold),

@@ -5,22 +5,29 @@ use std::time::{Duration, Instant};
 
 use super::fanout::Fanout;
 use super::tier::{Tier, Violation};
-use super::{Relay, RelayOutput};
-use crate::tuning::ms;
+use super::{HEARTBEAT, Relay, RelayOutput};
 use crate::{ChildId, Outcome, Reason, Reply, Request};
 
-/// A fan-out that is found expired for this long may have lost its time to a leap of the clock.
-const LONG_EXPIRED: Duration = ms(100);
+/// An aggregator at work is polled for each heartbeat, so a longer gap is a pause or a leap of its clock.
+const LONG_GAP: Duration = HEARTBEAT.saturating_mul(2);
 
 impl<T: Tier> Relay<T> {
     /// `id` must be higher than any before it.
     pub fn start(&mut self, id: u64, request: Request, now: Instant) {
+        self.note_time(now);
         // Enough may be saved up to hedge all that is in flight.
         self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
         let fanout = Fanout::new(id, request, self.tier.hold(), now);
         self.unstarted.push(Reverse((self.tier.start_at(&fanout, now), id)));
         assert!(self.fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");
         self.start_due(now);
+    }
+
+    /// Marks the fan-outs that have lived through a gap in this node's time.
+    pub(super) fn note_time(&mut self, now: Instant) {
+        if self.latest_time.replace(now).is_some_and(|then| now > then + LONG_GAP) {
+            self.fanouts.values_mut().for_each(|fanout| fanout.may_expire_early = true);
+        }
     }
 
     /// Asks the children for each fan-out whose time has come, unless it has been cancelled.
@@ -106,10 +113,11 @@ impl<T: Tier> Relay<T> {
 
     /// Passes a fan-out's results up if they are due, and ends the fan-out if it is over.
     pub(super) fn advance(&mut self, id: u64, now: Instant) {
+        self.note_time(now);
         let Some(fanout) = self.fanouts.get_mut(&id) else { return };
         fanout.time_out_slow_labs(now);
         // The parent may then still have time for another path.
-        if now > fanout.expires + LONG_EXPIRED {
+        if fanout.may_expire_early && now >= fanout.expires {
             (0..fanout.slots.len()).for_each(|place| fanout.give_up(place, Reason::Deadline));
         }
         if fanout.awaited == 0 || fanout.flush_at.is_some_and(|due| due <= now) {

@@ -66,6 +66,8 @@ pub(crate) struct Relay<T: Tier> {
     hedges: ExtraWorkBudget,
     backlog: Backlog,
     load_reviewed: Option<Instant>,
+    /// What the clock said when it was last read.
+    latest_time: Option<Instant>,
     /// When fan-outs and children next need looking over.
     wake_at: Option<Instant>,
     next_frame: Option<Instant>,
@@ -84,6 +86,7 @@ impl<T: Tier> Relay<T> {
             hedges: ExtraWorkBudget::new(0.05, 500),
             backlog: Backlog::default(),
             load_reviewed: None,
+            latest_time: None,
             wake_at: None,
             next_frame: None,
             outputs: Vec::new(),
@@ -159,6 +162,7 @@ impl<T: Tier> Relay<T> {
 
     /// Does what is due. Call it after events, and at `wake_at`.
     pub fn poll(&mut self, now: Instant) -> Vec<RelayOutput> {
+        self.note_time(now);
         let is_load_due = self.load_reviewed.is_none_or(|then| then + REVIEW_LOAD_EVERY <= now);
         if is_load_due {
             let gap = now - self.load_reviewed.replace(now).unwrap_or(now);
