@@ -27,3 +27,6 @@ In `crates/search/tests/changing_pins.rs`, `a_lab_that_could_not_vouch_is_asked_
 
 Such a lab takes two trips, one after the other. A gateway that is too far for that lists it as `deadline`, and answers only then. In the probe that is about 20 of 80 answers at 500 ms, and none at 1,000 ms.
 At 8bd944f it covered the lab, but by a view whose age it could not know.
+
+So far gateways get the right reason, but little of the coverage back. A later tester ran four such labs at deadlines from 350 to 550 ms, once with each binary. Of 320 outcomes, 319 were covered at 8bd944f, 187 before this fix and 186 with it.
+From 600 ms on all were covered. The fix does help when the directory pauses for half a second: the missing labs fell from 3,587 to 960 in about 5,800 answers.

@@ -81,18 +81,23 @@ impl HeldRevocations {
     /// again on empty disks. Only a lifting of the present era ends those: any other may be older
     /// than they are, and have come back with a backup.
     pub(crate) fn end_foreign_exclusions(&self, present: Era, heard: &[SealedRevocation]) {
+        let lifted: BTreeMap<_, _> = (heard.iter())
+            .filter_map(|SealedRevocation { revocation, seal }| {
+                let Revocation::Lifted(subject, _) = revocation else { return None };
+                let is_present = *revocation == Revocation::lifted_in(present, subject.clone());
+                is_present.then_some((subject, seal.key_id))
+            })
+            .collect();
+        if lifted.is_empty() {
+            return;
+        }
         let mut contents = self.contents();
         let before = contents.seals.len();
-        for SealedRevocation { revocation, seal } in heard {
-            if let Revocation::Lifted(subject, _) = revocation
-                && *revocation == Revocation::lifted_in(present, subject.clone())
-            {
-                contents.seals.retain(|held, old| {
-                    old.key_id == seal.key_id
-                        || !matches!(held, Revocation::Excluded(of, _) if of == subject)
-                });
-            }
-        }
+        // One pass for the whole page, since a starting gateway hears every lifting again.
+        contents.seals.retain(|held, seal| match held {
+            Revocation::Excluded(of, _) => lifted.get(of).is_none_or(|key| *key == seal.key_id),
+            _ => true,
+        });
         contents.is_unsaved |= contents.seals.len() < before;
     }
 
