@@ -224,3 +224,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F465 | [The order of two masses on a first residue changed the peptide's name](F465-order-of-masses-changes-the-name.md) |
 | F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |
 | F475 | [A gateway started slowly after many changes of groups](F475-gateway-starts-slowly.md) |
+| F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |

@@ -39,6 +39,8 @@ pub(crate) struct Rulebook {
     pub reads_beyond_ascii: bool,
     /// Whether Crux's `target_0` and `target_1` are known to be two runs.
     pub tells_crux_files_apart: bool,
+    /// Whether a file that has one of the runs in a table's titles is known not to be another of them.
+    pub tells_titled_runs_apart: bool,
     /// Takes a scan from one title alone. Without it, all the titles of a file are judged together.
     pub guess_scan: Option<fn(&str) -> Option<u64>>,
     /// The most modifications that a peptide's notation may have.
@@ -62,6 +64,7 @@ const ORIGINAL: Rulebook = Rulebook {
     refuses_table_of_other_run: false,
     reads_beyond_ascii: false,
     tells_crux_files_apart: false,
+    tells_titled_runs_apart: false,
     guess_scan: Some(any_two_equal_numbers),
     max_tags: 4 * Entry::MAX_PEPTIDE_BYTES,
     max_spread_bytes: usize::MAX,
@@ -82,6 +85,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     refuses_table_of_other_run: true,
     reads_beyond_ascii: true,
     tells_crux_files_apart: true,
+    tells_titled_runs_apart: true,
     guess_scan: None,
     // No more fit in a canonical peptide, where each takes a letter and two brackets.
     max_tags: Entry::MAX_PEPTIDE_BYTES / 3,

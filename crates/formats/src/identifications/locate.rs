@@ -7,6 +7,7 @@ use std::slice;
 
 use super::numbered_names::NameSurvey;
 use super::reference::{Reference, run_in};
+use super::runs::run_stem;
 use super::table::Match;
 use crate::fields::Charge;
 use crate::peptide::PROTON;
@@ -71,6 +72,7 @@ impl SpectrumAgreement {
 pub(super) fn locate(
     rows: &[Match],
     records: impl Iterator<Item = Record>,
+    file_name: &str,
     survey: &NameSurvey,
     exact_precursors: bool,
     book: &Rulebook,
@@ -132,10 +134,19 @@ pub(super) fn locate(
     }
 
     scans_mislead &= book.doubts_scan_column;
+    // Where its titles do not tell which of the table's runs the file is, its name may.
+    let stem = run_stem(file_name);
+    let goes_by_name = book.tells_titled_runs_apart
+        && present_runs.is_empty()
+        && named_runs.iter().any(|run| run_stem(run) == stem);
     for ((row, found), &is_torn) in rows.iter().zip(&mut best).zip(&is_torn) {
-        // If the row's own run is in the file, another run's scan does not stand in for it.
-        let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));
-        found.take_if(|(fit, _)| !fit.plausible || (run_is_present && !fit.title && !fit.run));
+        // If the file names its runs as the table does, another run's scan does not stand in.
+        let needs_own_run = titled_run(row).is_some_and(|run| match book.tells_titled_runs_apart {
+            true => !present_runs.is_empty(),
+            false => present_runs.contains(run),
+        });
+        found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !fit.title && !fit.run));
+        found.take_if(|_| goes_by_name && titled_run(row).is_some_and(|run| run_stem(run) != stem));
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
         found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);

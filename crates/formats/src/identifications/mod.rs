@@ -131,7 +131,7 @@ impl Identifications {
             survey
         })?;
         let locations = pass_over(&mut run, run_name, book, |_, records| {
-            locate(&matches, records, &survey, is_declared_twice, book)
+            locate(&matches, records, run_name, &survey, is_declared_twice, book)
         })?;
 
         let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());

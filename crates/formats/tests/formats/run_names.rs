@@ -90,3 +90,25 @@ fn a_latin_1_file_name_picks_its_run() {
         assert_eq!(peptides(&*String::from_utf8_lossy(latin_1), file, rules), "EEK");
     }
 }
+
+#[test]
+fn runs_that_only_titles_name_are_not_taken_for_one() {
+    let identified = |own: &str, rules| {
+        let spectrum = |scan| {
+            format!(
+                "BEGIN IONS\nTITLE={own}.{scan}.{scan}.2\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n"
+            )
+        };
+        let table = "title\tpeptide\na.1.1.2\tAAK\nb.2.2.2\tEEK\n";
+        let table = Identifications::read_by(table.as_bytes(), "table", None, rules).unwrap();
+        let items = table.annotate(Cursor::new(spectrum(1) + &spectrum(2)), "run.mgf").unwrap();
+        let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+        String::from_iter(sound.map(|item| as_entry(item).peptide))
+    };
+    assert_eq!(["a", "b"].map(|own| identified(own, Corrected)), ["AAK", "EEK"]);
+    assert_eq!(identified("a", Original), "AAKEEK");
+
+    let table = "title\tpeptide\na.4.4.2\tAAK\nb.5.5.2\tEEK\n";
+    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(table, run, Corrected)), ["", "EEK"]);
+    assert_eq!(peptides(table, "a.mgf", Original), "EEK");
+}
