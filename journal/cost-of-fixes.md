@@ -22,6 +22,20 @@ The figures in bold miss the goal. In the first run of 65cb000, one second had o
 The rule that is in force differs from the draft in that it judges an idle mesh by its mean delay, so that one ripple does not count.
 In a third sitting, c1c3ac4 with that rule gave 392, 444 and 434, against 361, 458 and 446 for 8bd944f.
 
+## At twice the peak, after the latest fixes
+
+These runs compare 8bd944f with daa1b89, by turns, with the same command as above and no link-time optimisation. Good batches did not collapse: every run met the goal of 384 a second.
+No batch was late, and none of the 100 spectra checked in each run had a wrong answer.
+
+| Code | Good batches a second | Partial answers | Good in the worst second | Median wait |
+|---|---|---|---|---|
+| 8bd944f | 446, 461, 469 | 0.4, 0.4, 0.4% | 39, 43, 46% | 672, 674, 679 ms |
+| daa1b89 | 398, 441, 439 | 1.6, 0.5, 0.5% | 24, 44, 45% | 677, 711, 703 ms |
+
+By the medians, the fixes together cost 5% of the good batches, and added 29 ms to the wait and 4% to the messages. Each run of daa1b89 had fewer good batches than any of 8bd944f.
+In its first run, one second had 29% partial answers, and the next two had 65 and 68% refused. We did not trace the cause. The host took at most 0.1% of the CPU in any run.
+The peak of 427 was not measured again, and three runs prove little.
+
 ## A read of the directory for each batch
 
 These runs compare 043e7ad with the fix of [F140](bugs/F140-two-frozen-machines.md), and the others that came with it. Each ran once, and figures compare only within a sitting. No checked answer was wrong.

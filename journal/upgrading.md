@@ -40,3 +40,5 @@ Five other runs failed while the probe was being written, each for a fault of th
 - In one the killed old node had not saved the use of 3 spectra of a budget, which [is allowed](../docs/guide/access.md#the-daily-budget) below 1%. The probe now uses more than that.
 - Two could not be staged on the old mesh. In the second, the search that was to use the budget was not in the lab's log, probably because it came before the lab's deposits were searched.
   The probe now waits for those. The first failed the same test, but did not say which part of it.
+
+At 28af8f7, with the directory's format 9, the probe was run once more, and all four of its scenes held.

@@ -30,3 +30,4 @@ The limit of a second came first, and alone it let in only a tenth of that. Endi
 ## Cost
 
 A flood enters faster until the backlog shows it. One that burdens only a few labs is left to their cuts.
+Beside a lab on 4 Mbit/s, a flood over 64 connections had 57 partial answers and no 429, where it had 5 and 33.

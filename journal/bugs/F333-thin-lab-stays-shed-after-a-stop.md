@@ -35,3 +35,4 @@ The simulated load can now have batches of fixed sizes, which no older test uses
 
 Others wait for one whole batch on the link even where that takes most of their time. A cut used to leave the lab out after half of it.
 In simulation, the cut for a real surge beside a run ends 2 to 7 s after the surge, where it never ended before.
+On real processes a tester measured up to 4 s with six cores, and 5 to 9 s with two. With the whole mesh on one core, the lab was shed again for up to 30 s in two runs of three, which was not traced.

@@ -38,3 +38,4 @@ The probes are `probes/one_cut_leaf_costs_most_labs.py` and `probes/flapping_lea
 ## Cost
 
 The twin gets all that the leaf owed at once. A batch may wait 50 ms longer for it, and a lab may be searched through its second leaf for 10 s after a fault.
+That holds even if the second leaf is the slower: after a cut of 1.5 s, a tester saw the slowest answers take 0.37 s instead of 0.08 s for that long.
