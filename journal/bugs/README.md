@@ -18,6 +18,10 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
 | F483 | [A table of two unnamed runs can pass with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
+| F485 | [A cut-off lab is `behind` once the node that heard of a retirement stops](F485-lab-behind-once-the-told-node-dies.md) |
+| F495 | [Runs whose names have a blank, or stand in USIs, are still taken for one](F495-runs-with-blanks-are-merged.md) |
+| F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
+| F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
 
 ## Shown to have no fix
 

@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""searching.md: "A run is deposited once ... and also across restarts". x.mzML is deposited, and the state file is put as the earlier release wrote it.
+The run is replaced by x.mgf, which is deposited again. The control keeps this release's state file."""
+import json, sys, tempfile
+from pathlib import Path
+sys.dont_write_bytecode = True
+from client_kit import listed, need, peptide_number, start_watch, within
+from scene import staged
+from watch_story import WRITERS
+
+deposits = {}
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+    for number, name in enumerate(("control", "upgraded")):
+        (folder := Path(scratch, name)).mkdir()
+        log, put = Path(scratch, name + ".log"), lambda ending: (folder / f"{name}.{ending}").write_text(WRITERS[ending]([peptide_number(number)]))
+        put("mzML"), put("tsv")
+        old = start_watch(mesh, folder, log, "--settle", 1)
+        need("the run is deposited", within(20, lambda: "saved" in log.read_text()))
+        old.kill(), old.wait(), (folder / f"{name}.mzML").unlink(), put("mgf")
+        if name == "upgraded":
+            state = json.loads((file := next(folder.glob(".spectramesh-watch-*"))).read_text())
+            file.write_text(json.dumps({"version": 1, "sent": state["sent"], "withdrawn": state["withdrawn"]}))
+        start_watch(mesh, folder, log, "--settle", 1)
+        need("the copy is dealt with", within(20, lambda: any(f"{name}.mgf{it}" in log.read_text() for it in (": saved", " is left"))))
+        deposits[name] = sum(row["name"].startswith(name) for row in listed(mesh))
+print(deposits)
+need("control: with a state of its own it leaves the copy", deposits["control"] == 1)
+sys.exit(deposits["upgraded"] > 1)
