@@ -22,6 +22,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F495 | [Runs whose names have a blank, or stand in USIs, are still taken for one](F495-runs-with-blanks-are-merged.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
+| F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
 
 ## Shown to have no fix
 
