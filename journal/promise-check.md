@@ -280,3 +280,27 @@ The limits are far above the 466 of b9b7bcf, with little stolen, so that one pro
 | `chaos --seed 7104 --seconds 60` | Passed: 89 faults, 1,666 answers, and 99.7% good batches |
 | `audit.removals` | All 62 cases passed |
 | `audit.floods` | All 15 scenes passed, `nearly_costly` too |
+
+## 99c075de
+
+**No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. The runs came one after the other, with 7 cores for their nodes and their folders in memory.
+Other tests used the machine's other cores. A second checker at idle priority shared these cores during 7302 and 7303, and F490's probes shared the clients' three during most of 7303.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7301 | 1 | 1.5% | 38% | 2,249 | 92 | 323,169 | 9,387,061 | 15,208 | 44 of 44 | 1 |
+| 7302 | 2, five replicas | 0.8% | 28% | 2,249 | 88 | 385,347 | 11,206,151 | 15,272 | 44 of 44 | 1 |
+| 7303 | 3, TLS | 1.4% | 35% | 1,730 | 104 | 309,633 | 8,857,796 | 13,524 | 44 of 44 | 1 |
+
+| Promise | 7301 | 7302 | 7303 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 89 | | 83 | A gateway that had been frozen with its clocks answered late | F31 |
+| FRE-3 | | 1 | | A healthy lab was `overloaded`, in a batch that was sent just as a leaf woke from a pause of 13 s | Perhaps F490, by reading. Over 100 staged pauses did not show this symptom |
+| REM-7 | | | 12 | For 0.07 s, as a gateway's cut from the directory healed, a lab that had left 14 s before was `unreachable`, without `stale_members`. It gave no hit | F491, which is new. Its cause comes from reading: the question that clears `stale_members` asks only whether a lab has joined |
+
+- **F490 is new, and was found while tracing 7302.** After some wakings of a paused leaf, a lightly loaded mesh refuses batches for up to half a second (LIV-8). 3c46edec does so too.
+- F380 to F383 did not show, although the rules for F381 and F383 are now stricter.
+- In 7301 and 7302, every answer had every receipt and every confirmed removal from before it was asked for, with no 10 s of grace. There was no time to hold 7303 to that.
+- At 70% of the limit, 7301 refused about a quarter of the batches in the calm after `storm`. That was not traced.
+
+`audit/all` ran once on 3777f0a8. Four of its five meshes passed, two of them on `global`, so F340 is gone there. Seed 2 broke L1 and L3, which is F499.

@@ -23,6 +23,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
 | F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
+| F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
+| F491 | [As a cut heals, a few answers name a lab that has left](F491-departed-lab-is-missing-as-a-cut-heals.md) |
+| F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 
 ## Shown to have no fix
 
