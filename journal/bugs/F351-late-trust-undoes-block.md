@@ -18,7 +18,7 @@ Each change is based on a version of the policy, and is refused whole if it woul
 - The command reads the version from `GET /v1/policy/version`, once, and sends it with every try. It gets 412 if it was overtaken. A block needs no version.
 - A request without a version is based on what the node had in force when the kernel received it. It gets 503 if it was overtaken, as for any conflict.
 
-No node can tell a request without a version that the network held up from one that was sent late. A client that needs that guarantee sends `based_on`.
+No node can tell a request without a version that the network held up from one that was sent late. That is [F560](F560-held-trust-without-a-version.md).
 
 ## Tests
 

@@ -33,7 +33,7 @@ Dropping all unpublished records whenever an era begins would be simpler. But or
 An administrator's command, if the leader was cut off just after it had asked the majority. The command had failed without a verdict, so it might have taken effect then, too.
 A retirement still means the right file, and a removal made since the backup comes back as after any restore. The guide now says so.
 
-A backup that an earlier release wrote may already hold a false `Publish`. Nothing tells it from a true one that a lab's old disk disputes, so it stands.
+A backup that an earlier release wrote may already hold a false `Publish`. That is [F562](F562-old-backup-publishes-a-false-record.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # F499: after a lost disk, a deposit to restore was listed late
 
-Found by the audit of 3777f0a8, seed 2. It is open, was seen once, and has no probe yet.
+Found by the audit of 3777f0a8, seed 2. It is open.
 
 ## How it showed
 
@@ -10,12 +10,14 @@ The lab stayed `damaged` for over four minutes, which broke L1 and L3, and was w
 
 ## Cause
 
-It is not known. The record may have been committed late, as the split healed. Or the fix of F353, by which a node keeps unpublished records out of its ledger at first, may have put it off.
+A request to record a deposit can outlive its sender, and commit after the node has returned and read the directory. The list was true when it was made.
+The probe holds such a request in the network, and shows what the audit saw. That this was the audit's cause too is likely, but not proven: the node reads the directory once a second while it lacks a file.
 
 ## Fix
 
-None has been tried. Read the list again after restoring what it names.
+None was built. A node would have to fence its former self, so that the directory refuses the requests that it sent before it restarted. Holding the list back until those can no longer commit would
+delay every repair by 15 s, which the audit's O2 forbids. So read the list again after restoring what it names. Repeating the deposit that got no receipt mends the lab too.
 
 ## Tests
 
-Ten kills during a deposit, without a split, did not show it.
+`probes/late_record_is_missing_from_the_list.py` is expected to fail. It passes if the request arrives before the node returns.

@@ -113,6 +113,18 @@ fn they_do_so_too_if_backups_have_uncommitted_tails() {
     assert!(seeds() != USUAL_SEEDS || total.get("drops of unpublished records") > Some(&100));
 }
 
+/// F562, which is open.
+#[test]
+#[should_panic(expected = "a saved deposit is lost")]
+fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
+    for seed in USUAL_SEEDS {
+        run_with(seed, |world, length| {
+            world.directory.tails.are_of_the_earlier_release = true;
+            world.plan_tails(length);
+        });
+    }
+}
+
 #[test]
 fn a_seed_repeats_its_schedule() {
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));

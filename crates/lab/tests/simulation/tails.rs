@@ -17,6 +17,8 @@ pub struct Tails {
     is_logging: bool,
     /// Where the tails began that have been restored.
     forks: Vec<Cursor>,
+    /// A leader of the earlier release logged a `Publish` without asking a majority.
+    pub are_of_the_earlier_release: bool,
 }
 
 impl Tails {
@@ -69,7 +71,9 @@ impl World {
         let (backup, applied) = applied.last_key_value().unwrap();
         let command =
             Command::ForLab { lab: LabId(lab as u32), era: Some(era), change: change.clone() };
-        if self.random.random() && !applied.may_misread(&command) {
+        let is_logged =
+            self.directory.tails.are_of_the_earlier_release || !applied.may_misread(&command);
+        if self.random.random() && is_logged {
             let _ = self.directory.backups[*backup].apply(command);
         }
     }
