@@ -10,6 +10,7 @@ use super::pairing::Step;
 use super::precursors::Precursors;
 use super::source::{Source, run_of};
 use super::state::State;
+use crate::output::warn;
 
 /// For the steps of one plan.
 pub struct Copies<'a> {
@@ -29,9 +30,32 @@ impl<'a> Copies<'a> {
         Self { runs, has_reloaded: false }
     }
 
-    /// Must succeed before the step is taken. Even a lone run that waits for its table is read,
-    /// since it may be an old one under a new name.
-    pub fn note(&mut self, step: &Step, state: &mut State) -> anyhow::Result<()> {
+    /// Notes the files of the steps up to the next deposit, and saves the state once for them all.
+    /// Gives each of those steps, and whether it is noted, as it must be before it is taken.
+    pub fn note_next(
+        &mut self,
+        steps: &mut impl Iterator<Item = Step>,
+        state: &mut State,
+        is_late: impl Fn() -> bool,
+    ) -> Vec<(Step, bool)> {
+        let succeeds = |result: anyhow::Result<()>| {
+            result.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_ok()
+        };
+        let mut next = Vec::new();
+        for step in steps {
+            let is_noted = succeeds(self.note(&step, state));
+            let is_last = !is_noted || matches!(step, Step::Deposit(_)) || is_late();
+            next.push((step, is_noted));
+            if is_last {
+                break;
+            }
+        }
+        let is_saved = succeeds(state.save_notes());
+        Vec::from_iter(next.into_iter().map(|(step, is_noted)| (step, is_noted && is_saved)))
+    }
+
+    /// Even a lone run that waits for its table is read, since it may be an old one under a new name.
+    fn note(&mut self, step: &Step, state: &mut State) -> anyhow::Result<()> {
         let (file, is_left) = match step {
             Step::Leave { file, .. } => (file, true),
             Step::Deposit(candidate) => (&candidate.spectra, false),
@@ -47,7 +71,7 @@ impl<'a> Copies<'a> {
         let read = read.collect::<anyhow::Result<Vec<_>>>()?;
         for (_, ours) in &read {
             let alike = read.iter().filter(|(_, theirs)| !ours.contradict(theirs));
-            state.note_side_by_side(&Vec::from_iter(alike.map(|(file, _)| file.clone())))?;
+            state.note_side_by_side(&Vec::from_iter(alike.map(|(file, _)| file.clone())));
         }
         self.runs.remove(&run);
         Ok(())
@@ -64,4 +88,38 @@ fn read_unchanged(
     let precursors = if has_neighbours { Precursors::of(path)? } else { Precursors::default() };
     ensure!(Stamp::of(path) == stamp, "{} has changed, and will be read again", path.display());
     Ok((source, precursors))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::{Duration, Instant};
+
+    use super::super::pairing::plan;
+    use super::*;
+
+    #[test]
+    fn runs_that_wait_for_their_tables_are_saved_together() {
+        let (place, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        for scan in 1..=3 {
+            let run = format!(
+                r#"<mzXML><scan num="{scan}" msLevel="2"><precursorMz>235.634</precursorMz>
+                <peaks precision="32">Q0gAAECgAAA=</peaks></scan></mzXML>"#
+            );
+            fs::write(place.path().join(format!("{scan}.mzXML")), run).unwrap();
+        }
+        let mut folder = Folder::new(Duration::ZERO, None);
+        folder.look(place.path(), Instant::now()).unwrap();
+        let path = elsewhere.path().join("state");
+        let mut state = State::open(path.clone()).unwrap();
+        let saved_runs = || fs::read_to_string(&path).unwrap().matches(r#""run":"#).count();
+
+        let mut steps = plan(&folder.files, &HashMap::new()).into_iter();
+        let noted = Copies::in_folder(&folder).note_next(&mut steps, &mut state, || {
+            assert_eq!(saved_runs(), 0, "it was saved between two runs");
+            false
+        });
+        assert!(matches!(noted[..], [(_, true), (_, true), (_, true)]));
+        assert_eq!(saved_runs(), 3);
+    }
 }

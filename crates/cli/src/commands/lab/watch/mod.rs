@@ -114,22 +114,24 @@ impl Watcher {
         let plan = pairing::plan(&folder.files, &self.sources);
         let planned_at = Instant::now();
         let mut copies = Copies::in_folder(folder);
-        for step in self.agenda.due(plan, planned_at) {
-            let noted = copies.note(&step, &mut self.state);
-            let noted = noted.inspect_err(|error| warn(format_args!("error: {error:#}")));
-            let is_dealt_with = match &step {
-                Step::Leave { file, reason, .. } => {
-                    say(printable(&format!("{} is left: {reason}", file.display())));
-                    noted.is_ok()
+        let is_old = || planned_at.elapsed() > POLL;
+        let mut steps = self.agenda.due(plan, planned_at).into_iter().peekable();
+        while steps.peek().is_some() {
+            for (step, is_noted) in copies.note_next(&mut steps, &mut self.state, is_old) {
+                let is_dealt_with = match &step {
+                    Step::Leave { file, reason, .. } => {
+                        say(printable(&format!("{} is left: {reason}", file.display())));
+                        is_noted
+                    }
+                    Step::Deposit(candidate) => is_noted && self.deposit(candidate),
+                };
+                if !is_dealt_with {
+                    self.agenda.postpone(step, Instant::now());
+                    return true;
                 }
-                Step::Deposit(candidate) => noted.is_ok() && self.deposit(candidate),
-            };
-            if !is_dealt_with {
-                self.agenda.postpone(step, Instant::now());
-                return true;
+                self.agenda.finish(step);
             }
-            self.agenda.finish(step);
-            if planned_at.elapsed() > POLL {
+            if is_old() {
                 return false;
             }
         }

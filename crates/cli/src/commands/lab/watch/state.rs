@@ -52,13 +52,14 @@ pub enum Earlier {
 pub struct State {
     path: PathBuf,
     contents: RunDigests,
+    has_unsaved_notes: bool,
 }
 
 impl State {
     /// Fails at once if the file cannot be written.
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
-        let mut state =
-            Self { path, contents: RunDigests { version: VERSION, ..RunDigests::default() } };
+        let contents = RunDigests { version: VERSION, ..RunDigests::default() };
+        let mut state = Self { path, contents, has_unsaved_notes: false };
         state.save()?;
         Ok(state)
     }
@@ -122,7 +123,8 @@ impl State {
     }
 
     /// Only their name shows that these files are one run, and that may change.
-    pub fn note_side_by_side(&mut self, files: &[Source]) -> anyhow::Result<()> {
+    /// [`Self::save_notes`] must follow.
+    pub fn note_side_by_side(&mut self, files: &[Source]) {
         let mut is_news = false;
         for file in files {
             let RunDigests { sources, side_by_side, .. } = &mut self.contents;
@@ -132,8 +134,16 @@ impl State {
                 is_news |= side_by_side.entry(content.clone()).or_default().insert(other.clone());
             }
         }
-        // Each start notes all files again. What an earlier call failed to save, `reload` has saved.
-        if is_news { self.save() } else { Ok(()) }
+        // Each start notes all files again.
+        self.has_unsaved_notes |= is_news;
+    }
+
+    pub fn save_notes(&mut self) -> anyhow::Result<()> {
+        if self.has_unsaved_notes {
+            self.save()?;
+            self.has_unsaved_notes = false;
+        }
+        Ok(())
     }
 
     pub fn note_unanswered(&mut self, deposit: &Digest, is_unanswered: bool) -> anyhow::Result<()> {
@@ -303,7 +313,7 @@ mod tests {
             "z.mgf=copy z.mzXML=third",
             "qc.mgf=alone",
         ] {
-            state.note_side_by_side(&Vec::from_iter(files.split(' ').map(source))).unwrap();
+            state.note_side_by_side(&Vec::from_iter(files.split(' ').map(source)));
         }
         let is_copy = |files| state.is_copy(&source(files), &first);
         assert!(is_copy("y.mgf=copy") && is_copy("y.mzXML=third"));
