@@ -18,4 +18,4 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         late="A x.mgf x.tsv;rm x.mgf x.tsv;A x.mzML;mv x.mzML y.mzML,A- y.tsv",
     ))
 need("controls: a file that was read links the two", [found[it]["deposits"] for it in ("unreadctl", "withtable", "withtabletwice")] == [0, 0, 1])
-sys.exit(bool(found["unread"]["A"] or found["lone"]["A"] or found["lonetwice"]["deposits"] > 1))  # `late` is only shown: it cannot be told from a new run.
+sys.exit(bool(found["unread"]["A"] or found["lone"]["A"] or found["lonetwice"]["deposits"] > 1))  # `late` is only shown: it is F480.

@@ -1,5 +1,5 @@
 """Plays histories of a watched folder side by side. Capital letters are runs; steps are parted by `;` and given time to settle."""
-import base64, ctypes, struct, threading, time
+import base64, ctypes, random, re, struct, threading, time
 from pathlib import Path
 from client_kit import hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch
 
@@ -14,6 +14,12 @@ def mzml(peptides):
 
 WRITERS = {"mzML": mzml, "mgf": lambda peptides: "".join(mgf(it, SCANS=scan) for scan, it in enumerate(peptides, 1)),
            "tsv": lambda peptides: "scan\tpeptide\tq-value\n" + "".join(f"{scan}\t{it}\t0\n" for scan, it in enumerate(peptides, 1))}
+
+
+def with_other_heights(text):
+    """Each peak of an MGF differs by up to a tenth, as after another injection or another way to find the peaks."""
+    chance = random.Random(0)
+    return re.sub(r"(?m)^([\d.]+) (\d+)$", lambda peak: f"{peak[1]} {int(peak[2]) * chance.uniform(0.9, 1.1):.2f}", text)
 
 
 def obey_permissions():

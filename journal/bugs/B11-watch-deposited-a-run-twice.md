@@ -19,7 +19,7 @@ of the earlier ones it has. If it has one, the run is left and named, unless one
 ## Tests
 
 `a_run_is_deposited_once_whichever_of_its_tables_remain` and `a_run_that_was_refused_for_want_of_a_table_is_deposited_with_it` in
-`operating/watched_folder.rs`; `only_a_change_to_its_own_files_makes_a_run_new` in `watch/source.rs`; `a_file_of_version_1_still_knows_its_runs` in `watch/state.rs`.
+`operating/watched_folder.rs`; `only_a_change_to_its_own_files_makes_a_run_new` in `watch/source.rs`; `a_file_of_version_1_still_knows_its_runs` in `watch/state/tests.rs`.
 
 ## Cost
 

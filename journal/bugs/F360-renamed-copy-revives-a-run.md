@@ -15,7 +15,7 @@ it was left. A copy that lay beside the preferred format was never read at all.
 ## Fix
 
 A file stays a part of each run whose name it has had. `lab watch` notes the digests of every copy that it leaves, before it sends the run itself.
-When it judges a file, it asks about all the names under which it has seen that content (`watch/state.rs`).
+When it judges a file, it asks about all the names under which it has seen that content (`watch/state/mod.rs`).
 [F430](F430-renamed-run-in-another-format.md) and [F431](F431-new-run-taken-for-a-copy.md) corrected this rule.
 
 ## Tests

@@ -25,7 +25,7 @@ A run is all the files that have lain side by side under one name, directly or t
 ## Tests
 
 `a_renamed_run_is_known_when_another_format_is_put_beside_it` in `operating/watched_folder.rs`, `a_run_waits_until_its_other_formats_have_settled` in `watch/pairing.rs`,
-and `a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alone` in `watch/state.rs`.
+and `a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alone` in `watch/state/tests.rs`.
 
 ## Cost
 

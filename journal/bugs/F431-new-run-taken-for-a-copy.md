@@ -24,4 +24,4 @@ The same fix had read the state's file again for every run that it left, so a st
 
 ## Cost
 
-A copy that comes only after its run has gone, and gets both a new name and a new table, is deposited. That is [F480](F480-late-copy-taken-for-a-new-run.md).
+A copy that comes only after its run has gone, and gets both a new name and a new table, was deposited. That was [F480](F480-late-copy-taken-for-a-new-run.md).

@@ -16,7 +16,7 @@ Any two files that lay side by side under one name were one run, for good, and s
 They are not linked if their precursors show two runs (`watch/precursors.rs`). Two signs must agree: most of the scan numbers that both have are
 more than 4 m/z apart, and neither file has half of its precursors in the other, to 0.0001 m/z.
 
-That can err either way: [F481](F481-runs-without-scan-numbers-stay-tied.md) and [F482](F482-altered-copy-taken-for-a-new-run.md).
+That could err either way: [F481](F481-runs-without-scan-numbers-stay-tied.md) and [F482](F482-altered-copy-taken-for-a-new-run.md).
 The limits were tried on made-up runs only.
 
 ## Tests

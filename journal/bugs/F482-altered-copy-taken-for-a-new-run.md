@@ -1,8 +1,8 @@
 # F482: `lab watch` takes a copy with other scan numbers and other precursors for a new run
 
-Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), whose fix caused it. It is open.
+Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), whose fix caused it.
 
-## How it shows
+## How it showed
 
 A converter both numbers the scans anew and moves most precursors by more than 0.0001 m/z. Its copy lies beside the run, and is then renamed and
 gets its own table. It is a second deposit. It revives a withdrawn run if it has never had the name under which that was sent
@@ -10,9 +10,12 @@ gets its own table. It is a second deposit. It revives a withdrawn run if it has
 
 ## Cause
 
-Both signs by which `watch/precursors.rs` tells two runs apart are there.
+Both signs by which `watch/precursors.rs` told two runs apart were there.
 
-## Why it is open
+## Fix
 
-The fix of F461 is kept. That bug needed only a working name that is used again, and then held back every later run. This one needs such a converter and
-a renaming that parts the copy from its run. Comparing the peaks has not been tried.
+Files with the same peaks are one run, whatever their scans and precursors. [F480](F480-late-copy-taken-for-a-new-run.md) says how they are compared, and what that costs.
+
+## Tests
+
+`the_same_peaks_show_one_run_whatever_the_scans_and_precursors` in `watch/copies.rs`.

@@ -1,6 +1,6 @@
 # F496: many runs that wait for their tables hold up `lab watch`
 
-Found by a tester of the fix of [F462](F462-run-that-was-not-read-is-revived.md), which caused it. It is open. That fix stays, since F462 brought withdrawn runs back.
+Found by a tester of the fix of [F462](F462-run-that-was-not-read-is-revived.md), which caused it.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ With 4,000 runs that waited for their tables, a complete run was deposited after
 
 ## Cause
 
-The whole state file is read and written again for each run that is noted.
+The whole state file was read and written again for each run that was noted.
 
 ## Fix
 
-None has been tried. One save for all the runs of a pass should do.
+All the runs up to the next deposit are noted together, for at most a second, and saved once (`watch/copies.rs`). None is named as left before that save.
+With 4,000 waiting runs, the deposit now comes after 0.6 s, and 7 MB are written.
 
 ## Tests
 
-`probes/waiting_runs_delay_watch_quadratically.py` is expected to fail.
+`runs_that_wait_for_their_tables_are_saved_together` in `watch/copies.rs`, and `probes/waiting_runs_delay_watch_quadratically.py`.
+
+## Cost
+
+A run may be named up to a second later.

@@ -354,3 +354,46 @@ async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it
     let _watcher = operator.start("watch", &watch());
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
 }
+
+/// Twelve peaks whose heights differ from one injection to the next, with these header lines.
+fn spectrum(injection: u32, headers: &str) -> String {
+    let peak = |it: u32| format!("{} {}\n", 100 + 20 * it, 100 + it * it * (7 + injection) % 83);
+    format!("BEGIN IONS\n{headers}\nCHARGE=2+\n{}END IONS\n", String::from_iter((1..13).map(peak)))
+}
+
+#[tokio::test]
+async fn a_copy_that_never_lay_beside_its_run_is_known_by_its_peaks() {
+    let operator = Operator::of_labs(1).await;
+    for (name, injection) in [("kept", 1), ("withdrawn", 2)] {
+        put(&operator, &format!("{name}.mgf"), spectrum(injection, "SCANS=1\nPEPMASS=235.634"));
+        put(&operator, &format!("{name}.tsv"), table(1..2));
+    }
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "withdrawn.mgf: saved").await;
+    drop(watcher);
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+
+    for name in ["kept.mgf", "kept.tsv", "withdrawn.mgf", "withdrawn.tsv"] {
+        fs::remove_file(operator.path("new").join(name)).unwrap();
+    }
+    for (name, injection) in [("a", 1), ("b", 2), ("replicate", 3)] {
+        put(&operator, &format!("{name}.mgf"), spectrum(injection, "SCANS=7\nPEPMASS=235.635"));
+        put(&operator, &format!("{name}.tsv"), table(7..8));
+    }
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 replicate.mgf:1 z.mgf:1");
+    operator.await_text("watch.out", "a.mgf is left: its run is deposit 2 already").await;
+    operator.await_text("watch.out", "b.mgf is left: a deposit of a run").await;
+}
+
+#[tokio::test]
+async fn a_library_that_has_grown_is_deposited_under_its_new_name() {
+    let operator = Operator::of_labs(1).await;
+    let entry = |injection| spectrum(injection, "SEQ=PEPK\nPEPMASS=235.634");
+    put(&operator, "v1.mgf", (1..4).map(entry).collect());
+    put(&operator, "v2.mgf", (1..5).map(entry).collect());
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "v1.mgf:3 v2.mgf:4 z.mgf:1");
+}

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::ensure;
 
+use super::fingerprint::Fingerprint;
 use super::folder::{Content, Folder, Stamp};
 use super::pairing::Step;
 use super::precursors::Precursors;
-use super::source::{Source, run_of};
+use super::source::{Source, run_of, spectra_in};
 use super::state::State;
 use crate::output::warn;
 
@@ -69,12 +70,41 @@ impl<'a> Copies<'a> {
         }
         let read = files.iter().map(|&(path, stamp)| read_unchanged(path, stamp, files.len() > 1));
         let read = read.collect::<anyhow::Result<Vec<_>>>()?;
-        for (_, ours) in &read {
-            let alike = read.iter().filter(|(_, theirs)| !ours.contradict(theirs));
+        for (file, ours) in &read {
+            let alike = read.iter().filter(|(_, theirs)| !ours.show_another_run_than(theirs));
             state.note_side_by_side(&Vec::from_iter(alike.map(|(file, _)| file.clone())));
+            state.note_fingerprint(file, &ours.peaks);
         }
         self.runs.remove(&run);
         Ok(())
+    }
+}
+
+/// What a file's spectra say about its run.
+#[derive(Default)]
+struct Signs {
+    peaks: Fingerprint,
+    precursors: Precursors,
+}
+
+impl Signs {
+    fn of(path: &Path) -> anyhow::Result<Self> {
+        let (mut peaks, mut precursors) = (Fingerprint::default(), Vec::new());
+        for entry in spectra_in(path)? {
+            let entry = entry?;
+            peaks.add(&entry.spectrum);
+            precursors.push((entry.scan, entry.spectrum.precursor_mz));
+        }
+        Ok(Self { peaks, precursors: Precursors::from_iter(precursors) })
+    }
+
+    /// The same peaks prove one run. Other peaks do not prove two, since a converter may have
+    /// computed them anew, as from profiles.
+    fn show_another_run_than(&self, other: &Self) -> bool {
+        if self.peaks.is_empty() || other.peaks.is_empty() {
+            return self.precursors.contradict(&other.precursors);
+        }
+        !self.peaks.overlaps(&other.peaks) && !self.precursors.resemble(&other.precursors)
     }
 }
 
@@ -83,11 +113,11 @@ fn read_unchanged(
     path: &Path,
     stamp: Stamp,
     has_neighbours: bool,
-) -> anyhow::Result<(Source, Precursors)> {
+) -> anyhow::Result<(Source, Signs)> {
     let source = Source::of(path, None)?;
-    let precursors = if has_neighbours { Precursors::of(path)? } else { Precursors::default() };
+    let signs = if has_neighbours { Signs::of(path)? } else { Signs::default() };
     ensure!(Stamp::of(path) == stamp, "{} has changed, and will be read again", path.display());
-    Ok((source, precursors))
+    Ok((source, signs))
 }
 
 #[cfg(test)]
@@ -121,5 +151,31 @@ mod tests {
         });
         assert!(matches!(noted[..], [(_, true), (_, true), (_, true)]));
         assert_eq!(saved_runs(), 3);
+    }
+
+    /// Of two spectra, whose peaks are the same in each file of one `injection`.
+    fn signs(injection: u32, headers: [&str; 2]) -> Signs {
+        let peak = |it: u32| format!("{} {}\n", 100 + 20 * it, 1 + it * it * injection % 83);
+        let peaks = String::from_iter((1..13).map(peak));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, headers.map(|it| format!("BEGIN IONS\n{it}\n{peaks}END IONS\n")).concat())
+            .unwrap();
+        Signs::of(file.path()).unwrap()
+    }
+
+    const FIRST: [&str; 2] = ["SCANS=1\nPEPMASS=400", "SCANS=2\nPEPMASS=500"];
+
+    #[test]
+    fn the_same_peaks_show_one_run_whatever_the_scans_and_precursors() {
+        let altered = ["SCANS=1\nPEPMASS=500.001", "SCANS=2\nPEPMASS=400.001"];
+        assert!(!signs(7, FIRST).show_another_run_than(&signs(7, altered)));
+        assert!(signs(7, FIRST).show_another_run_than(&signs(8, altered)));
+    }
+
+    #[test]
+    fn other_peaks_and_precursors_show_another_run_without_scan_numbers() {
+        let is_other = |headers| signs(7, FIRST).show_another_run_than(&signs(8, headers));
+        assert!(is_other(["PEPMASS=450", "PEPMASS=550"]));
+        assert!(!is_other(["PEPMASS=400", "PEPMASS=500"]), "its peaks were computed anew");
     }
 }

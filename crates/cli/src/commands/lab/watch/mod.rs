@@ -5,6 +5,7 @@
 
 mod agenda;
 mod copies;
+mod fingerprint;
 mod folder;
 mod pairing;
 mod precursors;
@@ -148,7 +149,7 @@ impl Watcher {
                 self.sources.insert(run_of(spectra), candidate.clone());
             }
             Ok(Outcome::Withdrawn) => say(format_args!(
-                "{file} is left: a deposit of a run with this name or these bytes was withdrawn \
+                "{file} is left: a deposit of a run with this name or these spectra was withdrawn \
                  or retired. {TO_PUBLISH}"
             )),
             Ok(Outcome::Repeated(Earlier::Saved(number))) => say(format_args!(

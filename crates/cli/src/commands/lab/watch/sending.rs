@@ -6,6 +6,7 @@ use anyhow::Context;
 use api::DepositReceipt;
 use client::Lab;
 
+use super::fingerprint::Fingerprint;
 use super::pairing::Candidate;
 use super::source::{Digest, Source};
 use super::state::{Earlier, State};
@@ -45,10 +46,11 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (run, readings) = read?;
+    let (run, fingerprint, readings) = read?;
     let Choice { prepared, follows_withdrawal } = readings.choose(lab).await?;
     let digest = prepared.digest()?;
     state.reload().map_err(Failure::Passing)?;
+    state.note_fingerprint(&run, &fingerprint);
     let mut earlier = None;
     // The very same bytes need no check, because the lab would know them.
     if state.was_sent_otherwise(&run, &digest) {
@@ -80,7 +82,10 @@ async fn send(
 }
 
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.
-fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<(Source, Readings)> {
+fn read(
+    candidate: &Candidate,
+    selection: &Selection,
+) -> anyhow::Result<(Source, Fingerprint, Readings)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut readings = selection.prepare(spectra, table)?;
     // A run with a table has been rewritten into a temporary file already.
@@ -94,7 +99,7 @@ fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<(Source,
             format!("cannot copy {} to the folder that TMPDIR names", spectra.display())
         })?;
     }
-    Ok((Source::of(spectra, table)?, readings))
+    Ok((Source::of(spectra, table)?, Fingerprint::of(spectra)?, readings))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use flate2::read::MultiGzDecoder;
+use formats::{FileError, NamedSpectrum};
 use serde::{Deserialize, Serialize};
 
 use super::folder::plain_name;
@@ -20,6 +21,21 @@ fn digest_of(path: &Path, file: &File) -> anyhow::Result<Digest> {
 
 pub fn run_of(spectra: &Path) -> String {
     formats::run_stem(&spectra.to_string_lossy())
+}
+
+/// Faulty entries show nothing, and are passed over. A fault of the disk is an error, since the
+/// file may be sound.
+pub fn spectra_in(
+    path: &Path,
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<NamedSpectrum>>> {
+    let reader = match formats::read_queries(formats::open(path)?, &path.display().to_string()) {
+        Err(error @ FileError::Disk { .. }) => return Err(error.into()),
+        reader => reader.ok(),
+    };
+    Ok(reader.into_iter().flatten().filter_map(|entry| match entry {
+        Ok(entry) => Some(Ok(entry)),
+        Err(problem) => problem.of_disk.then(|| Err(problem.into())),
+    }))
 }
 
 /// It is kept in the state's file, so it has only digests.
@@ -69,6 +85,14 @@ impl Source {
         self.run == other.run
             && self.spectra.name != other.spectra.name
             && self.spectra.content != other.spectra.content
+    }
+
+    /// Whether a file of this run that had the `name` was in another format than this one.
+    pub fn is_other_format_than(&self, name: &str) -> bool {
+        let was_gzipped = name.to_lowercase().ends_with(".gz");
+        let is_gzipped = self.spectra.bytes != self.spectra.content;
+        self.spectra.name != digest_of_name(&plain_name(Path::new(name)))
+            || (was_gzipped && !is_gzipped)
     }
 
     pub fn has_table_of(&self, other: &Source) -> bool {

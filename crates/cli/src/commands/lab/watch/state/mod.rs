@@ -3,7 +3,7 @@
 //!
 //! A lab refuses the bytes of a withdrawn deposit, but the same run gives other bytes with another
 //! table or other flags, and the lab erases all that could link the two. So the link is kept here.
-//! The file holds only digests, and no name.
+//! The file holds only digests and hashes, and no name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -14,10 +14,11 @@ use anyhow::{Context, ensure};
 use api::DepositList;
 use serde::{Deserialize, Serialize};
 
+use super::fingerprint::Fingerprint;
 use super::source::{Digest, Source};
 
-/// Version 1 had no `sources`, and version 2 no `side_by_side`.
-const VERSION: u32 = 3;
+/// Version 1 had no `sources`, version 2 no `side_by_side`, and version 3 no `fingerprints`.
+const VERSION: u32 = 4;
 /// Followed by the lab's name, it is the name of the file in the watched folder.
 pub const FILE_PREFIX: &str = ".spectramesh-watch-";
 
@@ -31,9 +32,12 @@ struct RunDigests {
     #[serde(default)]
     sources: BTreeMap<Digest, BTreeSet<Source>>,
     /// For a file's content, those that lay in the folder at the same time under its run's name,
-    /// unless their precursors showed another run.
+    /// unless their spectra showed another run.
     #[serde(default)]
     side_by_side: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// For a file's content, unless its fingerprint is empty.
+    #[serde(default)]
+    fingerprints: BTreeMap<Digest, Fingerprint>,
     /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
     #[serde(default)]
     unanswered: BTreeMap<Digest, bool>,
@@ -90,13 +94,10 @@ impl State {
         list: &DepositList,
     ) -> Option<Earlier> {
         let sent = self.deposits_of(run);
-        let has_same_bytes = |earlier: &Digest| {
-            self.contents.sent.get(&run.spectra.bytes).is_some_and(|all| all.contains(earlier))
-        };
         let repeats = |source: &Source| run.repeats(source) || self.is_copy(run, source);
         let is_repeated = |earlier: &Digest| match self.contents.sources.get(earlier) {
             Some(sources) => sources.iter().any(repeats),
-            None => has_same_bytes(earlier),
+            None => self.repeats_without_source(run, earlier, list),
         };
         let mut held = list.deposits.iter().filter(|record| !record.retired);
         if held.clone().any(|record| record.digest == *deposit) {
@@ -138,12 +139,17 @@ impl State {
         self.has_unsaved_notes |= is_news;
     }
 
-    pub fn save_notes(&mut self) -> anyhow::Result<()> {
-        if self.has_unsaved_notes {
-            self.save()?;
-            self.has_unsaved_notes = false;
+    /// Comes before any question about the run. [`Self::save_notes`] or another save must follow.
+    pub fn note_fingerprint(&mut self, file: &Source, fingerprint: &Fingerprint) {
+        let (known, content) = (&mut self.contents.fingerprints, &file.spectra.content);
+        if !fingerprint.is_empty() && !known.contains_key(content) {
+            known.insert(content.clone(), fingerprint.clone());
+            self.has_unsaved_notes = true;
         }
-        Ok(())
+    }
+
+    pub fn save_notes(&mut self) -> anyhow::Result<()> {
+        if self.has_unsaved_notes { self.save() } else { Ok(()) }
     }
 
     pub fn note_unanswered(&mut self, deposit: &Digest, is_unanswered: bool) -> anyhow::Result<()> {
@@ -158,10 +164,14 @@ impl State {
     }
 
     /// All that may be of this run: what was sent of any of its files or under any name that they
-    /// have had, and of any file that has had its present name.
+    /// have had, and of any file that has had its present name or shares spectra with them.
     fn deposits_of(&self, run: &Source) -> BTreeSet<&Digest> {
-        let files = self.files_of(run);
+        let files = self.files_of(&run.spectra.content);
         let mut digests = Vec::from_iter(run.identity());
+        for ours in files.iter().filter_map(|file| self.contents.fingerprints.get(*file)) {
+            let alike = self.contents.fingerprints.iter().filter(|(_, it)| ours.overlaps(it));
+            digests.extend(alike.flat_map(|(file, _)| self.files_of(file)));
+        }
         for seen in self.sightings() {
             if files.contains(&seen.spectra.content) {
                 digests.extend(seen.identity());
@@ -185,15 +195,38 @@ impl State {
             return false;
         }
         let lay_beside = run.spectra.content != earlier.spectra.content
-            && self.files_of(run).contains(&earlier.spectra.content);
+            && self.files_of(&run.spectra.content).contains(&earlier.spectra.content);
         let had_its_name =
             ours().any(|our| theirs.iter().any(|their| our.is_other_format_of(their)));
-        lay_beside || (had_its_name && ours().any(|seen| seen.has_table_of(earlier)))
+        lay_beside
+            || self.has_spectra_of(run, earlier)
+            || (had_its_name && ours().any(|seen| seen.has_table_of(earlier)))
     }
 
-    /// The content of the run's file, of those that lay beside it, of those beside them, and so on.
-    fn files_of<'a>(&'a self, run: &'a Source) -> BTreeSet<&'a Digest> {
-        let (mut files, mut next) = (BTreeSet::new(), vec![&run.spectra.content]);
+    /// Two libraries are not compared, since one may well be the other with a few more entries.
+    fn has_spectra_of(&self, run: &Source, earlier: &Source) -> bool {
+        let [ours, theirs] = [run, earlier].map(|it| &it.spectra.content);
+        let fingerprints = &self.contents.fingerprints;
+        let both = fingerprints.get(ours).zip(fingerprints.get(theirs));
+        ours != theirs
+            && (run.table.is_some() || earlier.table.is_some())
+            && both.is_some_and(|(ours, theirs)| ours.is_mostly_in(theirs))
+    }
+
+    /// Version 1 noted only the run's name and its bytes, but the lab knows the file's whole name.
+    fn repeats_without_source(&self, run: &Source, earlier: &Digest, list: &DepositList) -> bool {
+        let was_sent_of =
+            |digest| self.contents.sent.get(digest).is_some_and(|all| all.contains(earlier));
+        let record = list.deposits.iter().find(|record| record.digest == *earlier);
+        was_sent_of(&run.spectra.bytes)
+            || was_sent_of(&run.spectra.content)
+            || (was_sent_of(&run.run)
+                && record.is_some_and(|it| run.is_other_format_than(&it.name)))
+    }
+
+    /// This content, that of the files that lay beside it, of those beside them, and so on.
+    fn files_of<'a>(&'a self, content: &'a Digest) -> BTreeSet<&'a Digest> {
+        let (mut files, mut next) = (BTreeSet::new(), vec![content]);
         while let Some(file) = next.pop() {
             if files.insert(file) {
                 next.extend(self.contents.side_by_side.get(file).into_iter().flatten());
@@ -214,16 +247,23 @@ impl State {
         merge(&mut self.contents.sent, &stored.sent);
         merge(&mut self.contents.sources, &stored.sources);
         merge(&mut self.contents.side_by_side, &stored.side_by_side);
+        for (content, fingerprint) in &stored.fingerprints {
+            self.contents
+                .fingerprints
+                .entry(content.clone())
+                .or_insert_with(|| fingerprint.clone());
+        }
         for (deposit, &is_unanswered) in &stored.unanswered {
             self.contents.unanswered.entry(deposit.clone()).or_insert(is_unanswered);
         }
         self.contents.withdrawn.extend(stored.withdrawn.iter().cloned());
-        if self.contents == stored {
-            return Ok(());
+        if self.contents != stored {
+            self.write().with_context(|| {
+                format!("cannot write the state to {path}; choose another place with --state")
+            })?;
         }
-        self.write().with_context(|| {
-            format!("cannot write the state to {path}; choose another place with --state")
-        })
+        self.has_unsaved_notes = false;
+        Ok(())
     }
 
     fn read(&self) -> anyhow::Result<RunDigests> {
@@ -258,84 +298,4 @@ fn merge<T: Ord + Clone>(
 }
 
 #[cfg(test)]
-mod tests {
-    use api::DepositRecord;
-
-    use super::super::source::tests::source;
-    use super::*;
-
-    #[test]
-    fn a_withdrawal_outlasts_the_labs_record_of_it_and_an_older_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("state");
-        let run = |name: &str| source(&format!("{name}.mgf={name}"));
-        let mut state = State::open(path.clone()).unwrap();
-        let backup = fs::read(&path).unwrap();
-        state.note_sending(&run("a"), &"1".into()).unwrap();
-        let record = DepositRecord { digest: "1".into(), withdrawn: true, ..Default::default() };
-        let list = DepositList { deposits: vec![record], ..Default::default() };
-        state.note_withdrawals(&list).unwrap();
-        fs::write(&path, backup).unwrap();
-        state.note_sending(&run("b"), &"2".into()).unwrap();
-
-        let mut state = State::open(path.clone()).unwrap();
-        state.note_withdrawals(&DepositList::default()).unwrap();
-        assert!(state.is_withdrawn(&run("a")) && !state.is_withdrawn(&run("b")));
-
-        fs::write(&path, "{").unwrap();
-        assert!(State::open(path).is_err(), "a damaged file must not pass for an empty one");
-    }
-
-    #[test]
-    fn an_upload_without_an_answer_holds_back_its_run_with_any_other_table() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || State::open(folder.path().join("state")).unwrap();
-        let (first, spare) = (source("a.mgf=a a.tsv=rows"), source("a.mgf=a a.pin=spare"));
-        let earlier = |run, deposit: &str| {
-            open().deposited_otherwise(run, &deposit.into(), &DepositList::default())
-        };
-        open().note_sending(&first, &"1".into()).unwrap();
-        open().note_unanswered(&"1".into(), true).unwrap();
-        assert_eq!([earlier(&first, "1"), earlier(&spare, "2")], [None, Some(Earlier::Unanswered)]);
-        open().note_unanswered(&"1".into(), false).unwrap();
-        assert_eq!(earlier(&spare, "2"), None, "it was refused");
-    }
-
-    #[test]
-    fn a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alone() {
-        let folder = tempfile::tempdir().unwrap();
-        let mut state = State::open(folder.path().join("state")).unwrap();
-        let first = source("qc.mzML=monday qc.tsv=rows");
-        state.note_sending(&first, &"1".into()).unwrap();
-        for files in [
-            "qc.mzML=monday qc.mgf=copy",
-            "qc.mzML=tuesday qc.mgf=copy",
-            "z.mgf=copy z.mzXML=third",
-            "qc.mgf=alone",
-        ] {
-            state.note_side_by_side(&Vec::from_iter(files.split(' ').map(source)));
-        }
-        let is_copy = |files| state.is_copy(&source(files), &first);
-        assert!(is_copy("y.mgf=copy") && is_copy("y.mzXML=third"));
-        assert!(!is_copy("qc.mzML=tuesday") && !is_copy("y.mzML=tuesday"));
-        assert!(is_copy("y.mgf=alone y.tsv=rows") && !is_copy("y.mgf=alone y.tsv=others"));
-    }
-
-    #[test]
-    fn a_file_of_version_1_still_knows_its_runs() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("state");
-        let (kept, withdrawn) = (source("a.mgf=a a.tsv=rows"), source("b.mgf=b"));
-        let sent = serde_json::json!({&kept.spectra.bytes: ["1"], &withdrawn.run: ["2"]});
-        fs::write(&path, format!(r#"{{"version": 1, "sent": {sent}, "withdrawn": ["2"]}}"#))
-            .unwrap();
-        let state = State::open(path).unwrap();
-        assert!(state.is_withdrawn(&withdrawn));
-
-        let record = DepositRecord { deposit: 7, digest: "1".into(), ..Default::default() };
-        let list = DepositList { deposits: vec![record], ..Default::default() };
-        let earlier = |deposit: &str, list| state.deposited_otherwise(&kept, &deposit.into(), list);
-        assert_eq!([earlier("1", &list), earlier("3", &list)], [None, Some(Earlier::Saved(7))]);
-        assert_eq!(earlier("3", &DepositList::default()), None, "it never arrived");
-    }
-}
+mod tests;

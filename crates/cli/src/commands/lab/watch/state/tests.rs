@@ -1,0 +1,96 @@
+use api::DepositRecord;
+
+use super::super::source::tests::source;
+use super::*;
+
+#[test]
+fn a_withdrawal_outlasts_the_labs_record_of_it_and_an_older_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("state");
+    let run = |name: &str| source(&format!("{name}.mgf={name}"));
+    let mut state = State::open(path.clone()).unwrap();
+    let backup = fs::read(&path).unwrap();
+    state.note_sending(&run("a"), &"1".into()).unwrap();
+    let record = DepositRecord { digest: "1".into(), withdrawn: true, ..Default::default() };
+    let list = DepositList { deposits: vec![record], ..Default::default() };
+    state.note_withdrawals(&list).unwrap();
+    fs::write(&path, backup).unwrap();
+    state.note_sending(&run("b"), &"2".into()).unwrap();
+
+    let mut state = State::open(path.clone()).unwrap();
+    state.note_withdrawals(&DepositList::default()).unwrap();
+    assert!(state.is_withdrawn(&run("a")) && !state.is_withdrawn(&run("b")));
+
+    fs::write(&path, "{").unwrap();
+    assert!(State::open(path).is_err(), "a damaged file must not pass for an empty one");
+}
+
+#[test]
+fn an_upload_without_an_answer_holds_back_its_run_with_any_other_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || State::open(folder.path().join("state")).unwrap();
+    let (first, spare) = (source("a.mgf=a a.tsv=rows"), source("a.mgf=a a.pin=spare"));
+    let earlier = |run, deposit: &str| {
+        open().deposited_otherwise(run, &deposit.into(), &DepositList::default())
+    };
+    open().note_sending(&first, &"1".into()).unwrap();
+    open().note_unanswered(&"1".into(), true).unwrap();
+    assert_eq!([earlier(&first, "1"), earlier(&spare, "2")], [None, Some(Earlier::Unanswered)]);
+    open().note_unanswered(&"1".into(), false).unwrap();
+    assert_eq!(earlier(&spare, "2"), None, "it was refused");
+}
+
+#[test]
+fn a_file_is_a_copy_by_its_neighbour_or_its_table_but_not_by_a_former_name_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    let first = source("qc.mzML=monday qc.tsv=rows");
+    state.note_sending(&first, &"1".into()).unwrap();
+    for files in [
+        "qc.mzML=monday qc.mgf=copy",
+        "qc.mzML=tuesday qc.mgf=copy",
+        "z.mgf=copy z.mzXML=third",
+        "qc.mgf=alone",
+    ] {
+        state.note_side_by_side(&Vec::from_iter(files.split(' ').map(source)));
+    }
+    let is_copy = |files| state.is_copy(&source(files), &first);
+    assert!(is_copy("y.mgf=copy") && is_copy("y.mzXML=third"));
+    assert!(!is_copy("qc.mzML=tuesday") && !is_copy("y.mzML=tuesday"));
+    assert!(is_copy("y.mgf=alone y.tsv=rows") && !is_copy("y.mgf=alone y.tsv=others"));
+}
+
+#[test]
+fn a_file_of_version_1_still_knows_its_runs() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("state");
+    let (kept, withdrawn) = (source("a.mgf=a a.tsv=rows"), source("b.mgf=b"));
+    let sent = serde_json::json!({&kept.spectra.bytes: ["1"], &withdrawn.run: ["2"]});
+    fs::write(&path, format!(r#"{{"version": 1, "sent": {sent}, "withdrawn": ["2"]}}"#)).unwrap();
+    let state = State::open(path).unwrap();
+    assert!(state.is_withdrawn(&withdrawn));
+
+    let record = DepositRecord { deposit: 7, digest: "1".into(), ..Default::default() };
+    let list = DepositList { deposits: vec![record], ..Default::default() };
+    let earlier = |deposit: &str, list| state.deposited_otherwise(&kept, &deposit.into(), list);
+    assert_eq!([earlier("1", &list), earlier("3", &list)], [None, Some(Earlier::Saved(7))]);
+    assert_eq!(earlier("3", &DepositList::default()), None, "it never arrived");
+}
+
+#[test]
+fn the_labs_name_for_a_deposit_of_version_1_tells_a_copy_from_a_changed_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("state");
+    let first = source("x.mzML=peaks");
+    let sent = serde_json::json!({&first.spectra.bytes: ["1"], &first.run: ["1"]});
+    fs::write(&path, format!(r#"{{"version": 1, "sent": {sent}, "withdrawn": []}}"#)).unwrap();
+    let state = State::open(path).unwrap();
+    let repeats = |name: &str, files| {
+        let record = DepositRecord { name: name.into(), digest: "1".into(), ..Default::default() };
+        let list = DepositList { deposits: vec![record], ..Default::default() };
+        state.deposited_otherwise(&source(files), &"2".into(), &list).is_some()
+    };
+    assert!(repeats("x.mzML", "x.mgf=converted") && repeats("x.mzML", "x.mzML.gz=peaks"));
+    assert!(repeats("x.mzML.gz", "x.mzML=unzipped"));
+    assert!(!repeats("x.mzML", "x.mzML=longer") && !repeats("x.mzML", "y.mgf=other"));
+}
