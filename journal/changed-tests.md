@@ -93,3 +93,4 @@ These were checked last, by reading. None of them was run:
 | `check`: an early `deadline`, and SIGTERM beside another fault | Both had been excused | Stricter. All that was a breach still is, and two more are planted. Beside another fault it still excuses a client that gave up or was in its handshake |
 | `up`, when it resumes (F374) | It does not wait for revoked nodes | A new mesh waits for all, as before, and a resumed one for every node that is still a member |
 | `probes/run --check` | One more condition | Stricter |
+| `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name` (F461) | It waits for the lab's refusal of `qc.mgf` before it stops `lab watch` | The old one was wrong, and failed 18 of 48 times under load: it could cut that upload short, and an upload without an answer holds its run back (B11). The files and the assertion are the same. Only its author has checked this |

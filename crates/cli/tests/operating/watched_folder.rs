@@ -309,6 +309,8 @@ async fn a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name() 
     put(&operator, "qc.mzXML", mzxml(1));
     let watcher = operator.start("first", &watch());
     operator.await_text("first.out", "qc.mzXML is left").await;
+    // An upload that is cut short of its refusal would rightly hold the run back.
+    operator.await_text("first.log", "qc.mgf is left until it changes").await;
     drop(watcher);
 
     let path = |name: &str| operator.path("new").join(name);
