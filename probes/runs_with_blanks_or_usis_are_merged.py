@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """CLI-3; formats.md: "If only a table's titles name its runs, and the file's titles or its name have one of them, the matches of runs that the file lacks are problems."
-Another run's peptide is still saved if the runs' names have a blank, are in USIs, or differ only in their folders."""
+Another run's peptide must not be saved if the runs' names have a blank, are in USIs, or differ only in their folders."""
 import sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True

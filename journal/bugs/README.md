@@ -18,7 +18,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
 | F483 | [A table of two unnamed runs can pass with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 | F485 | [A cut-off lab is `behind` once the node that heard of a retirement stops](F485-lab-behind-once-the-told-node-dies.md) |
-| F495 | [Runs whose names have a blank, or stand in USIs, are still taken for one](F495-runs-with-blanks-are-merged.md) |
 | F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
 | F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
 | F491 | [As a cut heals, a few answers name a lab that has left](F491-departed-lab-is-missing-as-a-cut-heals.md) |
@@ -238,3 +237,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
+| F495 | [Runs whose names have a blank, or stand in USIs, were still taken for one](F495-runs-with-blanks-are-merged.md) |

@@ -3,12 +3,13 @@
 //! A merged file has one scan number several times, so no spectrum can be chosen before all are seen.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::slice;
 
 use super::numbered_names::NameSurvey;
-use super::reference::{Reference, run_in};
-use super::runs::run_stem;
+use super::reference::Reference;
 use super::table::Match;
+use super::titled_runs::{TitledRuns, run_in, titled_run};
 use crate::fields::Charge;
 use crate::peptide::PROTON;
 use crate::record::Record;
@@ -72,17 +73,16 @@ impl SpectrumAgreement {
 pub(super) fn locate(
     rows: &[Match],
     records: impl Iterator<Item = Record>,
-    file_name: &str,
+    file: &Path,
     survey: &NameSurvey,
     exact_precursors: bool,
     book: &Rulebook,
-) -> Vec<Location> {
+) -> Result<Vec<Location>, String> {
     let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
     for (place, row) in rows.iter().enumerate() {
         row.references.iter().for_each(|name| places.entry(name).or_default().push(place));
     }
-    let named_runs: HashSet<&str> = rows.iter().filter_map(titled_run).collect();
-    let mut present_runs = HashSet::new();
+    let mut runs = TitledRuns::of(rows, book);
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     let mut scans_mislead = false;
     let mut doubted_scans = HashSet::new();
@@ -101,7 +101,8 @@ pub(super) fn locate(
         {
             doubted_scans.insert(doubted);
             for &place in naming.iter().filter(|_| name.scan != record.position_in_file() + 1) {
-                let fit = fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors);
+                let fit =
+                    fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors, book);
                 is_torn[place] |= fit.is_some_and(|fit| fit.precursor);
             }
         }
@@ -109,10 +110,9 @@ pub(super) fn locate(
             name.scan != record.position_in_file() + 1 && !survey.rules_out(name)
         });
         let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
-        let run = record.title.as_deref().and_then(run_in);
-        present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
+        record.title.iter().for_each(|title| runs.add_title_of_file(title));
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
-            let fit = fit(&rows[place], &record, &names, exact_precursors);
+            let fit = fit(&rows[place], &record, &names, exact_precursors, book);
             if fit.is_none_or(|fit| !fit.plausible) {
                 let contradiction = Contradiction {
                     has_title: fit.is_some_and(|fit| fit.title),
@@ -134,19 +134,11 @@ pub(super) fn locate(
     }
 
     scans_mislead &= book.doubts_scan_column;
-    // Where its titles do not tell which of the table's runs the file is, its name may.
-    let stem = run_stem(file_name);
-    let goes_by_name = book.tells_titled_runs_apart
-        && present_runs.is_empty()
-        && named_runs.iter().any(|run| run_stem(run) == stem);
+    runs.choose(file)?;
     for ((row, found), &is_torn) in rows.iter().zip(&mut best).zip(&is_torn) {
-        // If the file names its runs as the table does, another run's scan does not stand in.
-        let needs_own_run = titled_run(row).is_some_and(|run| match book.tells_titled_runs_apart {
-            true => !present_runs.is_empty(),
-            false => present_runs.contains(run),
-        });
+        let needs_own_run = runs.needs_own_run(row);
         found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !fit.title && !fit.run));
-        found.take_if(|_| goes_by_name && titled_run(row).is_some_and(|run| run_stem(run) != stem));
+        found.take_if(|_| runs.is_of_unchosen_run(row));
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
         found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);
@@ -161,7 +153,7 @@ pub(super) fn locate(
         (Location::Absent, Some(by)) => Location::Contradicted(by),
         _ => location,
     };
-    keep_surest(&best).into_iter().enumerate().map(explain).collect()
+    Ok(keep_surest(&best).into_iter().enumerate().map(explain).collect())
 }
 
 fn is_in_window(row: &Match, record: &Record) -> bool {
@@ -197,13 +189,6 @@ fn keep_surest(found: &[Option<(SpectrumAgreement, Location)>]) -> Vec<Location>
     found.iter().map(location).collect()
 }
 
-fn titled_run(row: &Match) -> Option<&str> {
-    row.references.iter().find_map(|reference| match reference {
-        Reference::Title(title) => run_in(title),
-        _ => None,
-    })
-}
-
 fn names_of(record: &Record, scan: Option<u64>) -> Vec<Reference> {
     let position = record.position_in_file();
     let number = scan.map_or(Reference::Ordinal(position + 1), Reference::Scan);
@@ -217,6 +202,7 @@ fn fit(
     record: &Record,
     names: &[Reference],
     exact_precursors: bool,
+    book: &Rulebook,
 ) -> Option<SpectrumAgreement> {
     let charges_differ = row.charge.known().is_some()
         && record.charge.known().is_some()
@@ -241,11 +227,11 @@ fn fit(
             Reference::PerhapsScan(_) => {}
         }
     }
-    let run = record.title.as_deref().and_then(run_in);
+    let run = record.title.as_deref().and_then(|title| run_in(title, book));
     (title || scan || ordinal || position).then(|| SpectrumAgreement {
         title,
         plausible: is_near,
-        run: run.is_some() && run == titled_run(row),
+        run: run.is_some() && run == titled_run(row, book),
         scan,
         ordinal,
         position,

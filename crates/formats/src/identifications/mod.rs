@@ -10,6 +10,7 @@ mod pin_id;
 mod reference;
 mod runs;
 mod table;
+mod titled_runs;
 mod tsv;
 
 use std::collections::{HashMap, HashSet};
@@ -112,11 +113,12 @@ impl Identifications {
         mut run: impl Read + Seek + Send + 'a,
         run_path: impl AsRef<Path>,
     ) -> Result<AnnotatedRun<'a>, FileError> {
-        let (book, rows) = (self.table.book, self.table.into_run(run_path.as_ref()));
-        let run_path = run_path.as_ref().to_string_lossy();
-        let run_name = run_path.rsplit('/').next().unwrap_or(&run_path);
+        let (book, run_path) = (self.table.book, run_path.as_ref());
+        let refuse = |reason| FileError::Identifications { file: self.file.clone(), reason };
         let RunRows { matches, is_declared_twice } =
-            rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
+            self.table.into_run(run_path).map_err(refuse)?;
+        let run_name = run_path.to_string_lossy();
+        let run_name = run_name.rsplit('/').next().unwrap_or(&run_name);
         let survey = pass_over(&mut run, run_name, book, |format, records| {
             let mut survey = NameSurvey::default();
             // These have native ids, so a pass over gigabytes is spared.
@@ -131,8 +133,9 @@ impl Identifications {
             survey
         })?;
         let locations = pass_over(&mut run, run_name, book, |_, records| {
-            locate(&matches, records, run_name, &survey, is_declared_twice, book)
-        })?;
+            locate(&matches, records, run_path, &survey, is_declared_twice, book)
+        })?
+        .map_err(refuse)?;
 
         let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());
         for (row, location) in matches.into_iter().zip(locations) {

@@ -84,14 +84,6 @@ pub(crate) fn labelled_scan(title: &str) -> Option<u64> {
     leading_integer(SCAN_LABELS.iter().find_map(|label| title.split_once(label))?.1)
 }
 
-/// The run in a title such as `run.17.17.2`.
-pub(super) fn run_in(title: &str) -> Option<&str> {
-    let name = title.split(' ').next()?;
-    let mut parts = name.strip_suffix(".dta").unwrap_or(name).rsplitn(4, '.');
-    let (_charge, last, first) = (parts.next()?, parts.next()?, parts.next()?);
-    parts.next().filter(|_| first.parse::<u64>().is_ok() && last.parse::<u64>().is_ok())
-}
-
 /// What engines put into Percolator's ids: `run_17_2_1`, or MSFragger's `run.17.17.2_1`.
 pub(super) struct PercolatorId<'a> {
     pub run: Option<&'a str>,

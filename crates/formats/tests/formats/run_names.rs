@@ -112,3 +112,62 @@ fn runs_that_only_titles_name_are_not_taken_for_one() {
     assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(table, run, Corrected)), ["", "EEK"]);
     assert_eq!(peptides(table, "a.mgf", Original), "EEK");
 }
+
+/// What a run of two spectra gets from a table with the first scan of `own`, and the second of `other`.
+/// In the forms of a title, `R` stands for the run and `#` for the scan.
+fn two_runs(forms: [&str; 2], [own, other]: [&str; 2], path: &str, rules: ReadingRules) -> String {
+    let [in_file, in_table] = forms;
+    let title = |form: &str, run, scan| form.replace('R', run).replace('#', scan);
+    let spectrum = |scan| {
+        let title = title(in_file, own, scan);
+        format!(
+            "BEGIN IONS\nTITLE={title}\nSCANS={scan}\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n"
+        )
+    };
+    let (first, second) = (title(in_table, own, "101"), title(in_table, other, "102"));
+    let table = format!("title\tpeptide\n{first}\tAAK\n{second}\tEEK\n");
+    let table = Identifications::read_by(table.as_bytes(), "table", None, rules).unwrap();
+    match table.annotate(Cursor::new(spectrum("101") + &spectrum("102")), path) {
+        Ok(items) => {
+            let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+            sound.map(|item| as_entry(item).peptide).collect()
+        }
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn a_titled_run_may_have_a_blank_or_stand_before_a_labelled_scan() {
+    for form in [
+        r#"R.#.#.2 File:"R.raw", NativeID:"controllerType=0 controllerNumber=1 scan=#""#,
+        "mzspec:PXD000001:R:scan:#",
+        "R.raw scan=#",
+        "R_controllerType=0 controllerNumber=1 scan=#",
+    ] {
+        // The file shows its run by the same titles, by other titles, or by its name.
+        for (in_file, path) in [(form, "x.mgf"), ("R.#.#.2", "x.mgf"), ("scan=#", "HeLa 1.mgf")] {
+            let found = |other, rules| two_runs([in_file, form], ["HeLa 1", other], path, rules);
+            assert_eq!(found("HeLa 2", Corrected), "AAK", "{form} for {in_file}");
+            assert_eq!(found("HeLa 1", Corrected), "AAKEEK", "{form} for {in_file}");
+            assert_eq!(found("HeLa 2", Original), "AAKEEK", "{form} for {in_file}");
+        }
+    }
+}
+
+#[test]
+fn titled_runs_of_one_name_are_told_apart_by_their_folders() {
+    let found = |path| two_runs(["scan=#", "R.#.#.2"], ["p1/run", "p2/run"], path, Corrected);
+    assert_eq!(["/data/p1/run.mgf", "p2/run.mgf"].map(found), ["AAK", "EEK"]);
+    assert!(found("/data/run.mgf").contains("several runs called \"run\""));
+
+    let usi = "mzspec:R:run:scan:#";
+    assert_eq!(two_runs([usi, usi], ["PXD000001", "PXD000002"], "run.mgf", Corrected), "AAK");
+}
+
+#[test]
+fn an_id_of_percolators_names_its_run_in_a_column_of_titles_too() {
+    let rows = |run, peptide| (1..=13).map(move |scan| format!("{run}_{scan}_2_1\t{peptide}\n"));
+    let table =
+        format!("title\tpeptide\n{}", String::from_iter(rows("a", "AAK").chain(rows("b", "EEK"))));
+    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(&table, run, Corrected)), ["AAK", "EEK"]);
+}

@@ -1,0 +1,113 @@
+//! The runs that are named only in titles, and which of them a file is.
+
+use std::collections::{BTreeSet, HashSet};
+use std::path::Path;
+
+use super::reference::{PercolatorId, Reference, SCAN_LABELS};
+use super::runs::{choose, run_path, stem_of};
+use super::table::Match;
+use crate::rulebook::Rulebook;
+
+/// No run's name has more, and it bounds the work for a long title.
+const MAX_WORDS: usize = 32;
+
+/// What stands before the scan in `run 7.17.17.2`, `run7 scan=17` or `mzspec:PXD1:run7:scan:17`.
+pub(super) fn run_in<'a>(title: &'a str, book: &Rulebook) -> Option<&'a str> {
+    let word_ends = title.match_indices(' ').map(|(end, _)| end).chain([title.len()]);
+    let mut dotted = word_ends.map(|end| before_dotted_scan(&title[..end]));
+    match book.tells_titled_runs_apart {
+        true => dotted.take(MAX_WORDS).flatten().next().or_else(|| before_labelled_scan(title)),
+        false => dotted.next()?,
+    }
+}
+
+fn before_dotted_scan(name: &str) -> Option<&str> {
+    let mut parts = name.strip_suffix(".dta").unwrap_or(name).rsplitn(4, '.');
+    let (_charge, last, first) = (parts.next()?, parts.next()?, parts.next()?);
+    parts.next().filter(|_| first.parse::<u64>().is_ok() && last.parse::<u64>().is_ok())
+}
+
+/// The other keys of a native id, such as `controllerType=0`, are no part of the run.
+fn before_labelled_scan(title: &str) -> Option<&str> {
+    let before = SCAN_LABELS.iter().find_map(|label| title.split_once(label))?.0;
+    let before = match before.split_once('=') {
+        Some((to_first_key, _)) => to_first_key.trim_end_matches(char::is_alphabetic),
+        None => before,
+    };
+    Some(before.trim_end_matches([' ', '.', ',', ':', ';', '_', '"'])).filter(|run| !run.is_empty())
+}
+
+pub(super) fn titled_run<'a>(row: &'a Match, book: &Rulebook) -> Option<&'a str> {
+    // Beside a run that the table states, `run_17_2_1` names the searched file, which may merge several runs.
+    let reads_ids = book.tells_titled_runs_apart && row.run.is_empty();
+    row.references.iter().find_map(|reference| match reference {
+        Reference::Title(title) => {
+            run_in(title, book).or_else(|| PercolatorId::parse(title).filter(|_| reads_ids)?.run)
+        }
+        _ => None,
+    })
+}
+
+/// A USI's collection is as a folder.
+fn as_path(run: &str) -> String {
+    match run.strip_prefix("mzspec:") {
+        Some(in_usi) => run_path(&in_usi.replacen(':', "/", 1)),
+        None => run_path(run),
+    }
+}
+
+/// Compares the runs in a table's titles with those in a file's.
+pub(super) struct TitledRuns<'a> {
+    book: &'a Rulebook,
+    in_table: HashSet<&'a str>,
+    in_both: HashSet<&'a str>,
+    /// At most two, which is enough to tell whether the file is a single run.
+    in_file: BTreeSet<String>,
+    /// The table's run that the file is, as a path, if no titles have shown it.
+    chosen: Option<String>,
+}
+
+impl<'a> TitledRuns<'a> {
+    pub fn of(rows: &'a [Match], book: &'a Rulebook) -> Self {
+        let in_table = rows.iter().filter_map(|row| titled_run(row, book)).collect();
+        Self { book, in_table, in_both: HashSet::new(), in_file: BTreeSet::new(), chosen: None }
+    }
+
+    pub fn add_title_of_file(&mut self, title: &str) {
+        let Some(run) = run_in(title, self.book) else { return };
+        self.in_both.extend(self.in_table.get(run).copied());
+        if self.in_file.len() < 2 && !self.in_file.contains(run) {
+            self.in_file.insert(run.to_owned());
+        }
+    }
+
+    /// For after the last title. If none was like the table's, the file's path may tell which run
+    /// it is, or else the one run that its titles write in another way.
+    pub fn choose(&mut self, file: &Path) -> Result<(), String> {
+        if !self.book.tells_titled_runs_apart || !self.in_both.is_empty() {
+            return Ok(());
+        }
+        let runs = BTreeSet::from_iter(self.in_table.iter().map(|run| as_path(run)));
+        let only_run = self.in_file.first().filter(|_| self.in_file.len() == 1);
+        let mut names =
+            [run_path(&file.to_string_lossy())].into_iter().chain(only_run.map(|run| as_path(run)));
+        if let Some(name) = names.find(|name| runs.iter().any(|run| stem_of(run) == stem_of(name)))
+        {
+            self.chosen = Some(choose(&runs, Path::new(&name), self.book)?.to_owned());
+        }
+        Ok(())
+    }
+
+    /// If the file names its runs as the table does, another run's scan does not stand in for this row's.
+    pub fn needs_own_run(&self, row: &Match) -> bool {
+        titled_run(row, self.book).is_some_and(|run| match self.book.tells_titled_runs_apart {
+            true => !self.in_both.is_empty(),
+            false => self.in_both.contains(run),
+        })
+    }
+
+    pub fn is_of_unchosen_run(&self, row: &Match) -> bool {
+        let Some(chosen) = &self.chosen else { return false };
+        titled_run(row, self.book).is_some_and(|run| as_path(run) != *chosen)
+    }
+}
