@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """CLI-3: each passing match goes on its own spectrum.
-A table holds two runs and does not name them. Most rows are this run's, so it passes with `--skip-invalid`, and the other run's peptides that fit by chance are saved."""
+A table holds two runs and does not name them. Most rows are this run's, but it must not pass with `--skip-invalid`, or the other run's peptides that fit by chance are saved."""
 import random, sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True

@@ -22,4 +22,4 @@ If the table states no precursor, the m/z comes from the peptide and its charge.
 ## Cost
 
 A chimeric search with windows far wider than 50 m/z can be refused again. Filter out its matches of other precursors, which could never be deposited.
-A merged table still passes if most of its rows are the run's own. That is [F483](F483-two-unnamed-runs-pass-as-one.md).
+A merged table still passed if most of its rows were the run's own. That is [F483](F483-two-unnamed-runs-pass-as-one.md).

@@ -16,7 +16,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
-| F483 | [A table of two unnamed runs can pass with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 | F485 | [A cut-off lab is `behind` once the node that heard of a retirement stops](F485-lab-behind-once-the-told-node-dies.md) |
 | F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
 | F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
@@ -234,6 +233,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
+| F483 | [A table of two unnamed runs passed with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |

@@ -107,7 +107,7 @@ pub(crate) struct Records<'a> {
     pub file: String,
     pub format: Format,
     pub warnings: Vec<Problem>,
-    rules: PeptideRules,
+    pub rules: PeptideRules,
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,

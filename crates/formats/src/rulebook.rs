@@ -32,7 +32,7 @@ pub(crate) struct Rulebook {
     pub refuses_runaway_markup: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
-    /// Whether a table is refused whole if most of its matches contradict their spectra.
+    /// Whether a table is refused whole if most of its matches contradict their spectra, or some are clearly another run's.
     pub refuses_table_of_other_run: bool,
     /// Whether XML, a run's URI and its name in a Latin-1 table may have letters such as `µ`.
     /// If not, XML gets a `?` for each of their bytes.

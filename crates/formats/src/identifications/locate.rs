@@ -16,12 +16,14 @@ use crate::record::Record;
 use crate::rulebook::Rulebook;
 
 /// Leaves room for an engine's correction by three isotopes.
-const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
+pub(super) const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
 /// A place in the file says little, so the precursors must then be the same but for isotopes.
 const SAME_PRECURSOR_MZ: f64 = 0.03;
 const ISOTOPE_STEP: f64 = 1.003_35;
 /// How far from its centre a wide isolation window reaches.
 const MAX_ISOLATION_OFFSET_MZ: f64 = 25.0;
+/// Beyond even a very wide window. About half of another run's matches lie so far from their spectra.
+pub(super) const DISTANT_MZ: f64 = 100.0;
 
 /// Where a row's spectrum is.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +46,8 @@ pub(super) struct Contradiction {
     has_title: bool,
     /// The row's ion may have been isolated along with the entry's, as in a chimeric spectrum.
     pub is_in_window: bool,
+    /// The row states no distant precursor, or could not have been given this entry anyway.
+    pub is_explained: bool,
     pub entry: u32,
 }
 
@@ -117,6 +121,7 @@ pub(super) fn locate(
                 let contradiction = Contradiction {
                     has_title: fit.is_some_and(|fit| fit.title),
                     is_in_window: is_in_window(&rows[place], &record),
+                    is_explained: !is_distant(&rows[place], &record),
                     entry: record.index,
                 };
                 contradictions[place] = contradictions[place].max(Some(contradiction));
@@ -135,10 +140,14 @@ pub(super) fn locate(
 
     scans_mislead &= book.doubts_scan_column;
     runs.choose(file)?;
-    for ((row, found), &is_torn) in rows.iter().zip(&mut best).zip(&is_torn) {
-        let needs_own_run = runs.needs_own_run(row);
+    for (place, (row, found)) in rows.iter().zip(&mut best).enumerate() {
+        let (needs_own_run, is_torn) = (runs.needs_own_run(row), is_torn[place]);
+        let is_unchosen = runs.is_of_unchosen_run(row);
+        if let Some(by) = &mut contradictions[place] {
+            by.is_explained |= is_unchosen || (!by.has_title && (needs_own_run || scans_mislead));
+        }
         found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !fit.title && !fit.run));
-        found.take_if(|_| runs.is_of_unchosen_run(row));
+        found.take_if(|_| is_unchosen);
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
         found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);
@@ -154,6 +163,11 @@ pub(super) fn locate(
         _ => location,
     };
     Ok(keep_surest(&best).into_iter().enumerate().map(explain).collect())
+}
+
+fn is_distant(row: &Match, record: &Record) -> bool {
+    let both = row.precursor_mz.zip(record.precursor_mz);
+    both.is_some_and(|(ours, theirs)| (ours - theirs).abs() > DISTANT_MZ)
 }
 
 fn is_in_window(row: &Match, record: &Record) -> bool {

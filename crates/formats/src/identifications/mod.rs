@@ -2,6 +2,7 @@
 
 mod columns;
 mod confidence;
+mod foreign;
 mod locate;
 mod mzidentml;
 mod numbered_names;
@@ -13,13 +14,14 @@ mod table;
 mod titled_runs;
 mod tsv;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{Read, Seek};
 use std::path::Path;
 
 use spectra::ReadingRules;
 
 pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
+use self::foreign::Testimony;
 use self::locate::{Location, locate};
 use self::numbered_names::NameSurvey;
 pub(crate) use self::numbered_names::NumberedName;
@@ -145,7 +147,7 @@ impl Identifications {
             }
         }
         unlocated.reverse();
-        let contradicted = count_contradictions(&unlocated, &located);
+        let testimony = Testimony::of(&unlocated, &located);
         let records = Records::open_in(None, run, run_name, book)?;
         Ok(AnnotatedRun {
             records,
@@ -154,28 +156,9 @@ impl Identifications {
             located,
             unlocated,
             unidentified: 0,
-            fitting: 0,
-            contradicted,
+            testimony,
         })
     }
-}
-
-/// A chimeric spectrum's further matches lie in its isolation window, and another run's lie anywhere.
-fn count_contradictions(
-    unlocated: &[(Match, Location)],
-    located: &HashMap<u32, Vec<Match>>,
-) -> usize {
-    let (mut rows, mut spectra) = (0, HashSet::new());
-    for (row, location) in unlocated {
-        let Location::Contradicted(by) = location else { continue };
-        // An m/z that comes from the peptide is less sure: the table may leave out modifications.
-        if !by.is_in_window && row.precursor_mz.is_some() {
-            rows += 1;
-        } else if !by.is_in_window || !located.contains_key(&by.entry) {
-            spectra.insert(by.entry);
-        }
-    }
-    rows + spectra.len()
 }
 
 /// Gives `read` the run's whole entries, and rewinds it.
@@ -235,10 +218,7 @@ pub struct AnnotatedRun<'a> {
     /// The last comes first.
     unlocated: Vec<(Match, Location)>,
     unidentified: u64,
-    /// How many matches agree with their spectra in precursor, charge and the peptide's mass.
-    fitting: usize,
-    /// How many do not. One whose spectrum is absent shows nothing: the run may be an excerpt.
-    contradicted: usize,
+    testimony: Testimony,
 }
 
 impl AnnotatedRun<'_> {
@@ -259,17 +239,12 @@ impl AnnotatedRun<'_> {
 
     /// For after the last item. A few matches of any other run fit by chance, and look sound.
     pub fn check_table_is_of_run(&self) -> Result<(), FileError> {
-        let Self { fitting, contradicted, .. } = *self;
-        if contradicted <= fitting || !self.book.refuses_table_of_other_run {
-            return Ok(());
+        match self.testimony.objection(&self.records.file) {
+            Some(reason) if self.book.refuses_table_of_other_run => {
+                Err(FileError::Identifications { file: self.table_file.clone(), reason })
+            }
+            _ => Ok(()),
         }
-        let reason = format!(
-            "{contradicted} of its matches contradict their spectra in {} by precursor, charge or \
-             mass, and the {fitting} that fit may do so by chance; give this run's own table, and \
-             name with --fixed-modification any modification that it leaves out",
-            self.records.file
-        );
-        Err(FileError::Identifications { file: self.table_file.clone(), reason })
     }
 
     fn next_orphan(&mut self) -> Option<Problem> {
@@ -293,6 +268,12 @@ impl Iterator for AnnotatedRun<'_> {
                 None => return self.next_orphan().map(Err),
                 Some(Ok(mut record)) => {
                     if let Some(rows) = self.located.remove(&record.index) {
+                        self.testimony.add_rivals(
+                            &record,
+                            &rows,
+                            &self.records.rules.fixed,
+                            self.book,
+                        );
                         identify(&mut record, rows);
                         break self.records.library_item(record);
                     }
@@ -308,8 +289,8 @@ impl Iterator for AnnotatedRun<'_> {
             }
         };
         match &item {
-            Ok(LibraryItem::Entry(_)) => self.fitting += 1,
-            Err(Finding { fault: Fault::Mass { .. }, .. }) => self.contradicted += 1,
+            Ok(LibraryItem::Entry(_)) => self.testimony.fitting += 1,
+            Err(Finding { fault: Fault::Mass { .. }, .. }) => self.testimony.contradicted += 1,
             _ => {}
         }
         Some(item.map_err(|finding| finding.in_file(&self.records.file)))

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use spectramesh_formats::Identifications;
+use spectramesh_formats::{Identifications, PeptideRules};
 
 /// Each spectrum is PEPK's, and has one of these lines to name it.
 fn is_refused(table: &str, names: &[&str]) -> bool {
@@ -42,4 +42,65 @@ fn a_peptide_shows_its_window_if_the_table_states_no_precursor() {
     let table = |other| format!("scan,peptide,charge\n1,PEPK,2\n1,{other},3\n2,{other},3\n");
     assert!(!is_refused(&table("PEPEAK"), &["SCANS=1", "SCANS=2"]));
     assert!(is_refused(&table("PEPTIDEPEPTIDEK"), &["SCANS=1", "SCANS=2"]));
+}
+
+/// Why a table is refused for twenty spectra of PEPK. It has the row `own` for the first ten, and
+/// the row `other` for the scans `others`. `#` stands for the scan.
+fn objection(header: &str, own: &str, other: &str, others: &[u32]) -> Option<String> {
+    objection_with(PeptideRules::default(), 235.634, [header, own, other], others)
+}
+
+fn objection_with(
+    rules: PeptideRules,
+    mz: f64,
+    lines: [&str; 3],
+    others: &[u32],
+) -> Option<String> {
+    let [header, own, other] = lines;
+    let spectrum = |scan| {
+        format!("BEGIN IONS\nTITLE=a.{scan}.{scan}.2\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
+    };
+    let run = Cursor::new(String::from_iter((1..=20).map(spectrum)));
+    let rows = (1..=10).map(|scan| (own, scan)).chain(others.iter().map(|&scan| (other, scan)));
+    let rows = rows.map(|(row, scan)| row.replace('#', &scan.to_string()) + "\n");
+    let table = format!("{header}\n{}", String::from_iter(rows)).replace(',', "\t");
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let mut items = table.annotate(run, "run.mgf").unwrap().with_rules(rules);
+    assert!(items.by_ref().flatten().count() >= 7);
+    items.check_table_is_of_run().err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_table_with_another_runs_rows_is_refused_though_most_are_its_own() {
+    let stated = |others| objection("scan,peptide,mz", "#,PEPK,235.634", "#,AAK,500", others);
+    assert!(stated(&[1, 2, 3]).unwrap().contains("several runs"));
+    assert!(stated(&[11, 12, 13]).is_some());
+    assert_eq!(stated(&[1, 12]), None);
+
+    for (header, charge) in [("scan,peptide,q,charge", ",2"), ("scan,peptide,q", "")] {
+        let (own, other) =
+            (format!("#,PEPK,0{charge}"), format!("#,{}K,0.001{charge}", "W".repeat(12)));
+        assert!(objection(header, &own, &other, &[1, 2, 3, 11]).is_some(), "{header}");
+    }
+}
+
+#[test]
+fn distant_rows_that_have_another_explanation_do_not_refuse_a_table() {
+    let others = [1, 2, 3, 11];
+    let titled_run =
+        objection("title,peptide,mz", "a.#.#.2,PEPK,235.634", "b.#.#.2,AAK,500", &others);
+    assert_eq!(titled_run, None);
+    let wide_window = objection("scan,peptide,mz", "#,PEPK,235.634", "#,AAK,330", &others);
+    assert_eq!(wide_window, None);
+
+    let unstated = |other, others| objection("scan,peptide,q,charge", "#,PEPK,0,2", other, others);
+    let (open_search, lower_ranks) = ([11, 12, 13], [1, 2, 3]);
+    assert_eq!(unstated("#,WWWWK,0,2", &open_search), None);
+    assert_eq!(unstated("#,WWWWK,0.001,2", &lower_ranks), None);
+
+    // The second peptide is distant only without its labels.
+    let fixed = vec!["TMT6plex@K".parse().unwrap()];
+    let lines = ["scan,peptide,q,charge", "#,WWWWR,0,2", "#,KK,0.001,2"];
+    let labelled = objection_with(PeptideRules { fixed, any_mass: false }, 460.222, lines, &others);
+    assert_eq!(labelled, None);
 }
