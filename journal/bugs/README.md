@@ -238,3 +238,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
 | F495 | [Runs whose names have a blank, or stand in USIs, were still taken for one](F495-runs-with-blanks-are-merged.md) |
+| F508 | [One gateway's unintelligible answer ended a search](F508-unintelligible-answer-ends-a-search.md) |

@@ -1,7 +1,9 @@
 """The Python package."""
 
 import gzip
+import http.server
 import re
+import threading
 import zlib
 
 import matchms
@@ -95,6 +97,26 @@ def test_mistakes_are_explained(mesh, client, queries, tmp_path):
     cut.write_text(queries.read_text()[:-10])
     with pytest.raises(spectramesh.SpectrumError, match="cut off"):
         client.search(cut)
+
+
+@pytest.mark.parametrize("reply", [b"<html>Back soon</html>", b'{"ok": true}', b'{"coverage": {}, "results": []}'])
+def test_an_unintelligible_answer_ends_a_search_only_if_every_gateway_gives_one(mesh, queries, reply):
+    class Stranger(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(reply)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Stranger) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        try:
+            assert len(spectramesh.Client([url, mesh.url], mesh.token).search(queries, deadline_ms=PATIENT)) == 3
+            with pytest.raises(spectramesh.MeshError, match="does not answer like a SpectraMesh gateway"):
+                spectramesh.Client(url, mesh.token).search(queries, deadline_ms=PATIENT)
+        finally:
+            server.shutdown()
 
 
 @pytest.mark.parametrize("name", ODD_FILES)

@@ -46,6 +46,8 @@ pub(crate) enum AttemptError {
     Unreachable(String),
     /// Its certificate is not valid, so nothing was sent.
     Untrusted(String),
+    /// It claimed success, but what came is no answer to the request. A proxy's own page is such.
+    Unintelligible(String),
     TimedOut,
     /// An answer came, but after the deadline.
     Late,
@@ -80,7 +82,7 @@ impl Failover {
     {
         let nodes = self.credentials.urls.len();
         let mut node = self.last_success().node;
-        let (mut first_failure, mut untrusted) = (None, BTreeSet::new());
+        let (mut first_failure, mut unfit) = (None, BTreeSet::new());
         let (mut failures, mut timeouts, mut late_answers) = (0, 0, 0);
         let mut retry_after = Duration::ZERO;
         loop {
@@ -96,18 +98,21 @@ impl Failover {
             failures += 1;
             let mut pauses = failures % nodes == 0;
             let mut next = (node + 1) % nodes;
+            // Waiting does not help such a node, but another may serve.
+            let mut rule_out = |error: Error| {
+                unfit.insert(node);
+                if unfit.len() == nodes { Err(error) } else { Ok(error.to_string()) }
+            };
             let last = match failure {
                 AttemptError::Final(error) => return Err(error),
                 AttemptError::Unreachable(reason) => {
                     format!("{url} could not be reached: {reason}")
                 }
                 AttemptError::Untrusted(reason) => {
-                    let error = Error::Untrusted { url: url.to_owned(), reason };
-                    untrusted.insert(node);
-                    if untrusted.len() == nodes {
-                        return Err(error);
-                    }
-                    error.to_string()
+                    rule_out(Error::Untrusted { url: url.to_owned(), reason })?
+                }
+                AttemptError::Unintelligible(reason) => {
+                    rule_out(Error::Unintelligible { url: url.to_owned(), reason })?
                 }
                 AttemptError::TimedOut => {
                     timeouts += 1;
@@ -164,8 +169,6 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
     url: &str,
     request: RequestBuilder,
 ) -> Result<T, AttemptError> {
-    let unintelligible =
-        |reason: String| AttemptError::Final(Error::Unintelligible { url: url.to_owned(), reason });
     let mut response = request.send().await.map_err(|error| lost(&error))?;
     let mut body = Vec::new();
     let broken = |error: reqwest::Error| match error.is_timeout() {
@@ -174,12 +177,13 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
     };
     while let Some(chunk) = response.chunk().await.map_err(broken)? {
         if body.len() + chunk.len() > MAX_ANSWER_BYTES {
-            return Err(unintelligible("its answer is too long".to_owned()));
+            return Err(AttemptError::Unintelligible("its answer is too long".to_owned()));
         }
         body.extend_from_slice(&chunk);
     }
     if response.status().is_success() {
-        return serde_json::from_slice(&body).map_err(|error| unintelligible(error.to_string()));
+        return serde_json::from_slice(&body)
+            .map_err(|error| AttemptError::Unintelligible(error.to_string()));
     }
 
     // A proxy in front of the node may answer without a problem body.

@@ -54,7 +54,7 @@ impl Gateways {
             }
             if answer.results.len() != request.spectra.len() {
                 let reason = "it did not return one result for each spectrum".to_owned();
-                return Err(AttemptError::Final(Error::Unintelligible { url, reason }));
+                return Err(AttemptError::Unintelligible(reason));
             }
             Ok(answer)
         });

@@ -121,6 +121,22 @@ async fn a_search_passes_dead_paused_and_refusing_gateways_and_stays_with_the_on
 }
 
 #[tokio::test]
+async fn an_unintelligible_answer_ends_a_search_only_if_every_gateway_gives_one() {
+    let Step::Reply(mut without_results) = covering(&["a", "b"]) else { unreachable!() };
+    without_results["results"] = json!([]);
+    let stranger = Node::following(vec![Step::Reply(json!("back soon"))]).await;
+    let faulty = Node::following(vec![Step::Reply(without_results)]).await;
+    let working = Node::following(vec![covering(&["a", "b"])]).await;
+    let search =
+        async |urls: &[&str]| Gateways::new(credentials(urls)).unwrap().search(&request()).await;
+
+    let error = search(&[&stranger.url, &faulty.url]).await.unwrap_err();
+    assert!(matches!(error, Error::Unintelligible { .. }), "{error}");
+    let answer = search(&[&stranger.url, &faulty.url, &working.url]).await.unwrap();
+    assert_eq!(answer.status, Status::Complete);
+}
+
+#[tokio::test]
 async fn a_researcher_over_their_share_waits_instead_of_going_elsewhere() {
     let refusal = Step::Refuse(Problem::too_many_requests("slow down"));
     let limiting = Node::following(vec![refusal, covering(&["a"])]).await;

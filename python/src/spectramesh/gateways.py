@@ -20,6 +20,16 @@ TRAVEL_TIME = 1.0
 #: The method, the path after /v1/, and the body.
 _Message = tuple[str, str, "bytes | None"]
 
+#: What the answer of each endpoint must have.
+_FIELDS = {
+    "search": {"status", "coverage", "results"},
+    "identify": {"status", "coverage", "results", "assessments"},
+    "peptides": {"status", "coverage", "peptide", "labs"},
+    "q-values": {"results"},
+    "retired": {"retired"},
+    "renumbered": {"labs"},
+}
+
 
 class Gateways:
     def __init__(self, urls: Sequence[str], token: str, ca: str | None, patience: float) -> None:
@@ -46,15 +56,16 @@ class Gateways:
         message, late_answers = encode(request), 0
         deadline, travel_time = (timeout_ms or request.get("deadline_ms", 1000)) / 1000, TRAVEL_TIME
         gateway, failures, started = self._preferred, 0, time.monotonic()
-        untrusted: set[int] = set()
+        # Those with which it is no use to try again.
+        unfit: set[int] = set()
         while True:
             url, status, retry_after = self._urls[gateway], None, 0.0
             try:
                 status, retry_after, reply, taken = self._send(url, message, max(0, deadline) + travel_time)
             except ssl.SSLCertVerificationError as error:
                 reason = f"cannot trust {url.geturl()}; pass the mesh's authority as ca="
-                untrusted.add(gateway)
-                if len(untrusted) == len(self._urls):
+                unfit.add(gateway)
+                if len(unfit) == len(self._urls):
                     raise MeshError(reason) from error
             except (OSError, http.client.HTTPException) as error:
                 reason = str(error)
@@ -62,17 +73,23 @@ class Gateways:
                     travel_time *= 2
             else:
                 if status == 200 and reply and (timeout_ms or taken <= deadline):
-                    self._preferred, self._last_success = gateway, time.monotonic()
-                    return json.loads(reply)
-                reason = _detail(reply)
-                if status == 200:
+                    if answer := _understood(reply, message[1], request):
+                        self._preferred, self._last_success = gateway, time.monotonic()
+                        return answer
+                    reason = f"{url.geturl()} does not answer like a SpectraMesh gateway"
+                    unfit.add(gateway)
+                    if len(unfit) == len(self._urls):
+                        raise MeshError(reason)
+                elif status == 200:
                     reason = "it did not finish its answer by the deadline; a slow line needs a higher deadline_ms"
                     # The gateway does not count the way there and back, so it is given less time.
                     late_answers = min(late_answers + 1, 4)
                     if not timeout_ms:
                         message = encode({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
                 elif status not in (408, 429) and status < 500:
-                    raise Rejected(status, reason)
+                    raise Rejected(status, _detail(reply))
+                else:
+                    reason = _detail(reply)
 
             failures += 1
             rounds, untried = divmod(failures, len(self._urls))
@@ -113,6 +130,17 @@ class Gateways:
 
 def _to_json(request: dict[str, Any]) -> bytes:
     return json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+
+
+def _understood(reply: bytes, path: str, request: dict[str, Any]) -> Any:
+    """None if it is no answer to the request, as a proxy's own page is not."""
+    try:
+        answer = json.loads(reply)
+        has_fields = _FIELDS[path.partition("?")[0]] <= answer.keys()
+        has_all_results = "spectra" not in request or len(answer["results"]) == len(request["spectra"])
+    except (AttributeError, KeyError, TypeError, ValueError):
+        return None
+    return answer if has_fields and has_all_results else None
 
 
 def _detail(reply: bytes) -> str:
