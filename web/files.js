@@ -4,6 +4,7 @@
 import { gunzip } from "./gzip.js";
 import { mzmlEntries } from "./mzml.js";
 import { chargesOf, massOf, onlyCharge, peaksOfLines } from "./numbers.js";
+import { piecesOf, textElseLatin1, textOf } from "./text.js";
 
 const MAX_PRECURSOR_MZ = 40000;
 const MAX_ID_BYTES = 1024;
@@ -15,9 +16,8 @@ const COMMENT = /[#;!]|(?<!\S)\//;
 
 export async function* entriesOfFile(blob) {
   const [first, second] = new Uint8Array(await blob.slice(0, 2).arrayBuffer());
-  const open = () => chunksOf(first === 0x1f && second === 0x8b ? streamOf(gunzip(blob)) : blob.stream());
-  const { value: start = "" } = await open().next();
-  const entries = start.trimStart().startsWith("<") ? mzmlEntries(open()) : mgfEntries(open());
+  const open = () => (first === 0x1f && second === 0x8b ? gunzip(blob) : piecesOf(blob));
+  const entries = (await isXml(textOf(open()))) ? mzmlEntries(textElseLatin1(open())) : mgfEntries(textOf(open()));
   for await (const { id, read } of entries) {
     try {
       yield { spectrum: checked({ id: shortened(id), ...(await read()) }) };
@@ -37,22 +37,11 @@ function shortened(id) {
   return id.slice(0, new TextEncoder().encodeInto(id, new Uint8Array(MAX_ID_BYTES)).read);
 }
 
-function streamOf(chunks) {
-  return new ReadableStream({
-    async pull(controller) {
-      const { done, value } = await chunks.next();
-      if (done) controller.close();
-      else controller.enqueue(value);
-    },
-  });
-}
-
-async function* chunksOf(bytes) {
-  const reader = bytes.pipeThrough(new TextDecoderStream()).getReader();
-  for (let next = await reader.read(); !next.done; next = await reader.read()) {
-    if (next.value.includes("\0")) fail("It has zero bytes in its text, so it is damaged, or is not MGF or mzML.");
-    yield next.value;
+async function isXml(chunks) {
+  for await (const chunk of chunks) {
+    if (chunk.trim()) return chunk.trimStart().startsWith("<");
   }
+  return false;
 }
 
 async function* linesOf(chunks) {

@@ -1,18 +1,19 @@
 // gzip of one member or of several, as `cat a.gz b.gz` and bgzip make them. The browser's
 // decompressor fails at the end of the first, and does not say where that is.
 
+import { piecesOf } from "./text.js";
+
 export async function* gunzip(blob) {
   // The member being read, and how many of its bytes earlier tries have given.
   let start = 0;
   let given = 0;
   let failure;
   for await (const end of possibleEnds(blob)) {
-    const reader = blob.slice(start, end).stream().pipeThrough(new DecompressionStream("gzip")).getReader();
     let seen = 0;
     try {
-      for (let next = await reader.read(); !next.done; next = await reader.read()) {
-        const fresh = next.value.subarray(given - seen);
-        seen += next.value.length;
+      for await (const piece of unpacked(blob.slice(start, end))) {
+        const fresh = piece.subarray(given - seen);
+        seen += piece.length;
         given += fresh.length;
         yield fresh;
       }
@@ -24,6 +25,25 @@ export async function* gunzip(blob) {
     [start, given] = [end, 0];
   }
   throw new Error(`The gzip data is cut off or damaged: ${failure.message}`);
+}
+
+async function* unpacked(member) {
+  const { readable, writable } = new DecompressionStream("gzip");
+  const reader = readable.getReader();
+  // The reader is told of any failure.
+  feed(member, writable.getWriter()).catch(() => {});
+  for (let next = await reader.read(); !next.done; next = await reader.read()) yield next.value;
+}
+
+async function feed(member, writer) {
+  try {
+    for await (const piece of piecesOf(member)) await writer.write(piece);
+    // To close a cut member drops the output that is still queued. A write waits until that has been read.
+    await writer.write(new Uint8Array());
+    await writer.close();
+  } catch (error) {
+    await writer.abort(error);
+  }
 }
 
 /** The file's end, which is nearly always right. Then each place that looks like a header, and the end again. */

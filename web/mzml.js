@@ -3,6 +3,7 @@
 
 import { chargesOf, massOf, onlyCharge } from "./numbers.js";
 import { linear, positiveIntegers, shortLogged } from "./numpress.js";
+import { unzstd } from "./zstd.js";
 
 const MS_LEVEL = "MS:1000511";
 const SELECTED_ION_MZ = "MS:1000744";
@@ -12,12 +13,18 @@ const CHARGE = "MS:1000041";
 const ARRAYS = { mz: "MS:1000514", intensity: "MS:1000515" };
 const UNCOMPRESSED = "MS:1000576";
 const ZLIB = ["MS:1000574", "MS:1002746", "MS:1002747", "MS:1002748", "MS:1003088"];
+const SHUFFLED_ZSTD = "MS:1003781";
+const ZSTD = ["MS:1003780", SHUFFLED_ZSTD, "MS:1003783", "MS:1003784", "MS:1003785"];
+const NARROW = ["MS:1000521", "MS:1000519"];
+const MAX_ARRAY_BYTES = 8_000_000;
+/** How a comment, an instruction and a section of plain text begin and end. */
+const ASIDES = { "<!--": "-->", "<?": "?>", "<![CDATA[": "]]>" };
 const plain = (Type) => (bytes) => Array.from(new Type(bytes.buffer), Number);
 // Numpress comes first, because such arrays name a width as well.
 const DECODERS = {
-  "MS:1002312": linear, "MS:1002746": linear,
-  "MS:1002313": positiveIntegers, "MS:1002747": positiveIntegers,
-  "MS:1002314": shortLogged, "MS:1002748": shortLogged,
+  "MS:1002312": linear, "MS:1002746": linear, "MS:1003783": linear,
+  "MS:1002313": positiveIntegers, "MS:1002747": positiveIntegers, "MS:1003784": positiveIntegers,
+  "MS:1002314": shortLogged, "MS:1002748": shortLogged, "MS:1003785": shortLogged,
   "MS:1000523": plain(Float64Array), "MS:1000521": plain(Float32Array),
   "MS:1000522": plain(BigInt64Array), "MS:1000519": plain(Int32Array),
 };
@@ -27,7 +34,7 @@ export async function* mzmlEntries(chunks) {
   let text = "";
   let count = 0;
   let hasListEnded = false;
-  for await (const chunk of chunks) {
+  for await (const chunk of withoutAsides(chunks)) {
     text += chunk;
     let end = 0;
     for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
@@ -49,6 +56,28 @@ export async function* mzmlEntries(chunks) {
     if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
   throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+}
+
+/** What looks like a tag inside an aside is none. The text of CDATA stays, escaped. */
+async function* withoutAsides(chunks) {
+  let rest = "";
+  for await (const chunk of chunks) {
+    rest += chunk;
+    let kept = "";
+    let opening;
+    while ((opening = /<!--|<\?|<!\[CDATA\[/.exec(rest))) {
+      const [start, closing] = [opening.index + opening[0].length, ASIDES[opening[0]]];
+      const end = rest.indexOf(closing, start);
+      if (end < 0) break;
+      kept += rest.slice(0, opening.index);
+      if (closing === "]]>") kept += rest.slice(start, end).replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+      rest = rest.slice(end + closing.length);
+    }
+    // An aside, or its very opening, may go on in the next chunk.
+    const unfinished = opening?.index ?? /<(![-[A-Z]*)?$|$/.exec(rest).index;
+    yield kept + rest.slice(0, unfinished);
+    rest = rest.slice(unfinished);
+  }
 }
 
 /** What lies between whole spectra must hold no half of one. */
@@ -105,12 +134,21 @@ async function decode(base64, terms) {
   if (bytes.length === 0) return [];
   const encoding = Object.keys(DECODERS).find((accession) => terms.has(accession));
   const isZlib = ZLIB.some((accession) => terms.has(accession));
-  if (!encoding || !(isZlib || terms.has(UNCOMPRESSED) || encoding.startsWith("MS:1002"))) {
+  const isZstd = ZSTD.some((accession) => terms.has(accession));
+  if (!encoding || !(isZlib || isZstd || terms.has(UNCOMPRESSED) || encoding.startsWith("MS:1002"))) {
     throw new Error("its peaks are in an encoding that this page cannot read");
   }
   if (isZlib) {
     const inflated = new Blob([bytes]).stream().pipeThrough(new DecompressionStream("deflate"));
     bytes = new Uint8Array(await new Response(inflated).arrayBuffer());
   }
-  return DECODERS[encoding](bytes);
+  if (isZstd) bytes = unzstd(bytes, MAX_ARRAY_BYTES);
+  if (terms.has(SHUFFLED_ZSTD)) bytes = unshuffled(bytes, NARROW.some((accession) => terms.has(accession)) ? 4 : 8);
+  return bytes.length === 0 ? [] : DECODERS[encoding](bytes);
+}
+
+/** The numbers' first bytes come first, then all their second bytes, and so on. */
+function unshuffled(bytes, width) {
+  const count = Math.floor(bytes.length / width);
+  return bytes.map((byte, at) => (at < count * width ? bytes[(at % width) * count + Math.floor(at / width)] : byte));
 }

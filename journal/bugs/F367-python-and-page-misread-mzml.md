@@ -26,4 +26,4 @@ Seven new files in `testdata/odd-files`, to which all three readers are held, an
 
 ## Cost
 
-The package no longer installs pyteomics. Arrays with zstd are still read by the commands alone ([F428](F428-zstd-arrays-outside-the-commands.md)).
+The package no longer installs pyteomics. Arrays with zstd were still read by the commands alone ([F428](F428-zstd-arrays-outside-the-commands.md)).

@@ -11,7 +11,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
-| F428 | [Python and the web page do not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
@@ -212,6 +211,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F425 | [A residue's whole mass was taken for a rare modification](F425-whole-mass-taken-for-a-rare-shift.md) |
 | F426 | [An mzML that was damaged in the middle counted as cut off](F426-damaged-xml-counts-as-cut-off.md) |
 | F427 | [Python and the web page cut ids at 250 characters](F427-ids-cut-at-250-characters.md) |
+| F428 | [Python and the web page did not read arrays with zstd](F428-zstd-arrays-outside-the-commands.md) |
 | F430 | [`lab watch` revived a withdrawn run that was renamed and got another format](F430-renamed-run-in-another-format.md) |
 | F431 | [`lab watch` took a new run for the copy of an old one whose name it once had](F431-new-run-taken-for-a-copy.md) |
 | F432 | [Crux's column `file_idx` was ignored, and its runs were taken for one](F432-crux-file-idx.md) |
@@ -238,4 +238,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
 | F495 | [Runs whose names have a blank, or stand in USIs, were still taken for one](F495-runs-with-blanks-are-merged.md) |
+| F505 | [The web page kept a varying number of the spectra before the cut in a packed file](F505-page-drops-spectra-before-a-cut.md) |
+| F506 | [The web page took the tags in an mzML's comments for real](F506-page-reads-comments.md) |
+| F507 | [Python refused an mzML whose first line is blank](F507-python-refuses-a-blank-first-line.md) |
 | F508 | [One gateway's unintelligible answer ended a search](F508-unintelligible-answer-ends-a-search.md) |

@@ -1,14 +1,24 @@
 """The web page, in headless Chromium."""
 
+import base64
 import json
+import random
 import re
+import struct
 import subprocess
+import sys
+import zlib
 
 import pytest
 from conftest import BINARY, ODD_FILES, ODD_FOLDER, PATIENT, PEPTIDES, USI, spectrum_of
 from playwright.sync_api import Error, expect
 
 import spectramesh.spectra
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 expect.set_options(timeout=60_000)
 
@@ -158,6 +168,66 @@ def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
         return [[it[key] for key in ("id", "precursor_mz", "charge", "mz", "intensity")] if it else "problem" for it in spectra]
 
     assert {name: reading(name) for name in ODD_FILES} == ODD_FILES
+
+
+@pytest.mark.parametrize("count", [10, 1000])
+def test_the_page_gives_every_whole_spectrum_before_the_cut_in_a_packed_mzml(page, count):
+    text = (ODD_FOLDER / "renamed-terms.mzML").read_text()
+    first, packer = re.search("<spectrum .*?</spectrum>", text, re.DOTALL), zlib.compressobj(wbits=31)
+    packed = packer.compress((text[: first.start()] + first[0] * count).encode()) + packer.flush(zlib.Z_SYNC_FLUSH)
+    read = """async (bytes) => {
+        let count = 0;
+        try {
+            for await (const _ of (await import("/web/files.js")).entriesOfFile(new Blob([Uint8Array.from(bytes)]))) {
+                count++;
+                await new Blob(["The unpacking may run ahead meanwhile."]).text();
+            }
+        } catch (error) {
+            return [count, error.message.includes("cut off")];
+        }
+    }"""
+    assert page.evaluate(read, list(packed)) == [count, True]
+
+
+def test_the_page_reads_mzml_alike_wherever_its_pieces_end(page):
+    read = """async ([bytes, size]) => {
+        const [{ mzmlEntries }, { textElseLatin1 }] = await Promise.all([import("/web/mzml.js"), import("/web/text.js")]);
+        const pieces = bytes.flatMap((_, at) => (at % size ? [] : [Uint8Array.from(bytes.slice(at, at + size))]));
+        const ids = [];
+        for await (const { id } of mzmlEntries(textElseLatin1(pieces))) ids.push(id);
+        return ids;
+    }"""
+    for name in ["comments.mzML", "latin-1.mzML"]:
+        for size in [1, 2, 3, 7]:
+            assert page.evaluate(read, [list((ODD_FOLDER / name).read_bytes()), size]) == [it[0] for it in ODD_FILES[name]]
+
+
+def test_the_page_unpacks_what_the_zstd_library_packs_and_notices_damage(page):
+    unpack = """async (packed) => {
+        const { unzstd } = await import("/web/zstd.js");
+        try {
+            const bytes = unzstd(Uint8Array.from(atob(packed), (letter) => letter.charCodeAt(0)), 400_000);
+            return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+        } catch {
+            return null;
+        }
+    }"""
+
+    def on_page(packed):
+        found = page.evaluate(unpack, base64.b64encode(packed).decode())
+        return None if found is None else base64.b64decode(found)
+
+    pick, option = random.Random(1), zstd.CompressionParameter
+    for count in [1, 5, 40, 700, 40_000]:
+        numbers = struct.pack(f"<{count}d", *sorted(pick.randrange(1 << 20) / 512 for _ in range(count)))
+        shuffled = b"".join(numbers[place::8] for place in range(8))
+        for data in [numbers, shuffled, bytes(8 * count), pick.randbytes(count), bytes(pick.choices(range(5), k=8 * count))]:
+            for level in [1, 19]:
+                packed = zstd.compress(data, options={option.compression_level: level, option.checksum_flag: 1})
+                assert on_page(packed) == data
+            assert on_page(packed[:-1]) is None and on_page(packed[:-1] + bytes([packed[-1] ^ 1])) is None
+    assert on_page(zstd.compress(b"one") + zstd.compress(b"two")) == b"onetwo"
+    assert on_page(zstd.compress(bytes(400_001))) is None
 
 
 def test_the_page_and_the_package_cut_an_id_where_the_command_line_does(page, mesh, tmp_path):

@@ -7,8 +7,10 @@ from __future__ import annotations
 
 import base64
 import codecs
+import io
 import re
 import struct
+import sys
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, cast
@@ -24,13 +26,16 @@ CHARGE = "MS:1000041"
 _ARRAYS = {"MS:1000514": "mz", "MS:1000515": "intensity"}
 _NUMBERS = {"MS:1000521": "f", "MS:1000523": "d", "MS:1000519": "i", "MS:1000522": "q"}
 _NUMPRESS = {
-    **dict.fromkeys(["MS:1002312", "MS:1002746"], "decode_linear"),
-    **dict.fromkeys(["MS:1002313", "MS:1002747"], "decode_pic"),
-    **dict.fromkeys(["MS:1002314", "MS:1002748"], "decode_slof"),
+    **dict.fromkeys(["MS:1002312", "MS:1002746", "MS:1003783"], "decode_linear"),
+    **dict.fromkeys(["MS:1002313", "MS:1002747", "MS:1003784"], "decode_pic"),
+    **dict.fromkeys(["MS:1002314", "MS:1002748", "MS:1003785"], "decode_slof"),
 }
 _ZLIB = {"MS:1000574", "MS:1002746", "MS:1002747", "MS:1002748", "MS:1003088"}
-#: Prediction, dictionaries and zstd.
-_UNSUPPORTED = {"MS:1003089", "MS:1003090", *(f"MS:100378{last}" for last in range(6))}
+_SHUFFLED_ZSTD = "MS:1003781"
+_ZSTD = {"MS:1003780", _SHUFFLED_ZSTD, "MS:1003783", "MS:1003784", "MS:1003785"}
+#: Prediction and dictionaries.
+_UNSUPPORTED = {"MS:1003089", "MS:1003090", "MS:1003782"}
+_MAX_ARRAY_BYTES = 8_000_000
 #: Some converters leave the `&` of a file's path unescaped.
 _BARE_AMPERSAND = re.compile(r"&(?!(?:amp|lt|gt|quot|apos|#[0-9]+|#x[0-9a-fA-F]+);)")
 
@@ -85,8 +90,11 @@ def _elements(text: Iterable[str]) -> Iterator[Element]:
 
 def _events(text: Iterable[str]) -> Iterator[tuple[str, Element]]:
     parser: Any = XMLPullParser(["start", "end"])
-    rest = ""
+    rest, has_begun = "", False
     for piece in text:
+        # The parser allows nothing before the declaration.
+        piece = piece if has_begun else piece.lstrip(" \t\r\n")
+        has_begun |= bool(piece)
         # An entity may go on in the next piece, but not past a tag's end.
         whole, end, rest = (rest + piece).rpartition(">")
         parser.feed(_BARE_AMPERSAND.sub("&amp;", whole + end))
@@ -151,6 +159,8 @@ def _decode(text: str, terms: dict[str, str]) -> list[float]:
             packed = zlib.decompress(packed)
     except (ValueError, zlib.error) as fault:
         raise ValueError(f"an array of its peaks is damaged: {fault}") from fault
+    if packed and not _ZSTD.isdisjoint(terms):
+        packed = _unpack_zstd(packed)
     if not packed:
         return []
     if decoder := _first_of(_NUMPRESS, terms):
@@ -161,7 +171,25 @@ def _decode(text: str, terms: dict[str, str]) -> list[float]:
     count, rest = divmod(len(packed), struct.calcsize(f"<{number}"))
     if rest:
         raise ValueError("an array of its peaks ends in the middle of a number")
+    if _SHUFFLED_ZSTD in terms:
+        # The numbers' first bytes come first, then all their second bytes, and so on.
+        packed = b"".join(packed[place::count] for place in range(count))
     return list(struct.unpack(f"<{count}{number}", packed))
+
+
+def _unpack_zstd(packed: bytes) -> bytes:
+    if sys.version_info >= (3, 14):
+        from compression import zstd
+    else:
+        from backports import zstd
+    try:
+        with zstd.ZstdFile(io.BytesIO(packed)) as file:
+            unpacked = file.read(_MAX_ARRAY_BYTES + 1)
+    except (EOFError, zstd.ZstdError) as fault:
+        raise ValueError(f"an array of its peaks is damaged: {fault}") from fault
+    if len(unpacked) > _MAX_ARRAY_BYTES:
+        raise ValueError("it has too many peaks")
+    return unpacked
 
 
 def _unpack_numpress(packed: bytes, decoder: str) -> list[float]:

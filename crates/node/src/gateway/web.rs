@@ -39,6 +39,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "coverage.js",
         "dom.js",
         "download.js",
+        "entropy.js",
         "files.js",
         "gateway.js",
         "gzip.js",
@@ -50,7 +51,10 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "plot.js",
         "result.js",
         "spectrum-list.js",
-        "verdict.js"
+        "text.js",
+        "verdict.js",
+        "xxhash.js",
+        "zstd.js"
     ];
     let example_is_generated = example.is_none() || generated_data;
     let about =
