@@ -124,6 +124,7 @@ impl Aggregator {
                 if request.params.is_costly() && parent.cancelled.contains(&request.id) => {}
             Down::Request(mut request) => {
                 parent.queue_delay.discount(&mut request);
+                let waited = parent.queue_delay.of_latest_frame();
                 let mut refuse =
                     |why| parent.outbox.push(Up::Reply(Reply::refusing(&request, why)));
                 if self.origins.len() >= MAX_FANOUTS {
@@ -131,13 +132,13 @@ impl Aggregator {
                 } else if request.budget_ms == 0 {
                     refuse(Reason::Deadline);
                 } else {
-                    self.start(id, request, now);
+                    self.start(id, request, waited, now);
                 }
             }
         }
     }
 
-    fn start(&mut self, parent: ParentId, mut request: Request, now: Instant) {
+    fn start(&mut self, parent: ParentId, mut request: Request, waited: Duration, now: Instant) {
         let own = match self.labs.children.lab_count() {
             0 => Default::default(),
             _ if self.aggregators.children.lab_count() == 0 => std::mem::take(&mut request.targets),
@@ -150,11 +151,11 @@ impl Aggregator {
         };
         if !own.is_empty() {
             let id = self.add_origin(parent);
-            self.labs.start(id, Request { targets: own, ..request.clone() }, now);
+            self.labs.start(id, Request { targets: own, ..request.clone() }, waited, now);
         }
         if !request.targets.is_empty() {
             let id = self.add_origin(parent);
-            self.aggregators.start(id, request, now);
+            self.aggregators.start(id, request, waited, now);
         }
     }
 

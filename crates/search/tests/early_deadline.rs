@@ -18,6 +18,8 @@ struct Scene {
     children: Vec<(ChildId, Option<Outcome>)>,
     now: Instant,
     requests: u64,
+    /// The id of the latest request that a child left unanswered.
+    unanswered: u64,
     pings: usize,
     passed_up: Vec<Outcome>,
 }
@@ -32,8 +34,16 @@ impl Scene {
             (child, outcome)
         }));
         let parent = node.add_parent(now);
-        let mut scene =
-            Scene { node, parent, children, now, requests: 0, pings: 0, passed_up: Vec::new() };
+        let mut scene = Scene {
+            node,
+            parent,
+            children,
+            now,
+            requests: 0,
+            unanswered: 0,
+            pings: 0,
+            passed_up: Vec::new(),
+        };
         scene.run(1000);
         scene
     }
@@ -83,6 +93,7 @@ impl Scene {
             (Down::Request(Request { id, .. }), Some(outcome)) => {
                 Up::Reply(Reply { id, outcomes: [(0, outcome)].into(), ..Reply::default() })
             }
+            (Down::Request(Request { id, .. }), None) => return self.unanswered = id,
             _ => return,
         };
         self.node.handle_child_message(child, answer, self.now);
@@ -143,4 +154,46 @@ fn a_leaf_whose_clock_leaps_by_about_a_budget_tells_its_parent_too() {
         scene.run(8);
         assert_eq!(scene.passed_up.last(), Some(&OUT_OF_TIME), "a leap of {leap_ms} ms");
     }
+}
+
+/// The leap passes for a wait on the link, which leaves the request a few milliseconds.
+#[test]
+fn a_leaf_tells_its_parent_of_a_request_that_came_just_after_a_leap_and_ran_out() {
+    let mut scene = Scene::new(ChildKind::Lab(LAB), &[None]);
+    for leap_ms in [0, 880] {
+        scene.now += Duration::from_millis(leap_ms);
+        let timestamp = Down::Timestamp { micros: 0, is_ping: false };
+        scene.node.handle_parent_message(scene.parent, timestamp, scene.now);
+    }
+    scene.ask();
+    scene.run(5);
+    assert_eq!(scene.passed_up, [OUT_OF_TIME]);
+}
+
+#[test]
+fn a_leaf_does_not_take_its_own_pause_for_its_labs_delay() {
+    let mut scene = Scene::new(ChildKind::Lab(LAB), &[None]);
+    scene.ask();
+    scene.run(3);
+    scene.now += Duration::from_secs(1);
+
+    // The next request is read before the reply that has been waiting.
+    scene.children[0].1 = Some(Outcome::Covered);
+    scene.ask();
+    scene.run(3);
+    assert_eq!(scene.passed_up.last(), Some(&Outcome::Covered));
+}
+
+#[test]
+fn a_reply_that_waited_for_a_paused_leaf_shows_no_backlog() {
+    let mut scene = Scene::new(ChildKind::Lab(LAB), &[None]);
+    scene.ask();
+    scene.run(3);
+    let id = scene.unanswered;
+    scene.now += Duration::from_millis(700);
+    let reply = Reply { id, outcomes: [(0, Outcome::Covered)].into(), ..Reply::default() };
+    scene.node.handle_child_message(scene.children[0].0, Up::Reply(reply), scene.now);
+    scene.run(3);
+    assert_eq!(scene.passed_up, [Outcome::Covered]);
+    assert!(scene.node.backlog().delay() < 0.2);
 }

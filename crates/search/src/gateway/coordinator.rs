@@ -213,7 +213,7 @@ impl Coordinator {
 
     fn ask(&mut self, request: Request, now: Instant) {
         let fanout = self.fresh_id();
-        self.relay.start(fanout, request, now);
+        self.relay.start(fanout, request, Duration::ZERO, now);
     }
 
     fn handle_output(&mut self, output: RelayOutput, now: Instant) {

@@ -251,6 +251,10 @@ impl Tier for Leaf {
         hopeless.iter().map(|request| Reply::refusing(request, Reason::Overloaded)).collect()
     }
 
+    fn discount_own_pause(link: &mut LabLink, pause: Duration) {
+        link.shedder.discount_own_pause(pause);
+    }
+
     fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {
         for Child { link, health, .. } in children.by_id.values_mut() {
             link.shedder.held_delay = link.holding.delay.at(now);

@@ -270,6 +270,11 @@ impl LabShedder {
         self.waking_until = Some(now + ACTIVE_FOR);
     }
 
+    /// Its replies may have been waiting in the socket while the leaf was paused.
+    pub fn discount_own_pause(&mut self, pause: Duration) {
+        self.pending.iter_mut().chain(&mut self.giving_way).for_each(|sent| sent.due += pause);
+    }
+
     /// From when to when its silence is excused, if it is slow and owes a reply.
     pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
         let Sent { offer, due, .. } = self.pending.front()?;

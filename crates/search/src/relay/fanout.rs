@@ -92,7 +92,7 @@ pub(crate) struct Fanout {
     pub packed: Arc<PackedBatch>,
     pub is_first_wave: bool,
     pub expires: Instant,
-    /// The clock may have leapt since it began, and the parent may wait for longer.
+    /// The clock may have leapt since its request was sent, and the parent may wait for longer.
     pub may_expire_early: bool,
     /// How long results wait for more, once the first `flush_at` has passed.
     pub straggler_hold: Duration,

@@ -12,21 +12,30 @@ use crate::{ChildId, Outcome, Reason, Reply, Request};
 const LONG_GAP: Duration = HEARTBEAT.saturating_mul(2);
 
 impl<T: Tier> Relay<T> {
-    /// `id` must be higher than any before it.
-    pub fn start(&mut self, id: u64, request: Request, now: Instant) {
+    /// `id` must be higher than any before it. The request seems to have `waited` on its way here.
+    pub fn start(&mut self, id: u64, request: Request, waited: Duration, now: Instant) {
         self.note_time(now);
         // Enough may be saved up to hedge all that is in flight.
         self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
-        let fanout = Fanout::new(id, request, self.tier.hold(), now);
+        let mut fanout = Fanout::new(id, request, self.tier.hold(), now);
+        // A leap of the clock passes for such a wait, until the parent has said otherwise.
+        fanout.may_expire_early = waited > LONG_GAP;
         self.unstarted.push(Reverse((self.tier.start_at(&fanout, now), id)));
         assert!(self.fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");
         self.start_due(now);
     }
 
-    /// Marks the fan-outs that have lived through a gap in this node's time.
+    /// Marks the fan-outs that have lived through a gap in this node's time, and blames no child for it.
     pub(super) fn note_time(&mut self, now: Instant) {
-        if self.latest_time.replace(now).is_some_and(|then| now > then + LONG_GAP) {
-            self.fanouts.values_mut().for_each(|fanout| fanout.may_expire_early = true);
+        let gap = now - self.latest_time.replace(now).unwrap_or(now);
+        // A node without work has gaps of any length.
+        if gap <= LONG_GAP || self.fanouts.is_empty() {
+            return;
+        }
+        self.fanouts.values_mut().for_each(|fanout| fanout.may_expire_early = true);
+        // The rest still counts, since a node that is short of CPU has many short gaps.
+        for child in self.children.by_id.values_mut() {
+            T::discount_own_pause(&mut child.link, gap - LONG_GAP);
         }
     }
 

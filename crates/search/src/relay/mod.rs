@@ -107,6 +107,7 @@ impl<T: Tier> Relay<T> {
     }
 
     pub fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
+        self.note_time(now);
         if self.hear(id, message, now).is_err() {
             self.outputs.push(RelayOutput::Disconnect(id));
             self.forget_child(id, Reason::Invalid, now);

@@ -108,6 +108,9 @@ pub(crate) trait Tier {
         Vec::new()
     }
 
+    /// This node has lost so much time, which is no delay of the child's.
+    fn discount_own_pause(_link: &mut Self::Link, _pause: Duration) {}
+
     /// Looks at the children's load, and says how far behind their labs are.
     fn review_load(&mut self, children: &mut Children<Self::Link>, now: Instant) -> Backlog;
 
