@@ -1,5 +1,6 @@
 //! What all of a researcher's requests share: the token, and memory from the body to the answer.
 
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -55,21 +56,23 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         priority: Priority::default(),
         disconnect,
     };
-    tokio::select! {
-        biased;
-        problem = revocation(gateway, &head.headers) => Err(problem),
-        outcome = taken_back.run_until_cancelled(answer(caller, body)) => {
-            outcome.ok_or_else(resource_shares::taken_back)?
-        }
-    }
+    let check_token = || authenticate(gateway, &head.headers).map(drop);
+    let answering = taken_back.run_until_cancelled(answer(caller, body));
+    while_allowed(check_token, answering).await?.ok_or_else(resource_shares::taken_back)?
 }
 
-/// Ready once the token no longer works. A body may take a minute to come, and so may a search.
-async fn revocation(gateway: &Gateway, headers: &HeaderMap) -> Problem {
+/// A body may take a minute to come, and so may a search. The last check follows the work, since the
+/// batch's own read of the directory may be the first to show a revocation.
+async fn while_allowed<T>(
+    check: impl Fn() -> Result<(), Problem>,
+    work: impl Future<Output = T>,
+) -> Result<T, Problem> {
+    let mut work = pin!(work);
     loop {
-        tokio::time::sleep(CHECK_TOKEN_EVERY).await;
-        if let Err(problem) = authenticate(gateway, headers) {
-            return problem;
+        let outcome = tokio::time::timeout(CHECK_TOKEN_EVERY, &mut work).await;
+        check()?;
+        if let Ok(done) = outcome {
+            return Ok(done);
         }
     }
 }
@@ -136,8 +139,25 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::super::fair_share::FairShare;
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_that_is_revoked_during_a_search_gets_no_answer_however_short_that_is() {
+        for length in [Duration::ZERO, Duration::from_secs(60)] {
+            let (is_revoked, began) = (Cell::new(false), tokio::time::Instant::now());
+            let check =
+                || if is_revoked.get() { Err(Problem::unauthorized("revoked")) } else { Ok(()) };
+            let search = async {
+                is_revoked.set(true);
+                tokio::time::sleep(length).await
+            };
+            assert!(while_allowed(check, search).await.is_err());
+            assert!(began.elapsed() < 2 * CHECK_TOKEN_EVERY);
+        }
+    }
 
     #[test]
     fn an_answer_is_neither_begun_nor_finished_after_its_deadline() {

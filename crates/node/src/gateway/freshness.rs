@@ -85,6 +85,16 @@ pub(super) async fn pin_batch<'a>(
     Pinned { batch, head_start, members, late_read }
 }
 
+/// For a request that is no batch. A gateway that wakes from a pause can read the directory at once.
+pub(super) async fn renew_if_expired(gateway: &Gateway) {
+    let reads = &gateway.directory_reads;
+    if !gateway.directory_cache.read().is_fresh()
+        && let Some(renewal) = reads.renewal(reads.want_one(), READ_TIMEOUT)
+    {
+        renewal.await;
+    }
+}
+
 /// Returns the view's census too, unless asking about it would only hold the batch up.
 fn route(
     gateway: &Gateway,

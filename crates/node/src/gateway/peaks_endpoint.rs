@@ -9,14 +9,15 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use search::{PeaksFetch, PeaksReply};
 
-use super::Gateway;
 use super::caller::authenticate;
+use super::{Gateway, freshness};
 
 pub(super) async fn peaks(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
     request: Result<Query<PeaksRequest>, QueryRejection>,
 ) -> Result<Json<HitPeaks>, Problem> {
+    freshness::renew_if_expired(&gateway).await;
     let researcher = authenticate(&gateway, &headers)?;
     let Query(PeaksRequest { lab, deposit, index }) = request.map_err(|error| {
         Problem::bad_request(format!("{error}; give a hit's lab, deposit and index"))
