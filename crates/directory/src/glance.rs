@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use net::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{Incarnation, LeaderId};
+use crate::state::{LabChange, RecordsChange};
 use crate::{Command, Cursor, Delta, State};
 
 /// What one replica says when all are asked for the latest changes.
@@ -46,9 +48,32 @@ impl Census {
         state.lab_count() <= self.labs
             && !unapplied.any(|it| matches!(it, Command::AddLabs(_) | Command::AddNewLab(_)))
     }
+
+    /// Whether it knows of no later removal or reinstatement either. All else that a search
+    /// depends on is a lab's own doing, and the lab can vouch for it.
+    pub(crate) fn is_current(
+        self,
+        state: &State,
+        mut unapplied: impl Iterator<Item = Command>,
+    ) -> bool {
+        state.lab_count() <= self.labs
+            && state.last_revocation(Role::Gateway) <= self.cursor.revision
+            && unapplied.all(|command| leaves_members_alone(&command))
+    }
 }
 
-/// One replica's word that it knows of no lab beyond a census.
+fn leaves_members_alone(command: &Command) -> bool {
+    match command {
+        Command::ForLab { change, .. }
+        | Command::ChangeRecords { change: RecordsChange::ByLab(_, change), .. } => {
+            *change != LabChange::Leave
+        }
+        Command::BeginEra(_) | Command::NoteLoss(_) => true,
+        _ => false,
+    }
+}
+
+/// One replica's word that a census still holds.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Agreement {
     pub slot: usize,
@@ -94,6 +119,16 @@ mod tests {
         let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
         assert!(census.is_whole(&state, std::iter::empty()));
         assert!(!census.is_whole(&state, [Command::AddLabs(vec![lab(0), lab(1)])].into_iter()));
+    }
+
+    #[test]
+    fn a_replica_that_has_yet_to_apply_a_removal_does_not_call_a_census_current() {
+        let is_current =
+            |command| Census::default().is_current(&State::default(), [command].into_iter());
+        let by_lab = |change| Command::ForLab { lab: LabId(0), era: None, change };
+        assert!(is_current(by_lab(LabChange::Publish(1))));
+        assert!(!is_current(by_lab(LabChange::Leave)));
+        assert!(!is_current(Command::RetireDeposit { lab: "lab-0".into(), number: 1 }));
     }
 
     #[test]

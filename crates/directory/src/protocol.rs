@@ -45,6 +45,7 @@ pub enum Request {
     Glance(Cursor),
     HasNoLabsBeyond(Census),
     Amend { read: Cursor, amendment: Amendment },
+    HasNoLabsOrRemovalsBeyond(Census),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,22 +1,28 @@
 //! A replica's part in the reads of [`crate::glance`]. It asks no other replica.
 
+use std::vec::IntoIter;
+
 use openraft::ReadPolicy;
 
 use super::Core;
 use crate::glance::{Agreement, Census, Glance, Lead};
-use crate::{Cursor, Delta};
+use crate::{Command, Cursor, Delta, State};
 
 /// Glances overlap, and each repeats what the others carry. More than this is for an ordinary read.
 const MOST_BYTES: usize = 256 << 10;
 
 impl Core {
-    pub fn agree_with(&self, known: Census) -> Option<Agreement> {
+    pub fn agree_with(
+        &self,
+        known: Census,
+        holds: fn(Census, &State, IntoIter<Command>) -> bool,
+    ) -> Option<Agreement> {
         let is_admitted = self.is_admitted();
         // In this order, so that an entry which is applied meanwhile is not overlooked.
         let applied = *self.machine.progress().borrow();
-        let unapplied = self.log.commands_from(applied);
+        let unapplied = Vec::from_iter(self.log.commands_from(applied)).into_iter();
         let now = self.machine.read();
-        (is_admitted && !now.has_lost(known.cursor) && known.is_whole(&now.state, unapplied))
+        (is_admitted && !now.has_lost(known.cursor) && holds(known, &now.state, unapplied))
             .then(|| Agreement { slot: self.slot, slots: self.peers.slots() })
     }
 

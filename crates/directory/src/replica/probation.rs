@@ -110,8 +110,9 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
             | Request::LastCheckIns
             | Request::ForceRecovery { .. }
     );
-    // A gateway whose key was revoked would learn one bit from it.
-    let is_harmless = matches!(request, Request::HasNoLabsBeyond(_));
+    // A gateway whose key was revoked would learn one bit from each.
+    let is_harmless =
+        matches!(request, Request::HasNoLabsBeyond(_) | Request::HasNoLabsOrRemovalsBeyond(_));
     matches!(caller.role, Role::Lab | Role::Gateway | Role::Admin)
         && !helps_to_recover
         && !is_harmless

@@ -73,3 +73,29 @@ async fn a_majority_says_whether_a_lab_has_joined_even_after_a_restart() {
     cluster.kill(1).await;
     assert!(!gateway.has_no_labs_beyond(known).await);
 }
+
+#[tokio::test]
+async fn a_majority_says_whether_anything_was_removed_or_reinstated_even_after_a_restart() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let (gateway, admin, lab) = (gateway(&cluster), cluster.admin(), cluster.lab(0));
+    let read = || async { Census { cursor: glance(&gateway).await.cursor, labs: 1 } };
+    let holds = |known| gateway.has_no_labs_or_removals_beyond(known);
+    let no = || DirectoryError::unavailable("no majority has agreed");
+
+    let known = read().await;
+    record(&lab, 1).await;
+    cluster.restart(&[(0, None), (1, None), (2, None)]).await;
+    persist(|| async { holds(known).await.then_some(()).ok_or_else(no) }).await;
+
+    persist(|| admin.retire_deposit("lab-0", 1)).await;
+    assert!(!holds(known).await, "a deposit was retired");
+    for suspended in [true, false] {
+        let known = read().await;
+        persist(|| admin.set_suspended("lab-0", suspended)).await;
+        assert!(!holds(known).await, "suspended: {suspended}");
+    }
+    let known = read().await;
+    persist(|| lab.leave()).await;
+    assert!(!holds(known).await, "the lab has left");
+    agree(&gateway, known).await;
+}

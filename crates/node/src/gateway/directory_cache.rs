@@ -33,6 +33,8 @@ pub struct DirectoryCache {
     as_of: Option<DualClockInstant>,
     /// The labs that the directory has named, up to the view's last page.
     pub census: Census,
+    /// That page was not a read's last, so the view may lack changes from before the census.
+    pub is_mid_read: bool,
     /// Since when a majority of the replicas has agreed with that each time that it was asked.
     pub agreed_since: Option<Instant>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
@@ -220,7 +222,7 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
             tokio::time::sleep_until(due.into()).await;
         }
         let mut directory_cache = gateway.directory_cache.write();
-        directory_cache.census = census;
+        (directory_cache.census, directory_cache.is_mid_read) = (census, read.is_none());
         directory_cache.view.set_era(EraId(census.cursor.era.number()));
         directory_cache.view.set_unplaced(unplaced);
         if starts_over {

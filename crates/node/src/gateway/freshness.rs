@@ -7,17 +7,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use directory::Census;
+use directory::{Census, DirectoryClient};
 use search::{Answer, Batch, BatchId, BatchParams, PackedBatch, Reason, Selection};
 use tokio::time::{sleep, timeout_at};
 
 use super::Gateway;
+use super::directory_cache::DirectoryCache;
 use super::directory_reads::Wanted;
 
 /// A batch waits for the directory no longer than this, nor for more than two fifths of its time.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a directory that is back may take until it can be read. An expired view is not called
-/// fresh for longer, since it may lack suspensions and revocations too.
+/// fresh for longer, since it may lack new researchers and contacts.
 const TIME_TO_RETURN: Duration = Duration::from_secs(6);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -39,9 +40,18 @@ pub(super) struct LateRead {
 #[derive(Clone, Copy)]
 pub(super) enum Members {
     Fresh,
-    /// It does if the directory has no labs but these, and says so by then, or before the labs answer.
-    InDoubt(Census, Instant),
+    /// It does if the directory agrees by then, or before the labs answer.
+    InDoubt(Question, Instant),
     Stale,
+}
+
+/// What a majority of the replicas must agree to, in place of a read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Question {
+    /// Any removal that the view lacks is under ten seconds old, and need not be in force yet.
+    NoLabsBeyond(Census),
+    /// For a view that has expired.
+    NoLabsOrRemovalsBeyond(Census),
 }
 
 /// A first wave that was asked before the view was renewed. Dropping this cancels it.
@@ -71,13 +81,13 @@ pub(super) async fn pin_batch<'a>(
     }
     // After a wait in vain, there is no time to ask a far lab twice.
     let params = BatchParams { require_lease: !is_renewed, may_extend_pins: !is_renewed, ..params };
-    let (batch, census) = route(gateway, params, packed, selection);
-    let members = match census {
+    let (batch, question) = route(gateway, params, packed, selection);
+    let members = match question {
         _ if is_renewed => Members::Fresh,
-        Some(census) => {
+        Some(question) => {
             // The directory may be far, and not silent.
             let patience = patience.max(2 * gateway.directory_reads.usual_time()).min(READ_TIMEOUT);
-            Members::InDoubt(census, cut_off.min(Instant::now() + patience))
+            Members::InDoubt(question, cut_off.min(Instant::now() + patience))
         }
         None => Members::Stale,
     };
@@ -95,13 +105,13 @@ pub(super) async fn renew_if_expired(gateway: &Gateway) {
     }
 }
 
-/// Returns the view's census too, unless asking about it would only hold the batch up.
+/// Returns the question about the same view too.
 fn route(
     gateway: &Gateway,
     params: BatchParams,
     packed: PackedBatch,
     selection: &Selection,
-) -> (Batch, Option<Census>) {
+) -> (Batch, Option<Question>) {
     let directory_cache = gateway.directory_cache.read();
     let groups = directory_cache.groups_of(&params.researcher);
     let params = BatchParams { groups, ..params };
@@ -109,8 +119,27 @@ fn route(
         expects_next_try: params.require_lease && directory_cache.is_outpaced(),
         ..directory_cache.view.route(params, packed, selection)
     };
-    let is_back = directory_cache.agreed_since.is_some_and(|then| then.elapsed() < TIME_TO_RETURN);
-    (batch, (is_back || directory_cache.is_fresh()).then_some(directory_cache.census))
+    (batch, Question::about(&directory_cache))
+}
+
+impl Question {
+    /// There is none if asking would only hold the batch up, or a yes would prove too little.
+    fn about(cache: &DirectoryCache) -> Option<Question> {
+        if cache.is_fresh() {
+            return Some(Question::NoLabsBeyond(cache.census));
+        }
+        let is_back = cache.agreed_since.is_some_and(|then| then.elapsed() < TIME_TO_RETURN);
+        (is_back && !cache.is_mid_read).then_some(Question::NoLabsOrRemovalsBeyond(cache.census))
+    }
+
+    async fn ask(self, directory: &DirectoryClient) -> bool {
+        match self {
+            Question::NoLabsBeyond(known) => directory.has_no_labs_beyond(known).await,
+            Question::NoLabsOrRemovalsBeyond(known) => {
+                directory.has_no_labs_or_removals_beyond(known).await
+            }
+        }
+    }
 }
 
 /// A directory that has restarted can say that no lab has joined some seconds before it can be read.
@@ -157,11 +186,10 @@ impl Members {
         gateway: &Gateway,
         search: impl Future<Output = T>,
     ) -> (T, bool) {
-        let Members::InDoubt(census, give_up) = self else {
+        let Members::InDoubt(question, give_up) = self else {
             return (search.await, matches!(self, Members::Fresh));
         };
-        let (mut search, mut agreed) =
-            (pin!(search), pin!(gateway.directory.has_no_labs_beyond(census)));
+        let (mut search, mut agreed) = (pin!(search), pin!(question.ask(&gateway.directory)));
         tokio::select! {
             has_agreed = &mut agreed => (search.await, has_agreed),
             found = &mut search => (found, timeout_at(give_up.into(), agreed).await == Ok(true)),
@@ -180,5 +208,20 @@ impl Drop for HeadStart<'_> {
         if let Some(id) = self.id {
             self.gateway.driver.handle(|waiters, now| waiters.cancel(id, now));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expired_view_is_fresh_only_if_it_is_whole_and_nothing_was_removed_since() {
+        let mut cache = DirectoryCache::default();
+        assert_eq!(Question::about(&cache), None);
+        cache.agreed_since = Some(Instant::now() + Duration::from_secs(3600));
+        assert_eq!(Question::about(&cache), Some(Question::NoLabsOrRemovalsBeyond(cache.census)));
+        cache.is_mid_read = true;
+        assert_eq!(Question::about(&cache), None);
     }
 }
