@@ -8,7 +8,7 @@ from client_kit import need
 from scene import call, staged
 from search_load import fill, queries
 
-with staged("--labs", 3, "--researchers", 2) as mesh:
+with staged("--labs", 3, "--researchers", 2, "--wan", "global") as mesh:
     fill(mesh)
     gateway = mesh.nodes("gateway")[0]
     os.kill(gateway["pid"], signal.SIGSTOP)

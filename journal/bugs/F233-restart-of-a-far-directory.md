@@ -20,6 +20,7 @@ And a gateway that has read the new era goes on as in an outage for 1.5 s (`SETT
 
 The waits stay, and if only the directory has restarted, answers no longer depend on them. Since [F140](F140-two-frozen-machines.md), an answer for which the labs vouch is `complete` if a majority of the replicas says that no lab has joined.
 A replica now says so as soon as it serves, in a new era too, if it has all that the gateway had read. A gateway asks twice a second. For 6 s after the first yes it also asks for each batch, although its view has expired.
+That question was too weak, which was [F515](F515-expired-view-is-complete.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # F490: after a paused leaf wakes, a lightly loaded mesh can refuse batches
 
-Found by [the promise check](../promise-check.md). It is open.
+Found by [the promise check](../promise-check.md).
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A leaf was stopped for 1 s under 250 batches a second. After one waking in 10 to
 
 ## Cause
 
-By reading: the leaf counts its own pause as the delay of the labs that owed it a reply (`LabShedder::pending`), and the gateway begins a cut.
+The leaf counted its own pause as the delay of the labs that owed it a reply (`LabShedder::pending`). It reported that as their backlog, and the gateway began a cut.
+Until it had read their replies, it also turned new requests away as `overloaded`.
 
 ## Fix
 
-None has been tried. The leaf could shift those times after a gap in its own clock.
+A leaf at work reads its clock every 50 ms. Of a longer gap, only 0.1 s now counts as its labs' delay (`Relay::note_time`). That much is kept so that a leaf which is short of CPU, and has many short gaps, still shows it.
 
 ## Tests
 
-`probes/woken_leaf_gets_batches_refused.py` is expected to fail. It may pass by chance.
+`a_reply_that_waited_for_a_paused_leaf_shows_no_backlog` and `a_leaf_does_not_take_its_own_pause_for_its_labs_delay` in `search/tests/early_deadline.rs` fail without the fix.
+`probes/woken_leaf_gets_batches_refused.py` passes, though it could also pass by chance before.
+
+## Cost
+
+A lab that really was slow during the pause shows it only afterwards. Requests with a long deadline that the leaf [holds back](F207-identify-loses-a-slow-lab.md) still count the pause as their wait, since it has used up their time.

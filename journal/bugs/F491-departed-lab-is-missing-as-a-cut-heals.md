@@ -1,6 +1,6 @@
 # F491: as a cut heals, a few answers name a lab that has left
 
-Found by [the promise check](../promise-check.md). It is open.
+Found by [the promise check](../promise-check.md).
 
 ## How it showed
 
@@ -8,12 +8,16 @@ In seed 7303 a lab left while a gateway was cut off from the directory. As the c
 
 ## Cause
 
-By reading: the question that clears `stale_members` (`has_no_labs_beyond`) asks only whether a lab has joined.
+The question that clears `stale_members` asked only whether a lab had joined, although the view had expired. [F515](F515-expired-view-is-complete.md) has the same cause, and worse effects.
 
 ## Fix
 
-None has been tried. It could ask about departures too.
+That of F515: for an expired view, the replicas must also know of no later removal.
 
 ## Tests
 
-`probes/departed_lab_is_missing_as_a_cut_heals.py` is expected to fail.
+Those of F515. `probes/departed_lab_is_missing_as_a_cut_heals.py` now finds no such answer among 1,080.
+
+## Cost
+
+See F515.

@@ -1,6 +1,6 @@
 # F498: a request that comes just after a leap of the clock can end in silence
 
-Found by a tester of the fix of [F464](F464-leap-ends-requests-in-silence.md), which leaves it. It is open.
+Found by a tester of the fix of [F464](F464-leap-ends-requests-in-silence.md), which leaves it.
 
 ## How it showed
 
@@ -9,12 +9,18 @@ In two runs at 180 batches a second, two batches also lacked a lab as `overloade
 
 ## Cause
 
-By reading: the leap passes for a second of queueing, which leaves the request a few milliseconds. Only the requests that a relay held during the leap are marked, so its parent is not told.
+The leap passes for a second of queueing, which leaves the request a few milliseconds. Only the requests that a relay held during the leap were marked, so its parent was not told when this one expired.
+The leaf also took the leap for its labs' delay, which is [F490](F490-woken-leaf-gets-batches-refused.md) and can give both `overloaded` and refusals.
 
 ## Fix
 
-None has been tried.
+A request that seems to have waited on its link for over 0.1 s is marked too. If it expires, the parent hears of it, and asks the twin with the time that it has left.
 
 ## Tests
 
-`probes/request_after_a_leap_ends_in_silence.py` is expected to fail, and may pass by chance.
+`a_leaf_tells_its_parent_of_a_request_that_came_just_after_a_leap_and_ran_out` in `search/tests/early_deadline.rs` fails without the fix.
+In `probes/request_after_a_leap_ends_in_silence.py`, all 9,340 batches were good over 30 leaps.
+
+## Cost
+
+An aggregator behind a real queue sends a short reply for each such request that expires. Its parent has next to no time left by then.

@@ -16,9 +16,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
 | F485 | [A cut-off lab is `behind` once the node that heard of a retirement stops](F485-lab-behind-once-the-told-node-dies.md) |
-| F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
-| F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
-| F491 | [As a cut heals, a few answers name a lab that has left](F491-departed-lab-is-missing-as-a-cut-heals.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
@@ -230,6 +227,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F465 | [The order of two masses on a first residue changed the peptide's name](F465-order-of-masses-changes-the-name.md) |
 | F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |
 | F475 | [A gateway started slowly after many changes of groups](F475-gateway-starts-slowly.md) |
+| F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
+| F491 | [As a cut heals, a few answers name a lab that has left](F491-departed-lab-is-missing-as-a-cut-heals.md) |
+| F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
+| F515 | [As a cut healed, `complete` answers had hits of a suspended lab and of a retired deposit](F515-expired-view-is-complete.md) |
+| F516 | [A gateway that woke from a pause answered a revoked token](F516-woken-gateway-obeys-a-revoked-token.md) |
 | F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
