@@ -95,3 +95,10 @@ These were checked last, by reading. None of them was run:
 | `probes/run --check` | One more condition | Stricter |
 | `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name` (F461) | It waits for the lab's refusal of `qc.mgf` before it stops `lab watch` | The old one was wrong, and failed 18 of 48 times under load: it could cut that upload short, and an upload without an answer holds its run back (B11). The files and the assertion are the same. Only its author has checked this |
 | `probes/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | **Not yet checked by another.** Its load, times and verdict are unchanged. It failed in three runs of three at 8bd944f, and passed in five of five with the fix |
+
+These changed with the second fix of F450, and only their author has judged them:
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `retirements_by_the_leaf.rs`, and `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` | They went with the first fix, whose messages they tested | Replaced by the lab's and the directory's `notices.rs`: a lab insists on the retirement, a gateway can neither make one up nor hide one, and each node hears once. A word of another era now counts, on purpose |
+| `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` | A function that each calls takes a board for notices | The same steps and assertions |

@@ -14,7 +14,7 @@ A lab heard of the administrator's retirements only from a gateway. The reply to
 ## Fix
 
 The reply counts the lab's retirements too, and a node that has fewer reads its records. It is then ahead of the gateway's pin, and names the retirement, as it does after a withdrawal.
-A node checks in at least every 4 s. What is left is [F395](F395-retirement-misses-a-cut-off-lab.md) and [F450](F450-retirement-is-not-passed-on.md).
+A node checks in at least every 4 s. It left [F395](F395-retirement-misses-a-cut-off-lab.md) and [F450](F450-retirement-is-not-passed-on.md).
 
 ## Tests
 

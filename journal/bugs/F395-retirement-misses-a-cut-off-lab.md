@@ -14,7 +14,8 @@ Take two runs. In the first, the directory is down and nothing is retired. In th
 No node that the gateway or the lab can reach, directly or through others, hears the directory. So they all get the same messages in both runs, and answer alike. In the first run they [must cover the lab](../../docs/reference/promises.md#2-fresh), with that deposit's hits.
 So they give those hits in the second run too.
 
-This shows nothing about a mesh in which an aggregator or another gateway still hears the directory. That is [F450](F450-retirement-is-not-passed-on.md), which this page claimed at first.
+This shows nothing about a mesh in which an aggregator or another gateway still hears the directory. That was [F450](F450-retirement-is-not-passed-on.md), which this page claimed at first, and which is fixed.
+Once a retirement has reached no node, the hits stop when any node hears the directory again. Only another lab's node does not help, if both it and the directory have restarted since.
 
 That leaves two ways, and neither stops the hits without giving up something that is promised:
 

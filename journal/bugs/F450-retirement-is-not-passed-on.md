@@ -1,8 +1,6 @@
-# F450: of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement
+# F450: nodes that heard the directory could not tell a cut-off lab of a retirement
 
-Found by a tester of the fix of [F350](F350-retired-deposit-keeps-its-hits.md).
-
-**It is fixed where the lab's leaf hears the directory, and open otherwise.** It was filed under [F395](F395-retirement-misses-a-cut-off-lab.md) as having no fix, but that argument holds only if no node at all hears the directory.
+Found by a tester of the fix of [F350](F350-retired-deposit-keeps-its-hits.md). It was filed under [F395](F395-retirement-misses-a-cut-off-lab.md) as having no fix, but that argument holds only if no node at all hears the directory.
 
 ## How it showed
 
@@ -15,21 +13,16 @@ It is the same if all gateways are cut off and only the aggregators hear the dir
 Only the directory's own word made a lab refuse a pin that lacks a retirement. A gateway's hint does not, on purpose: no gateway or aggregator may be able to retire a deposit.
 The aggregators checked in with the directory, but were told nothing of retirements.
 
-## What is fixed
+## Fix
 
-The reply to an aggregator's check-in has the latest 256 retirements of each confirmed lab that has changed, if the administrator made any of them. When a lab is to vouch for a pin that lacks one,
-the leaf sends them ahead of the request. The lab takes them as a hint, and on that link alone counts them as its own. So it names them, the gateway moves its pin, and the lab is covered without the deposit.
+The directory signs a [notice](../../docs/design/removals.md#notices) of each retirement, which every node passes on and none can make up. A lab's node vouches for no pin without it.
 
-Nobody gains any power by this. An aggregator drops such a message from a parent, and the lab passes on no number that only a gateway has hinted at. It records nothing, and tells no peer and no other leaf.
-A leaf could already say what it likes in the replies that pass through it. In an outage of the directory no leaf hears anything new, and searches go on as before.
+- **Keys.** A replica signs with the key of its certificate, and the notice carries that certificate. Every node already trusts the mesh's authority, so a mesh that is upgraded needs no new key, and no file has changed. A revoked replica's notices are ignored.
+- **Restores and eras.** A notice has a hash of the retired files' digests. The lab uses the numbers only if they mean the same files in its ledger.
+- **Replay.** The lab saves nothing of a notice, and forgets it once it has read the directory. A node takes each notice only once.
+- **Hostile members.** A notice may take 8 KB, and a leaf charges a lab 2 ms for each. Only those that a replica has signed are kept or passed on.
 
-## What is open
-
-- **The leaf is cut off too,** and only another gateway, a regional or the lab's other leaf hears the directory.
-- **The directory has restarted during the cut.** The leaf's numbers are then of another era than the lab's and the gateway's, and are not used. No probe stages this.
-
-The first needs a word that any node can pass on and none can make up. The seal on a revocation will not do, since only the directory can check it.
-The next step is for the directory to *sign* each retirement, by lab and digest, with a key that labs know. A lab could then record one from any hint, and a digest holds in every era. That has not been tried.
+A first fix had the leaf tell the lab what the directory had told the leaf. It did not help if the leaf was cut off too, or if the directory had restarted, and it caused [F485](F485-lab-behind-once-the-told-node-dies.md). It has been taken out.
 
 Two other ways were weighed, and not built:
 
@@ -38,11 +31,11 @@ Two other ways were weighed, and not built:
 
 ## Tests
 
-`crates/search/tests/retirements_by_the_leaf.rs`, and `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` in the directory's `members.rs`.
-`probes/lab_that_was_told_of_a_retirement_still_gives_hits.py` and `probes/retirement_misses_a_cut_off_lab.py` now pass.
-`probes/only_another_gateway_hears_of_a_retirement.py` shows what is open, and is expected to fail.
+`crates/lab/tests/notices.rs`, `crates/directory/src/tests/notices.rs` and `crates/node/src/aggregator/notice_tests.rs`. The simulations send no notices.
+`probes/only_another_gateway_hears_of_a_retirement.py`, `probes/lab_that_was_told_of_a_retirement_still_gives_hits.py` and `probes/retirement_misses_a_cut_off_lab.py` pass.
+`probes/retirement_finds_its_way_to_a_cut_off_lab.py` has a restart of the directory, a mesh in which only another lab hears it, and a way through a peer. Only the probes test what a lab's node sends on.
 
 ## Cost
 
-The wire version is 11, and the search protocol 22. An aggregator keeps up to 1 KB for each lab at which the administrator has retired a deposit.
-A cut-off lab that has missed more than 256 retirements is `behind` for a cut-off gateway. So is a node that its leaf has not told, once the gateway has moved its pin; the node that was told answers then.
+Both protocols have changed. Each retirement sends every node a notice of 1 or 2 KB, which it keeps until the era ends. The nodes of a lab keep one more link to each peer, with a small message every second.
+Every node learns which numbers were retired at that lab. A cut-off node that has missed more than 256 retirements, or lacks the record of one, cannot vouch until it hears from a peer or the directory.

@@ -1,6 +1,6 @@
-# F485: a cut-off lab is `behind` once the node that heard of a retirement stops
+# F485: a cut-off lab was `behind` once the node that heard of a retirement stopped
 
-Found by a tester of the fix of [F450](F450-retirement-is-not-passed-on.md), which caused it. It is open. That fix stays, since F450 gave hits of a retired deposit.
+Found by a tester of the first fix of [F450](F450-retirement-is-not-passed-on.md), which caused it.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ The gateways and a lab of two nodes were cut off from the directory, and a depos
 
 ## Cause
 
-A leaf tells a node of the retirement only while the pin lacks it. Once the gateway's pin has moved, nobody tells the lab's other nodes.
+A leaf told a node of the retirement only while the pin lacked it. Once the gateway's pin had moved, nobody told the lab's other nodes.
 
 ## Fix
 
-None has been tried. The leaf could also tell a node that has just answered `behind`.
+The second fix of F450 has replaced the first. Every node of the lab is sent the directory's notice, whether or not it is asked anything, and again whenever one of its links opens.
 
 ## Tests
 
-`probes/lab_is_behind_once_the_told_node_dies.py` is expected to fail.
+`a_notice_from_any_link_reaches_every_neighbour_and_every_node_of_its_lab_alone` in `crates/node/src/aggregator/notice_tests.rs`, and `probes/lab_is_behind_once_the_told_node_dies.py`.
+
+## Cost
+
+None beyond that of F450.

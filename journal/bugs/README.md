@@ -12,10 +12,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
-| F450 | [Of the nodes that hear the directory, only a leaf can tell a cut-off lab and gateway of a retirement](F450-retirement-is-not-passed-on.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
-| F485 | [A cut-off lab is `behind` once the node that heard of a retirement stops](F485-lab-behind-once-the-told-node-dies.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
@@ -217,6 +215,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F440 | [A chimeric search's own table was refused as another run's](F440-chimeric-table-is-refused.md) |
 | F445 | [A lab refused a valid new deposit for good](F445-mark-refuses-a-valid-deposit.md) |
 | F446 | [After a restore and a lost disk, a deposit with a receipt was given up](F446-mark-gives-up-a-receipt.md) |
+| F450 | [Nodes that heard the directory could not tell a cut-off lab of a retirement](F450-retirement-is-not-passed-on.md) |
+| F485 | [A cut-off lab was `behind` once the node that heard of a retirement stopped](F485-lab-behind-once-the-told-node-dies.md) |
 | F455 | [A cut XML file with a byte order mark was refused as malformed](F455-cut-xml-with-a-byte-order-mark.md) |
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |
 | F457 | [A SCIEX run with a few early cycles was refused with a table of places](F457-early-sciex-cycles.md) |

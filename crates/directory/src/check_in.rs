@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use net::{Endpoint, Role};
 use tokio::time::Instant;
 
-use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
+use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus, NoticeBoard};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
 /// stalled replica can go unnoticed. Giving one up takes 2 s more, and a node must get past two of
@@ -30,9 +30,11 @@ pub async fn forever(
     endpoint: Endpoint,
     directory: DirectoryClient,
     held: Arc<HeldRevocations>,
+    notices: Arc<NoticeBoard>,
     report: impl Fn() -> NodeStatus,
 ) {
-    forever_with_hooks(endpoint, directory, held, report, std::future::pending, |_| ()).await
+    let on_reply = |news: &News| notices.hear_directory(news);
+    forever_with_hooks(endpoint, directory, held, report, std::future::pending, on_reply).await
 }
 
 /// When `report_changed` is ready, the report goes out without waiting for its turn. `on_reply` is

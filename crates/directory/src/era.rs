@@ -107,6 +107,11 @@ impl Eras {
         self.ended.insert(std::mem::replace(&mut self.current, era), revision);
     }
 
+    /// The last revision before the current era.
+    pub fn began_after(&self) -> u64 {
+        self.ended.values().copied().max().unwrap_or(0)
+    }
+
     pub fn ended(&self) -> impl Iterator<Item = Era> {
         self.ended.keys().copied()
     }

@@ -173,19 +173,8 @@ pub struct News {
     pub retired: u32,
     /// The node's lab has left the mesh.
     pub has_left: bool,
-    /// For an aggregator: of the labs that have changed since the cursor, those at which the
-    /// administrator has retired a deposit lately. Such a lab may be cut off, and not know it.
-    pub retirements: Vec<LatestRetirements>,
-}
-
-/// The end of a confirmed lab's list of retired deposits, which only grows within an era.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LatestRetirements {
-    pub lab: LabId,
-    /// So many earlier ones are left out.
-    pub skipped: u32,
-    /// In order of retirement.
-    pub retired: Vec<u32>,
+    /// The signed [notices](crate::RetirementNotice) since the cursor, for the node to pass on.
+    pub notices: Vec<Vec<u8>>,
 }
 
 /// What a node says of itself when it checks in.

@@ -8,7 +8,6 @@ use net::http::Monitored;
 use net::{Endpoint, Metrics};
 
 use crate::chores::index::ScrubCounts;
-use crate::driver::Driver;
 use crate::machine::{Event, Health, LabMachine, OperatorReport, Refusal, SearchStatus};
 use crate::serving::lab::Lab;
 
@@ -18,11 +17,12 @@ const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refus
 
 /// Checks in with the directory, and at once whenever the node's health changes.
 pub async fn report_forever(
-    driver: Arc<Driver>,
+    lab: Arc<Lab>,
     endpoint: Endpoint,
     directory: DirectoryClient,
     revocations: Arc<HeldRevocations>,
 ) {
+    let driver = &lab.driver;
     let trouble = || summary(&driver.status().borrow());
     let report = || {
         let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
@@ -33,7 +33,9 @@ pub async fn report_forever(
         let reported = trouble();
         driver.until(move |status| summary(status) != reported)
     };
-    let on_reply = |&News { cursor, withdrawn, retired, has_left, .. }: &News| {
+    let on_reply = |news: &News| {
+        lab.notices.hear_directory(news);
+        let News { cursor, withdrawn, retired, has_left, .. } = *news;
         driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
     };
     check_in::forever_with_hooks(

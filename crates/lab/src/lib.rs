@@ -25,7 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use directory::{DirectoryClient, HeldRevocations};
+use directory::{DirectoryClient, HeldRevocations, NoticeBoard};
 use library::Library;
 use net::http::HttpListener;
 use net::{Endpoint, redial_and_report};
@@ -39,8 +39,8 @@ use crate::curators::context::{CuratorApi, Curators};
 use crate::driver::Driver;
 use crate::health::LabMonitor;
 use crate::machine::Boot;
-use crate::replication::budgets;
 use crate::replication::peer::Peer;
+use crate::replication::{budgets, notices};
 use crate::search_log::SearchLog;
 use crate::serving::lab::Lab;
 use crate::serving::uplink;
@@ -74,12 +74,20 @@ pub async fn run(
     let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(boot, storage.clone(), directory.clone(), peers, access.clone());
+    let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();
-        tokio::spawn(peer_service::serve(listener, own, driver.clone(), access.clone()));
+        tokio::spawn(peer_service::serve(
+            listener,
+            own,
+            driver.clone(),
+            access.clone(),
+            board.clone(),
+        ));
     }
     for peer in driver.peers() {
         tokio::spawn(budgets::follow_forever(peer.clone(), access.clone()));
+        tokio::spawn(notices::follow_forever(peer.clone(), board.clone()));
     }
 
     let searches = Arc::new(SearchLog::in_folder(data_dir.join("searches")));
@@ -92,13 +100,14 @@ pub async fn run(
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
-    let lab = Lab::new(id, config, driver.clone(), access.clone(), searches.clone());
+    let lab = Lab::new(id, config, driver.clone(), board, access.clone(), searches.clone());
+    tokio::spawn(lab.clone().follow_notices());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
     let api = CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone());
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
-    tokio::spawn(health::report_forever(driver.clone(), endpoint.clone(), directory, revocations));
+    tokio::spawn(health::report_forever(lab.clone(), endpoint.clone(), directory, revocations));
     // The time that the peers get must not run while they cannot be dialled.
     endpoint.released().await;
     budgets::catch_up(driver.peers(), &access).await;

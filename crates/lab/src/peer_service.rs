@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use directory::NoticeBoard;
 use library::Digest;
 use net::{Identity, Listener};
 use spectra::ReadingRules;
@@ -12,8 +13,8 @@ use tokio::time::timeout;
 use crate::access::AccessStore;
 use crate::driver::Driver;
 use crate::machine::{Request, Response};
-use crate::replication::budgets;
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
+use crate::replication::{budgets, notices};
 
 const MAX_LINKS: usize = 128;
 /// Apart from the curators' parsers, so that a peer's small deposit waits for no large one here.
@@ -23,6 +24,7 @@ const IDLE: Duration = Duration::from_secs(30);
 struct PeerService {
     driver: Arc<Driver>,
     access: Arc<AccessStore>,
+    notices: Arc<NoticeBoard>,
     imports: Semaphore,
 }
 
@@ -31,8 +33,10 @@ pub async fn serve(
     own: Identity,
     driver: Arc<Driver>,
     access: Arc<AccessStore>,
+    notices: Arc<NoticeBoard>,
 ) {
-    let service = Arc::new(PeerService { driver, access, imports: Semaphore::new(MAX_IMPORTS) });
+    let imports = Semaphore::new(MAX_IMPORTS);
+    let service = Arc::new(PeerService { driver, access, notices, imports });
     let room = Arc::new(Semaphore::new(MAX_LINKS));
     loop {
         let link = match PeerLink::new(listener.accept().await, &own) {
@@ -82,6 +86,7 @@ impl PeerService {
             Message::AskUsage { cursor, waits } => {
                 budgets::answer(&self.access, link, cursor, waits).await
             }
+            Message::FollowNotices => notices::answer(&self.notices, link).await,
             _ => Err(LinkError::Unexpected),
         }
     }

@@ -19,8 +19,8 @@ use crate::tls::Tls;
 use crate::traffic::Counters;
 use crate::wan::{Route, Wan};
 use crate::{
-    Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Traffic,
-    socket,
+    Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Signed,
+    Traffic, socket,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -155,6 +155,20 @@ impl Endpoint {
         }
         crate::replace_file(&self.0.config.certificate, renewal, 0o644)?;
         self.reload().map(drop)
+    }
+
+    /// With the key of the node's certificate.
+    pub fn sign(&self, content: Vec<u8>) -> Result<Signed> {
+        Signed::new(content, &self.tls())
+    }
+
+    /// Fails unless it was signed by a member that this node would let in now.
+    pub fn signer_of(&self, signed: &Signed) -> Result<Identity> {
+        let signer = signed.signer(&self.tls())?;
+        if self.has_shut_out(&signer) {
+            return Err(NetError::Revoked(signer.to_string()));
+        }
+        Ok(signer)
     }
 
     /// Turns these peers away too from now on, and breaks every connection with one of them.

@@ -10,6 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::SigningKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::identity::validity_of;
@@ -24,7 +25,8 @@ pub(crate) struct Tls {
     pub expires: SystemTime,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    certificate: CertificateDer<'static>,
+    pub certificate: CertificateDer<'static>,
+    pub key: Arc<dyn SigningKey>,
     verifier: Arc<dyn ClientCertVerifier>,
 }
 
@@ -35,7 +37,12 @@ impl Tls {
 
     /// Whether a peer with this machine's clock would accept the certificate now.
     pub fn verify(&self) -> Result<()> {
-        self.verifier.verify_client_cert(&self.certificate, &[], UnixTime::now())?;
+        self.verify_member(&self.certificate)
+    }
+
+    /// Whether the mesh's authority has issued the certificate, and it is good now.
+    pub fn verify_member(&self, certificate: &CertificateDer<'_>) -> Result<()> {
+        self.verifier.verify_client_cert(certificate, &[], UnixTime::now())?;
         Ok(())
     }
 
@@ -66,15 +73,16 @@ impl Tls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(NetError::certificate)?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.clone())
-            .with_single_cert(chain, key)?;
+            .with_single_cert(chain, key.clone_key())?;
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
         let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { identity, expires, client, server, certificate, verifier })
+        let key = provider.key_provider.load_private_key(key)?;
+        Ok(Self { identity, expires, client, server, certificate, key, verifier })
     }
 }
 

@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use directory::Offence;
+use directory::{NoticeBoard, Offence, PostedNotice};
 use net::{Identity, Received};
 use parking_lot::Mutex;
-use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Up, wire};
+use search::{
+    Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Up, notice_frame, wire,
+};
 use spectra::LabId;
 use tokio::sync::Notify;
 
@@ -35,6 +37,7 @@ impl Machine for Aggregator {
 pub struct Driver<M> {
     state: Mutex<State<M>>,
     alarm_moved: Notify,
+    pub notices: Arc<NoticeBoard>,
 }
 
 struct State<M> {
@@ -53,6 +56,19 @@ struct Downlink {
     sender: StripedSender,
 }
 
+impl Downlink {
+    /// A lab is sent only its own.
+    fn pass_on(&mut self, posted: &PostedNotice) {
+        if [ChildKind::Aggregator, ChildKind::Lab(posted.notice.lab)].contains(&self.kind) {
+            send_notice(&mut self.sender, posted);
+        }
+    }
+}
+
+fn send_notice(sender: &mut StripedSender, posted: &PostedNotice) {
+    sender.send(vec![notice_frame::encode(&posted.signed)]);
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LabTraffic {
     pub frames: u64,
@@ -60,12 +76,13 @@ pub struct LabTraffic {
 }
 
 impl<M: Machine> Driver<M> {
-    pub fn start(machine: M) -> Arc<Self> {
+    pub fn start(machine: M, notices: Arc<NoticeBoard>) -> Arc<Self> {
         let (children, parents, to_labs, offences) = Default::default();
         let state =
             Mutex::new(State { machine, children, parents, alarm: None, to_labs, offences });
-        let driver = Arc::new(Driver { state, alarm_moved: Notify::new() });
+        let driver = Arc::new(Driver { state, alarm_moved: Notify::new(), notices });
         tokio::spawn(driver.clone().keep_time());
+        tokio::spawn(driver.clone().pass_notices_on());
         driver
     }
 
@@ -105,7 +122,9 @@ impl<M: Machine> Driver<M> {
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.node().add_child(kind, now);
-            state.children.insert(child, Downlink { node: peer.name.clone(), kind, sender });
+            let mut link = Downlink { node: peer.name.clone(), kind, sender };
+            self.notices.all().iter().for_each(|posted| link.pass_on(posted));
+            state.children.insert(child, link);
             child
         })
     }
@@ -135,6 +154,10 @@ impl<M: Machine> Driver<M> {
                 self.hear_part_of_frame(child);
                 return Ok(());
             };
+            if let Some(notice) = notice_frame::decode(&frame) {
+                self.notices.post(notice);
+                return Ok(());
+            }
             self.handle(|machine, now| {
                 for message in wire::decode_up(&frame) {
                     machine.node().handle_child_message(child, message?, now);
@@ -164,6 +187,17 @@ impl<M: Machine> Driver<M> {
         outcome
     }
 
+    /// A link that opens later is sent all that are on the board by then.
+    async fn pass_notices_on(self: Arc<Self>) {
+        let mut seen = 0;
+        loop {
+            let posted = self.notices.next(&mut seen).await;
+            let mut state = self.state.lock();
+            state.children.values_mut().for_each(|link| link.pass_on(&posted));
+            state.parents.values_mut().for_each(|sender| send_notice(sender, &posted));
+        }
+    }
+
     async fn keep_time(self: Arc<Self>) {
         loop {
             let Some(alarm) = self.state.lock().alarm else {
@@ -180,14 +214,19 @@ impl<M: Machine> Driver<M> {
 impl Driver<Aggregator> {
     /// Serves the link to a parent until it fails.
     pub async fn serve_parent(self: Arc<Self>, striped: StripedLink) -> anyhow::Result<()> {
-        let (sender, receiver) = striped;
+        let (mut sender, receiver) = striped;
         let parent = self.update(|state, now| {
+            self.notices.all().iter().for_each(|posted| send_notice(&mut sender, posted));
             let parent = state.machine.add_parent(now);
             state.parents.insert(parent, sender);
             parent
         });
         let hear = |received| {
             let Received::Frame(frame) = received else { return Ok(()) };
+            if let Some(notice) = notice_frame::decode(&frame) {
+                self.notices.post(notice);
+                return Ok(());
+            }
             let messages = wire::decode_down(&frame)?.into_iter();
             self.handle(|machine, now| {
                 messages.for_each(|message| machine.handle_parent_message(parent, message, now));

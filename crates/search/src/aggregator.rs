@@ -15,8 +15,8 @@ use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
 use crate::tuning::{earlier, ms};
 use crate::{
-    Backlog, CatchUpHint, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId,
-    ParentNode, PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
+    Backlog, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId, ParentNode,
+    PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
 };
 
 const MAX_FANOUTS: usize = 50_000;
@@ -71,11 +71,6 @@ impl Aggregator {
         if self.labs.has_been_idle(now) { Backlog::default() } else { self.backlog() }
     }
 
-    /// For what the directory itself has said of a lab's retirements, and never for a parent's word.
-    pub fn note_retired(&mut self, recorded: CatchUpHint) {
-        self.labs.tier.retired.insert(recorded.lab, recorded);
-    }
-
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let (id, outbox) = (ParentId(self.fresh_id()), vec![self.routes_message()]);
         let (queue_delay, cancelled) = Default::default();
@@ -113,8 +108,7 @@ impl Aggregator {
                 self.labs.children.hint_catch_up(&hint, now);
                 self.aggregators.children.hint_catch_up(&hint, now);
             }
-            // Only a leaf says these. So no gateway can make a lab tell others of a retirement.
-            Down::Shed(_) | Down::Retired(_) => {}
+            Down::Shed(_) => {}
             Down::Cancel(request) => {
                 parent.cancelled.truncate(CANCELLED_REMEMBERED - 1);
                 parent.cancelled.push_front(request);

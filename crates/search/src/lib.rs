@@ -56,6 +56,6 @@ pub use protocol::message::{
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;
 pub use protocol::retirements::Retirements;
-pub use protocol::{pieces, wire};
+pub use protocol::{notice_frame, pieces, wire};
 pub use relay::HEARTBEAT;
 pub use tuning::Tuning;

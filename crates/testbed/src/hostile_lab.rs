@@ -127,6 +127,9 @@ impl Attacker {
         let offer = Up::Routes { version: 0, routes: vec![Route::new(self.lab, 0)] };
         sender.send(wire::encode_up(&[offer])).await?;
         while let Some(frame) = receiver.next().await? {
+            if search::notice_frame::decode(&frame).is_some() {
+                continue;
+            }
             let replies =
                 wire::decode_down(&frame)?.into_iter().filter_map(|message| match message {
                     Down::Timestamp { micros, is_ping: true } => Some(Up::Pong(micros)),

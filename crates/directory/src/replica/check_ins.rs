@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Core;
+use super::signed_notices::SignedNotices;
 use crate::check_in::certificate_problem;
 use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus};
 
@@ -26,6 +27,7 @@ pub struct CheckIns {
     news_for_gateways: watch::Sender<Option<Cursor>>,
     /// Likewise, without what concerns gateways alone, so that a revoked token wakes no lab.
     news_for_others: watch::Sender<Option<Cursor>>,
+    notices: SignedNotices,
 }
 
 impl CheckIns {
@@ -87,7 +89,13 @@ impl Core {
         if !self.is_admitted() {
             return Err(DirectoryError::unavailable("the replica has not caught up yet"));
         }
-        let news = self.machine.read().news_since(cursor, node);
+        let (mut news, notices) = {
+            let machine = self.machine.read();
+            (machine.news_since(cursor, node), machine.state.notices_since(cursor, node.role))
+        };
+        for notice in notices {
+            news.notices.push(self.check_ins.notices.get(notice, &self.endpoint)?);
+        }
         if news.has_gone_back {
             self.probation.note_loss(Instant::now().into());
         }

@@ -21,6 +21,7 @@ mod records;
 mod recovery;
 mod rejoin;
 mod service;
+mod signed_notices;
 mod volumes;
 
 use std::path::Path;

@@ -1,17 +1,15 @@
 //! Pages of changes. A page costs what it holds, however large the state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use net::{Identity, Role};
+use net::Identity;
 
 use super::{State, Subject};
-use crate::{Cursor, Delta, LabUpdate, LatestRetirements, News, ResearcherUpdate};
+use crate::{Cursor, Delta, LabUpdate, News, ResearcherUpdate};
 
 /// What an update weighs without its bins and its lists, roughly.
 const UPDATE_BYTES: usize = 128;
-/// An aggregator is told of at most so many retirements of each lab.
-const LATEST_RETIREMENTS: usize = 256;
 
 impl State {
     /// The changes after `revision`, oldest first, until they pass `budget` bytes.
@@ -66,6 +64,7 @@ impl State {
     }
 
     /// The state may be a moment old, so a cursor that is ahead within the era proves no loss.
+    /// The replica adds the notices, which it must sign.
     pub fn news_since(&self, cursor: Cursor, has_gone_back: bool, node: &Identity) -> News {
         let seen = if has_gone_back { 0 } else { cursor.revision };
         let after = if cursor.era == self.eras.current { seen } else { 0 };
@@ -78,31 +77,7 @@ impl State {
             withdrawn: lab.map_or(0, |lab| lab.withdrawn.len() as u32),
             retired: lab.map_or(0, |lab| lab.retired.len() as u32),
             has_left: lab.is_some_and(|lab| lab.has_left),
-            retirements: match node.role {
-                Role::Aggregator => self.retirements_since(after),
-                _ => Vec::new(),
-            },
+            notices: Vec::new(),
         }
-    }
-
-    fn retirements_since(&self, revision: u64) -> Vec<LatestRetirements> {
-        let changes = self.changes.range((Excluded(revision), Unbounded));
-        let changed = BTreeSet::from_iter(changes.filter_map(|(_, subject)| match subject {
-            Subject::Lab(id) => Some(*id),
-            Subject::Researcher(_) => None,
-        }));
-        let latest_of = |id| {
-            let lab = &self.labs[&id];
-            let skipped = lab.retired.len().saturating_sub(LATEST_RETIREMENTS);
-            let latest = &lab.retired[skipped..];
-            // A lab knows of its own withdrawals.
-            let may_be_news = latest.iter().any(|number| !lab.withdrawn.contains(number));
-            (lab.confirmed_at.is_some() && may_be_news).then(|| LatestRetirements {
-                lab: id,
-                skipped: skipped as u32,
-                retired: latest.to_vec(),
-            })
-        };
-        changed.into_iter().filter_map(latest_of).collect()
     }
 }

@@ -9,6 +9,7 @@ mod groups;
 mod lab;
 mod lab_change;
 mod lookup;
+mod notices;
 mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;

@@ -171,27 +171,3 @@ async fn a_certificate_with_another_labs_id_does_nothing() {
         assert!(matches!(refusal, Some(DirectoryError::Forbidden(_))), "{refusal:?}");
     }
 }
-
-#[tokio::test]
-async fn an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab() {
-    let cluster = Cluster::start(1, 1000).await;
-    let (lab, admin) = (cluster.lab(0), cluster.admin());
-    let leaf = cluster.client(&Identity::node(Role::Aggregator, "leaf"));
-    let news_since = async |cursor| {
-        persist(|| leaf.check_in(NodeStatus::default(), cursor, Duration::ZERO)).await
-    };
-    for seed in 1..=2 {
-        record(&lab, seed).await;
-    }
-    let confirmation = Restoration { first: 3, confirms: true, ..Restoration::default() };
-    persist(|| lab.restore(confirmation.clone(), 0)).await;
-    persist(|| lab.withdraw(2)).await;
-    let before = news_since(Cursor::default()).await;
-    assert_eq!(before.retirements, []);
-
-    persist(|| admin.retire_deposit("lab-0", 1)).await;
-    let news = news_since(before.cursor).await;
-    let latest = LatestRetirements { lab: LabId(0), skipped: 0, retired: vec![2, 1] };
-    assert_eq!(news.retirements, [latest]);
-    assert_eq!(news_since(news.cursor).await.retirements, []);
-}

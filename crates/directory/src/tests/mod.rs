@@ -12,6 +12,7 @@ mod glances;
 mod limits;
 mod lost_files;
 mod members;
+mod notices;
 mod old_disks;
 mod old_format;
 mod partial_cuts;

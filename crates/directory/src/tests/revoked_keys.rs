@@ -114,7 +114,8 @@ async fn a_lab_would_get_past_two_frozen_replicas_within_ten_seconds() {
     let (lab, folder) = (cluster.endpoint(&lab_identity(0)), tempfile::tempdir().unwrap());
     let held = HeldRevocations::open(folder.path(), &lab, &[]).unwrap();
     let directory = DirectoryClient::new(lab.clone(), vec![listener.local_addr().to_string()]);
-    tokio::spawn(check_in::forever(lab, directory, held, NodeStatus::default));
+    let notices = NoticeBoard::new(lab.clone());
+    tokio::spawn(check_in::forever(lab, directory, held, notices, NodeStatus::default));
 
     let (asked, mut waits) = tokio::sync::mpsc::unbounded_channel();
     let mut news = Some(Reply::News(News::default()));

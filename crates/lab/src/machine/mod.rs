@@ -139,6 +139,7 @@ impl LabMachine {
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
             Event::Hint(hint) => upkeep.on_hint(hint, services),
+            Event::Notice(notice) => upkeep.on_notice(notice, services),
             Event::UploadBegan => inventory.uploads += 1,
             Event::UploadEnded => inventory.uploads -= 1,
             Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),
@@ -227,7 +228,7 @@ impl LabMachine {
     /// What the node can vouch for. It needs no directory; `lease.rs` has the argument.
     pub fn lease(&self) -> Lease {
         let published = self.services.inventory.ledger().published();
-        self.services.peers.lease(self.upkeep.is_ready(&self.services).then_some(published))
+        self.services.peers.lease(self.upkeep.may_vouch(&self.services).then_some(published))
     }
 
     /// The changes of policy that were in force at this node by then.

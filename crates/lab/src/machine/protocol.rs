@@ -1,6 +1,8 @@
 //! What goes into the machine, and what comes out of it.
 
-use directory::{DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration};
+use directory::{
+    DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration, RetirementNotice,
+};
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 use spectra::ReadingRules;
@@ -75,6 +77,8 @@ pub enum Event {
         has_left: bool,
     },
     Hint(CatchUpHint),
+    /// One for this lab, whose signature has been checked.
+    Notice(RetirementNotice),
     /// A curator has begun to send a file, of which the log knows nothing yet.
     UploadBegan,
     /// It was saved, refused or cut off.

@@ -3,11 +3,12 @@
 
 use std::time::Instant;
 
+use directory::RetirementNotice;
 use search::{CatchUpHint, EraId};
 
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
-use super::hints::HintedRetirements;
+use super::hints::{HintedRetirements, NoticedRetirements};
 use super::inventory::Inventory;
 use super::protocol::LogOrIndex;
 use super::refill::{Refill, lacking};
@@ -26,6 +27,7 @@ pub struct Upkeep {
     /// By [`LogOrIndex`].
     pub erasers: [Eraser; 2],
     grace: GracePeriods,
+    noticed: NoticedRetirements,
     hints: HintedRetirements,
     /// Until it is over, the node may have missed a change of policy.
     policy_catch_up: Option<PolicyCatchUp>,
@@ -41,11 +43,14 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(services: &mut Services, turn: &Turn) -> Upkeep {
         let is_large = services.inventory.index().spectra > SMALL_INDEX;
+        let mut noticed = NoticedRetirements::default();
+        noticed.update(services.inventory.ledger());
         Upkeep {
             settler: Settler::default(),
             refill: Refill::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
             grace: GracePeriods::default(),
+            noticed,
             hints: HintedRetirements::default(),
             policy_catch_up: Some(PolicyCatchUp::begin(services, turn)),
             spare_index_until: is_large.then(|| turn.after(TIME_FOR_GATEWAYS)),
@@ -58,10 +63,20 @@ impl Upkeep {
         self.has_started && services.reconciler.is_reconciled()
     }
 
+    pub fn may_vouch(&self, services: &Services) -> bool {
+        self.is_ready(services) && !self.noticed.is_incomplete()
+    }
+
+    pub fn on_notice(&mut self, notice: RetirementNotice, services: &mut Services) {
+        if self.noticed.add(notice, services.inventory.ledger()) {
+            services.reconciler.request();
+        }
+    }
+
     pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services) {
         services.reconciler.request();
         if era_of(services) == Some(hint.era)
-            && let Some(retired) = hint.completed_from(services.inventory.ledger().retired())
+            && let Some(retired) = hint.completed_from(self.noticed.all())
             // Another gateway may be further on.
             && !self.hints.0.starts_with(&retired)
         {
@@ -90,6 +105,10 @@ impl Upkeep {
 
     /// Makes every recorded deposit searchable: from the index, else the log, else a peer.
     pub fn catch_up(&mut self, services: &mut Services, turn: &mut Turn) {
+        if services.reconciler.is_at_rest() {
+            self.noticed.forget();
+        }
+        self.noticed.update(services.inventory.ledger());
         if services.reconciler.is_at_rest() || era_of(services).is_none() {
             self.hints = HintedRetirements::default();
         }
@@ -134,12 +153,12 @@ impl Upkeep {
         } else {
             Health::CatchingUp
         };
-        let retired = self.hints.after(inventory.ledger());
+        let retired = self.hints.after(self.noticed.all());
         SearchStatus {
             through: if is_ready { inventory.through() } else { 0 },
             era: era_of(services),
             retired: retired.clone(),
-            hinted: retired.len() - inventory.ledger().retired().len(),
+            hinted: retired.len() - self.noticed.all().len(),
             retired_at_least: self.retired_at_least(inventory),
             health,
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),

@@ -51,6 +51,10 @@ pub enum Message {
         waits: bool,
     },
     Usage(Box<UsageNews>),
+    /// "Send me every notice that you have or get." Answered by `Notice`s until the link ends.
+    FollowNotices,
+    /// Empty if there has been none for a second.
+    Notice(Option<Vec<u8>>),
 }
 
 impl Message {

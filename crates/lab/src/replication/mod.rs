@@ -2,4 +2,5 @@
 
 pub mod budgets;
 pub mod link;
+pub mod notices;
 pub mod peer;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{FrameReceiver, FrameSender};
-use search::{Access, FrameActions, HEARTBEAT, LeafLink, SearchableState, Up, pieces, wire};
+use search::{
+    Access, FrameActions, HEARTBEAT, LeafLink, SearchableState, Up, notice_frame, pieces, wire,
+};
 use tokio::time::sleep_until;
 
 use super::cancellation::Cancellations;
@@ -60,6 +62,10 @@ pub(super) async fn answer(
                 }
                 if frame == pieces::TAKEN {
                     answerer.long_replies.handle_taken(Instant::now());
+                    continue;
+                }
+                if let Some(notice) = notice_frame::decode(&frame) {
+                    answerer.lab.notices.post(notice);
                     continue;
                 }
                 let messages = wire::decode_down(&frame)?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use directory::NoticeBoard;
 use search::FrameActions;
 use spectra::LabId;
 
@@ -14,6 +15,7 @@ use super::search_threads::SearchThreads;
 use crate::access::AccessStore;
 use crate::config::LabConfig;
 use crate::driver::Driver;
+use crate::machine::Event;
 use crate::search_log::SearchLog;
 
 pub struct Lab {
@@ -21,6 +23,7 @@ pub struct Lab {
     /// Tells this node from the lab's others in its routes.
     pub node: u32,
     pub driver: Arc<Driver>,
+    pub notices: Arc<NoticeBoard>,
     pub access: Arc<AccessStore>,
     pub searches: Arc<SearchLog>,
     pub search_threads: Arc<SearchThreads>,
@@ -37,6 +40,7 @@ impl Lab {
         id: LabId,
         config: &LabConfig,
         driver: Arc<Driver>,
+        notices: Arc<NoticeBoard>,
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
     ) -> Arc<Lab> {
@@ -45,6 +49,7 @@ impl Lab {
             id,
             node: rand::random(),
             driver,
+            notices,
             access,
             searches,
             search_threads: SearchThreads::new(config.search_threads.unwrap_or(cores.min(16))),
@@ -55,6 +60,17 @@ impl Lab {
             queries_received: AtomicU64::new(0),
             publishes_summary: !config.withhold_summary,
         })
+    }
+
+    /// Hands the machine each notice for this lab, whoever brought it.
+    pub async fn follow_notices(self: Arc<Self>) {
+        let mut seen = 0;
+        loop {
+            let posted = self.notices.next(&mut seen).await;
+            if posted.notice.lab == self.id {
+                self.driver.send(Event::Notice(posted.notice.clone()));
+            }
+        }
     }
 
     /// Adds what one frame brought to the log of who searched.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, FrameSender};
-use search::{InboundLimit, Route, Up, wire};
+use search::{InboundLimit, Route, Up, notice_frame, wire};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
@@ -24,10 +24,20 @@ pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
     answering.spawn(answer(lab.clone(), sender.clone(), receiver));
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
+        outcome = pass_notices_on(&lab, &sender) => outcome,
         Some(outcome) = answering.join_next() => outcome?,
     };
     sender.close();
     outcome
+}
+
+/// This node may be the only one that hears the directory.
+async fn pass_notices_on(lab: &Lab, sender: &FrameSender) -> anyhow::Result<()> {
+    let mut seen = 0;
+    loop {
+        let posted = lab.notices.next(&mut seen).await;
+        sender.send(notice_frame::encode(&posted.signed)).await?;
+    }
 }
 
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up, pieces};
+use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up, notice_frame, pieces};
 use spectra::LabId;
 use tokio::sync::watch;
 
@@ -100,26 +100,39 @@ impl LabLinks {
                 turn = share.turn.lock() => turn,
                 () = sender.closed() => break,
             };
-            let frame_bytes = frame.len();
-            let mut messages = match frame_bytes > LARGE_FRAME_BYTES {
-                true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
-                false => decode(&frame),
-            };
-            let wait = self.driver.handle(|leaf, now| {
-                // A frame that cannot be read is charged for too.
-                let readable = messages.as_deref_mut().unwrap_or_default();
-                let wait = share.limit.lock().admit_frame(frame_bytes, readable, now);
-                messages?
-                    .into_iter()
-                    .for_each(|message| leaf.handle_child_message(child, message, now));
-                Ok::<_, WireError>(wait)
-            });
-            if let Some(wait) = wait? {
+            if let Some(wait) = self.take_in(frame, child, share).await? {
                 self.driver.note_offence(lab, Offence::Flooding);
                 tokio::time::sleep(wait).await;
             }
         }
         Ok(())
+    }
+
+    /// Returns how long nothing more may be read from the node, if it is now in debt.
+    async fn take_in(
+        &self,
+        frame: Bytes,
+        child: ChildId,
+        share: &NodeShare,
+    ) -> anyhow::Result<Option<Duration>> {
+        let frame_bytes = frame.len();
+        if let Some(notice) = notice_frame::decode(&frame) {
+            self.driver.notices.post(notice);
+            return Ok(share.limit.lock().admit_notice(frame_bytes, Instant::now()));
+        }
+        let mut messages = match frame_bytes > LARGE_FRAME_BYTES {
+            true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
+            false => decode(&frame),
+        };
+        self.driver.handle(|leaf, now| {
+            // A frame that cannot be read is charged for too.
+            let readable = messages.as_deref_mut().unwrap_or_default();
+            let wait = share.limit.lock().admit_frame(frame_bytes, readable, now);
+            messages?
+                .into_iter()
+                .for_each(|message| leaf.handle_child_message(child, message, now));
+            Ok(wait)
+        })
     }
 }
 
@@ -134,8 +147,8 @@ fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
 #[cfg(test)]
 mod tests {
     use std::net::SocketAddr;
-    use std::time::Duration;
 
+    use directory::NoticeBoard;
     use net::{Authority, Endpoint, Identity, Role, Service};
     use search::{BatchParams, Down, PackedBatch, Pin, QuerySubset, Request, Route, Target};
     use spectra::Query;
@@ -189,7 +202,7 @@ mod tests {
         let mut listener = leaf.listen("127.0.0.1:0").await.unwrap();
         let dialled = lab.dial(&slow_path_to(listener.local_addr()).await, Service::Search).await;
         let (sender, _receiver) = dialled.unwrap().split(wire::MAX_FRAME_BYTES);
-        let driver = Driver::start(Aggregator::new(Default::default()));
+        let driver = Driver::start(Aggregator::new(Default::default()), NoticeBoard::new(leaf));
         let links = LabLinks::new(driver.clone(), None);
         tokio::spawn(async move { links.serve(LAB, listener.accept().await).await });
         let comes_to_be_up = async |is_up| {

@@ -2,15 +2,17 @@
 //! It keeps only revocations on disk, and learns all it needs from its children.
 
 mod labs;
+#[cfg(test)]
+mod notice_tests;
 
 use std::sync::Arc;
 
-use directory::{DirectoryClient, HeldRevocations, LatestRetirements, News, NodeStatus, check_in};
+use directory::{DirectoryClient, HeldRevocations, NodeStatus, NoticeBoard, check_in};
 use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
-use search::{Aggregator, CatchUpHint, EraId, ParentNode, Route};
+use search::{Aggregator, ParentNode, Route};
 
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
@@ -24,7 +26,8 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
-    let driver = Driver::start(Aggregator::new(node.tuning.clone()));
+    let notices = NoticeBoard::new(endpoint.clone());
+    let driver = Driver::start(Aggregator::new(node.tuning.clone()), notices.clone());
     let own = Arc::new(AggregatorStatus {
         driver: driver.clone(),
         is_top_tier: config.parents.is_empty(),
@@ -38,15 +41,7 @@ pub async fn run(
         offences: own.driver.recent_offences(),
         ..NodeStatus::default()
     };
-    let told = driver.clone();
-    tokio::spawn(check_in::forever_with_hooks(
-        endpoint.clone(),
-        directory,
-        revocations,
-        report,
-        std::future::pending,
-        move |news| note_retirements(&told, news),
-    ));
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, notices, report));
     for parent in &config.parents {
         let driver = driver.clone();
         tokio::spawn(redial(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
@@ -69,14 +64,6 @@ pub async fn run(
     });
     shutdown.await;
     Ok(())
-}
-
-fn note_retirements(driver: &Driver<Aggregator>, news: &News) {
-    let era = EraId(news.cursor.era.number());
-    for &LatestRetirements { lab, skipped, ref retired } in &news.retirements {
-        let recorded = CatchUpHint { lab, era, skipped, retired: retired[..].into() };
-        driver.handle(|leaf, _| leaf.note_retired(recorded));
-    }
 }
 
 /// Gateways are parents, and dial in striped links. Everyone else who dials is a child.

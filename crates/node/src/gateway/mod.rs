@@ -31,7 +31,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, Era, HeldRevocations, NodeStatus, check_in};
+use directory::{DirectoryClient, Era, HeldRevocations, NodeStatus, NoticeBoard, check_in};
 use net::http::HttpListener;
 use net::http::Monitored;
 use net::{Endpoint, Metrics, redial, striped};
@@ -78,13 +78,14 @@ pub async fn run(
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;
     }
+    let notices = NoticeBoard::new(endpoint.clone());
     let gateway = Arc::new(Gateway {
         directory: DirectoryClient::new(endpoint.clone(), node.directory.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
         latest_era: watch::Sender::default(),
         history: RwLock::default(),
-        driver: Driver::start(Waiters::new(&node.tuning)),
+        driver: Driver::start(Waiters::new(&node.tuning), notices.clone()),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
         answered: AtomicU64::new(0),
@@ -106,12 +107,13 @@ pub async fn run(
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
+    let report = move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
         first_hits: own.top_hit_counts.recent(std::time::Instant::now()),
         ..NodeStatus::default()
-    }));
+    };
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, notices, report));
     for aggregator in &config.aggregators {
         let driver = gateway.driver.clone();
         tokio::spawn(redial(endpoint.clone(), aggregator.clone(), STRIPES, move |stripes| {

@@ -59,18 +59,11 @@ pub struct LeafLink {
     lab: LabId,
     queue_delay: QueueDelay,
     held: HeldRequests,
-    /// The latest [`Down::Retired`].
-    recorded: Option<Box<CatchUpHint>>,
 }
 
 impl LeafLink {
     pub fn new(lab: LabId) -> LeafLink {
-        LeafLink {
-            lab,
-            queue_delay: QueueDelay::default(),
-            held: HeldRequests::default(),
-            recorded: None,
-        }
+        LeafLink { lab, queue_delay: QueueDelay::default(), held: HeldRequests::default() }
     }
 
     /// How long the latest frame waited before it was read.
@@ -105,14 +98,7 @@ impl LeafLink {
                 Down::CatchUpHint(catch_up_hint) if catch_up_hint.lab == self.lab => {
                     actions.catch_up_hint = Some(catch_up_hint);
                 }
-                Down::Retired(recorded) if recorded.lab == self.lab => {
-                    actions.catch_up_hint = Some(recorded.clone());
-                    self.recorded = Some(Box::new(recorded));
-                }
-                Down::CatchUpHint(_)
-                | Down::Retired(_)
-                | Down::PingLabs { .. }
-                | Down::CheckLab(_) => {}
+                Down::CatchUpHint(_) | Down::PingLabs { .. } | Down::CheckLab(_) => {}
                 Down::Shed(counts) => actions.shed = counts,
                 Down::Cancel(id) => {
                     self.held.cancel(id);
@@ -166,13 +152,10 @@ impl LeafLink {
         count: usize,
         now: Instant,
     ) {
-        let current = self.current_for(&waiting.request, state);
-        if let Some(state) = &current
-            && let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round)
-        {
+        if let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round) {
             waiting.request.targets[0].pin.deposits = deposits;
         }
-        let verdict = self.admit(&waiting, current.as_ref(), access);
+        let verdict = self.admit(&waiting, state, access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
             actions.needs_lease |=
@@ -189,24 +172,7 @@ impl LeafLink {
         actions.add_to_log(&request, verdict);
         match verdict {
             Ok(_) => actions.add_search(request, count),
-            Err(reason) => actions.refuse(&request, reason, current.as_ref().unwrap_or(state)),
-        }
-    }
-
-    /// The node's state with the retirements that the leaf knows the pin to lack, once it has them.
-    fn current_for<'a>(
-        &self,
-        request: &Request,
-        state: &SearchableState<'a>,
-    ) -> Option<SearchableState<'a>> {
-        match (&self.recorded, request.targets.as_slice()) {
-            (Some(recorded), &[target])
-                if state.era == Some(recorded.era)
-                    && target.is_outdated_by(recorded, &request.params) =>
-            {
-                state.accepting(recorded)
-            }
-            _ => Some(*state),
+            Err(reason) => actions.refuse(&request, reason, state),
         }
     }
 
@@ -215,7 +181,7 @@ impl LeafLink {
     fn admit(
         &self,
         Waiting { request, round, .. }: &Waiting,
-        state: Option<&SearchableState>,
+        state: &SearchableState,
         access: &mut Access,
     ) -> Result<u64, Obstacle> {
         let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
@@ -223,7 +189,7 @@ impl LeafLink {
         let spectra = u32::from(*spectra).max(request.entries.len() as u32);
         let has_budget =
             *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
-        state.ok_or(Obstacle::PinIsNew)?.check(self.lab, request, *round)?;
+        state.check(self.lab, request, *round)?;
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
         }

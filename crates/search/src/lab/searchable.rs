@@ -3,7 +3,7 @@
 use spectra::LabId;
 
 use crate::protocol::retirements::retired_checksum;
-use crate::{CatchUpHint, EraId, Pin, Reason, Request};
+use crate::{EraId, Pin, Reason, Request};
 
 /// What a lab's node can search at the moment.
 #[derive(Clone, Copy, Default)]
@@ -71,18 +71,6 @@ impl Obstacle {
 }
 
 impl SearchableState<'_> {
-    /// The same state, in which the `recorded` retirements count as the node's own. Nothing until
-    /// it has taken them as a hint, since no search could leave them out.
-    pub(super) fn accepting(&self, recorded: &CatchUpHint) -> Option<Self> {
-        let (own, skipped) = (self.retired.len() - self.hinted, recorded.skipped as usize);
-        if own >= recorded.count() {
-            return Some(*self);
-        }
-        // No number may rest on a gateway's hint alone.
-        let agrees = skipped <= own && self.retired[skipped..].starts_with(&recorded.retired);
-        agrees.then(|| Self { hinted: self.retired.len() - recorded.count(), ..*self })
-    }
-
     /// The node's own retirements that `pin` lacks.
     pub(super) fn retired_beyond(&self, pin: Pin) -> &[u32] {
         let own = &self.retired[..self.retired.len() - self.hinted];

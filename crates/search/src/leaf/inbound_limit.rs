@@ -16,6 +16,8 @@ use crate::{Hits, Outcome, Reason, Up};
 
 const CONNECTION: Duration = Duration::from_secs(1);
 const OUTLINE: Duration = Duration::from_millis(20);
+/// Checking its signature takes about a tenth of this.
+const NOTICE: Duration = Duration::from_millis(2);
 const FRAME: Duration = Duration::from_micros(40);
 const MESSAGE: Duration = Duration::from_micros(4);
 /// Hits are read in place, and all else must be decoded: 250 MB and 4 MB a second.
@@ -80,6 +82,12 @@ impl InboundLimit {
             }
         }
         self.wait(now)
+    }
+
+    /// Like [`admit_frame`](Self::admit_frame), for a [notice](crate::notice_frame).
+    pub fn admit_notice(&mut self, frame_bytes: usize, now: Instant) -> Option<Duration> {
+        self.charge(NOTICE, now);
+        self.admit_frame(frame_bytes, &mut [], now)
     }
 
     /// Whether a leaf could take these hits at all, with its savings full.

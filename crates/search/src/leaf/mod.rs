@@ -29,8 +29,7 @@ use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::{earlier, ms};
 use crate::{
-    Backlog, CatchUpHint, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work,
-    relative_cost,
+    Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work, relative_cost,
 };
 
 /// A request with less time than this cannot afford a whole tick.
@@ -38,8 +37,6 @@ const SHORT_BUDGET: Duration = ms(150);
 
 pub(crate) struct Leaf {
     pub outlines: Outlines,
-    /// By the directory's word, which a lab and a gateway may both have missed.
-    pub retired: FxHashMap<LabId, CatchUpHint>,
     ticks: Ticks,
     shedder: LeafShedder,
     company: Company,
@@ -62,7 +59,6 @@ impl Leaf {
     pub fn new(tuning: &Tuning) -> Leaf {
         Leaf {
             outlines: Outlines::default(),
-            retired: FxHashMap::default(),
             ticks: Ticks::new(ms(tuning.tick_ms)),
             shedder: LeafShedder::default(),
             company: Company::default(),
@@ -159,11 +155,6 @@ impl Tier for Leaf {
                 && !params.names_labs
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
-            }
-            if let Some(recorded) = self.retired.get(&target.lab)
-                && target.is_outdated_by(recorded, &params)
-            {
-                child.post(Down::Retired(recorded.clone()), tick);
             }
             if let Some(offer) = offer.filter(|_| is_long) {
                 let request = child.expect(fanout, smallvec![target], entries, tick);

@@ -41,11 +41,6 @@ impl CatchUpHint {
         CatchUpHint { lab, era, skipped: skipped as u32, retired: retired[skipped..].into() }
     }
 
-    /// How many retirements it speaks of, the skipped ones too.
-    pub(crate) fn count(&self) -> usize {
-        self.skipped as usize + self.retired.len()
-    }
-
     /// The whole list, if the lab's `own` has what was left out. A pin's checksum tells if it is right.
     pub fn completed_from(&self, own: &[u32]) -> Option<Arc<[u32]>> {
         Some([own.get(..self.skipped as usize)?, &self.retired].concat().into())

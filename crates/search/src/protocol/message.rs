@@ -41,9 +41,6 @@ pub enum Down {
     },
     /// To a leaf: ping this lab, and put it on probation unless it answers.
     CheckLab(LabId),
-    /// From a leaf to a lab: what the directory itself has told the leaf. The lab vouches for no pin
-    /// without these, but only on that link, where the leaf could say what it likes in any case.
-    Retired(CatchUpHint),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,13 +181,6 @@ pub struct Target {
 impl Target {
     pub fn requires_lease(&self, params: &BatchParams) -> bool {
         params.require_lease || self.is_in_doubt
-    }
-
-    /// Whether the lab is to vouch for a pin that lacks some of the `recorded` retirements.
-    pub(crate) fn is_outdated_by(&self, recorded: &CatchUpHint, params: &BatchParams) -> bool {
-        self.requires_lease(params)
-            && recorded.era == params.era
-            && (self.pin.retired as usize) < recorded.count()
     }
 
     pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {

@@ -7,6 +7,7 @@ pub(crate) mod fetch_peaks;
 pub(crate) mod hits;
 pub(crate) mod message;
 mod metered;
+pub mod notice_frame;
 pub(crate) mod packed_batch;
 pub mod pieces;
 pub(crate) mod queue_delay;

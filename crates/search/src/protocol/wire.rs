@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 22;
+const VERSION: u8 = 23;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -66,7 +66,6 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     ClockSlipped,
     PingLabs(Vec<LabId>, bool),
     CheckLab(LabId),
-    Retired(CatchUpHint),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -104,7 +103,6 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::ClockSlipped => WireDown::ClockSlipped,
             Down::PingLabs { labs, at_once } => WireDown::PingLabs(labs.clone(), *at_once),
             Down::CheckLab(lab) => WireDown::CheckLab(*lab),
-            Down::Retired(recorded) => WireDown::Retired(recorded.clone()),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -146,7 +144,6 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::Shed(counts) => Down::Shed(counts),
             WireDown::ClockSlipped => Down::ClockSlipped,
             WireDown::CheckLab(lab) => Down::CheckLab(lab),
-            WireDown::Retired(recorded) => Down::Retired(recorded),
             WireDown::PingLabs(labs, at_once) => Down::PingLabs { labs, at_once },
         });
     }
