@@ -304,3 +304,44 @@ Other tests used the machine's other cores. A second checker at idle priority sh
 - At 70% of the limit, 7301 refused about a quarter of the batches in the calm after `storm`. That was not traced.
 
 `audit/all` ran once on 3777f0a8. Four of its five meshes passed, two of them on `global`, so F340 is gone there. Seed 2 broke L1 and L3, which is F499.
+
+## 270cb5cb
+
+**No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. The runs came one after the other, with 5 cores for their nodes and their folders in memory.
+Builds and other tests ran beside them, some on the same cores during 7401, and the scripts below shared the clients' three cores. Use of the CPU was sampled only from 7402 on.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7401 | 1 | | | 1,331 | 123 | 167,696 | 4,816,856 | 14,421 | 44 of 44 | 1 |
+| 7402 | 2, five replicas | 1.5% | 15% | 1,024 | 84 | 159,464 | 4,485,371 | 13,399 | 44 of 44 | 1 |
+| 7403 | 3, TLS | 3.8% | 19% | 1,730 | 132 | 197,551 | 5,525,284 | 13,386 | 44 of 44 | 1 |
+
+| Promise | 7401 | 7402 | 7403 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 37 | | 140 | A gateway that had been frozen with its clocks answered late | F31 |
+| LIV-2, LIV-3 | | 2 | | In a surge, beside a throttled or cut regional, a running lab was `stalled` | F550, which is new. That these two had its cause comes from reading |
+| LIV-1 | | 3 | | A healthy lab of three was `unproven` in batches that took 0.95 s, during an election at 90% of the limit. Most other labs were `deadline` or `overloaded` in them | Probably its peers' word came too late, for want of CPU. That comes from reading, and was not staged |
+| LIV-7, LIV-8 | | | 1,403 | For 14 s, about a quarter of the batches were refused at 25% of the limit | The host took 23 to 33% of the nodes' cores at that time, and they were 2 to 4% idle |
+| LIV-1 | 2 | 1 | 2 | At 70% of the limit, 54 to 65% of the batches were refused or partial in the calm after `revocations`, `gateways_only`, `lost_reply`, `clocks` and `firewall` | Traced only in part: see below |
+
+- **F550 is new.** If a lab is being shed and a regional falls silent, about one batch calls that lab `stalled` and not `overloaded`. It was staged five times of five, and neither fault does it alone.
+  By reading, the gateway forgets the twin regional's `overloaded` while it still awaits the silent one. That is [F334](bugs/F334-overloaded-lab-is-called-stalled.md) one tier up.
+- **The five calms.** After `lost_reply` and `clocks` the nodes' cores were only 4 to 10% idle, with 3 to 6% stolen, so the mesh was full at half of the rate that it had carried before, or less. We did not find out why each batch cost more.
+  After `firewall` they were up to 20% idle while two thirds of the batches were refused, so the cut may also fall too slowly. Nothing is known of 7401's two. 7101 and 7301 showed such refusals too.
+- In all three, every answer had every receipt and every confirmed removal from before it was asked for, with no 10 s of grace.
+
+### Promises that the check does not cover
+
+Each was tried once by a script of its own, on a small mesh, and all held. The faults were kills, SIGTERM and pauses.
+
+| Promise | What was tried |
+|---|---|
+| ACC-5 | A lab of three granted exactly its budget of 1,000: at rest, through restarts of one node and of all, through pauses, and with each disk emptied in turn. A look-up cost one spectrum |
+| ACC-1, REM-9 | All 192 policies over a researcher, two groups and everyone. A removal from a group took effect, and a group's block outlasted a new token |
+| ACC-7, ACC-8 | The ration of peaks, and none for an untrusted researcher, a suspended lab or a withdrawn deposit. The log's counts for one researcher. A first try did not count, because the script spoilt the node's settings |
+| SEC-2 | No file name or peptide lay outside the lab's `data_dir`, or in any `/healthz` or `/metrics` |
+| CLI-4, CLI-5 | 47 runs of `search --require-complete` under 48 faults gave the hits of a run without faults |
+| CLI-6 | `follow` printed each of 60 matches once, under 19 faults and 4 restarts of its own |
+| CLI-7 | 22 runs of `identify`, each signalled three times, under 43 faults, gave the `psms.tsv` of a run without faults |
+| REM-10 | `lab watch` made 50 deposits of 50 files, under 25 faults and 12 kills of its own, and brought back none of the 6 that were withdrawn and then gzipped |
+| TIM-6 | `search` dropped an answer that a proxy had held past its deadline, and asked again |
