@@ -20,4 +20,4 @@ delay every repair by 15 s, which the audit's O2 forbids. So read the list again
 
 ## Tests
 
-`probes/late_record_is_missing_from_the_list.py` is expected to fail. It passes if the request arrives before the node returns.
+`probes/late_record_is_missing_from_the_list.py` is expected to fail. It passes if the request arrives before the node returns. 8bd944f fails it too.
