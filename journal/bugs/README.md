@@ -244,3 +244,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F506 | [The web page took the tags in an mzML's comments for real](F506-page-reads-comments.md) |
 | F507 | [Python refused an mzML whose first line is blank](F507-python-refuses-a-blank-first-line.md) |
 | F508 | [One gateway's unintelligible answer ended a search](F508-unintelligible-answer-ends-a-search.md) |
+| F540 | [A copy of a running replica restored to its previous snapshot](F540-running-copy-loses-its-log.md) |

@@ -101,7 +101,7 @@ enum Task {
     /// `admin` commands. The labs record their deposits again by themselves.
     Recover {
         /// A slot to continue without. Repeat the flag for several, or leave it out to accept a
-        /// majority of empty disks.
+        /// majority of empty disks, or a backup whose log is of no use.
         #[arg(long, value_name = "SLOT")]
         without: Vec<usize>,
         #[arg(long, required = true)]

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::Core;
 use crate::raft::Incarnation;
+use crate::storage::SpareRoom;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Well above a usual entry, so that the count decides while no member sends large ones.
@@ -48,6 +49,9 @@ impl Stragglers {
 impl Core {
     /// Never returns.
     pub async fn compact_log(&self) {
+        // They count towards the limit of bytes, and must stay well within its older half.
+        let (entries, bytes) = (self.snapshot_every as usize, self.most_bytes() / 4);
+        self.log.make_room_for_spare_entries(SpareRoom { entries, bytes });
         loop {
             let raft = self.instance().raft;
             let snapshot = self.metrics(|metrics| metrics.snapshot);
@@ -68,9 +72,13 @@ impl Core {
         }
     }
 
+    fn most_bytes(&self) -> usize {
+        (self.snapshot_every as usize).saturating_mul(BYTES_PER_ENTRY)
+    }
+
     /// Nothing unless the log is full. That limit holds even against a straggler.
     fn last_index_of_older_half(&self) -> Option<u64> {
-        let most_bytes = (self.snapshot_every as usize).saturating_mul(BYTES_PER_ENTRY);
+        let most_bytes = self.most_bytes();
         self.log
             .last_index_beyond(most_bytes)
             .and_then(|_| self.log.last_index_beyond(most_bytes / 2))

@@ -72,6 +72,7 @@ impl Core {
                 let elections_failed = stuck_since.elapsed() > TIME_FOR_ELECTIONS;
                 let action = next_action(&peer_statuses, lost_slots.as_deref(), elections_failed);
                 let action = self.unless_too_few_can_follow(action, &peer_statuses);
+                let action = self.unless_log_was_dropped(action, lost_slots.is_some());
                 if action != Action::AwaitElection || peer_statuses.iter().any(Option::is_none) {
                     stuck_since = Instant::now();
                 }
@@ -207,6 +208,10 @@ fn describe(action: &Action) -> String {
         ),
         Action::Refuse => "the operator, since a majority of the disks are empty; restore them, \
                             or see `spectramesh admin recover --help`"
+            .into(),
+        Action::AwaitWholeLog => "the operator, since the best disk's log does not follow its \
+                                  snapshot; restore another backup, or see `spectramesh admin \
+                                  recover --help`"
             .into(),
         Action::Undecided => "the operator, since the disks hold different histories, from before \
                               and after a restore; empty those from before it"

@@ -152,6 +152,12 @@ impl Replica {
         move || core.instance().id
     }
 
+    #[cfg(test)]
+    pub(crate) fn purge_reader(&self) -> impl Fn() -> Option<u64> + Send + Sync + use<> {
+        let core = self.core.clone();
+        move || core.metrics(|all| all.purged.map(|last| last.index))
+    }
+
     /// Serves until it fails or `stop` is ready. A leader hands over before it stops.
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), ReplicaError> {
         let Replica { core, listener } = self;

@@ -32,6 +32,8 @@ pub enum Action {
     AwaitElection,
     /// More disks are lost than the directory can make up for.
     Refuse,
+    /// The best disk has lost its log, so the latest records are gone.
+    AwaitWholeLog,
     /// Two histories may each have the latest records, and neither has a majority.
     Undecided,
     /// These slots have settled what the winner lacks, and the rest are no majority.
@@ -103,6 +105,16 @@ impl Core {
             return Action::AwaitEmptying(unable.iter().map(|one| one.id.slot()).collect());
         }
         action
+    }
+
+    /// Only the winner knows whether its log is all that its disk had.
+    pub fn unless_log_was_dropped(&self, action: Action, is_forced: bool) -> Action {
+        let is_winner = action == Action::Recover { by: self.slot };
+        if is_winner && self.log.was_dropped() && !is_forced {
+            Action::AwaitWholeLog
+        } else {
+            action
+        }
     }
 
     /// Run by the slot with the highest log. Whatever fails here, a later attempt starts afresh.

@@ -18,6 +18,7 @@ use spectra::LabId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::file;
+use super::spare::{Spare, SpareRoom};
 use crate::raft::{Entry, LeaderId, LogId, Types, Vote, weight};
 use crate::state::Command;
 
@@ -38,34 +39,51 @@ struct RaftLogState {
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Arc<Entry>>,
+    spare: Spare,
+    /// The file did not follow the snapshot, and nothing has taken its place yet.
+    was_dropped: bool,
 }
 
 impl RaftLogState {
     fn apply(&mut self, record: &Record) {
         match record {
             Record::Vote(vote) => self.vote = Some(*vote),
-            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry.clone())),
+            Record::Entry(entry) => {
+                self.entries.insert(entry.log_id.index, entry.clone());
+                self.was_dropped = false;
+            }
             Record::TruncateAfter(last) => {
                 self.entries.split_off(&last.map_or(0, |last| last.index + 1));
             }
             Record::Purge(last) => {
-                self.entries = self.entries.split_off(&(last.index + 1));
+                let kept = self.entries.split_off(&(last.index + 1));
+                self.spare.extend(std::mem::replace(&mut self.entries, kept).into_values(), *last);
                 self.purged = Some(*last);
             }
         }
     }
 
     fn erase_names(&mut self, is_erased: impl Fn(LabId, &[u8; 32]) -> bool) {
-        for entry in self.entries.values_mut() {
+        for entry in self.spare.entries.iter_mut().chain(self.entries.values_mut()) {
             if let EntryPayload::Normal(command) = &mut Arc::make_mut(entry).payload {
                 command.erase_names(&is_erased);
             }
         }
     }
 
+    /// Forgets every entry, so that the log begins after `snapshot`.
+    fn begin_after(&mut self, snapshot: Option<LogId>) {
+        self.entries.clear();
+        (self.purged, self.spare) = (snapshot, Spare { after: snapshot, ..Spare::default() });
+    }
+
+    fn in_file(&self) -> impl DoubleEndedIterator<Item = &Arc<Entry>> {
+        self.spare.entries.iter().chain(self.entries.values())
+    }
+
     fn records(&self) -> Vec<Record> {
-        let entries = self.entries.values().cloned().map(Record::Entry);
-        let (vote, purged) = (self.vote.map(Record::Vote), self.purged.map(Record::Purge));
+        let entries = self.in_file().cloned().map(Record::Entry);
+        let (vote, purged) = (self.vote.map(Record::Vote), self.spare.after.map(Record::Purge));
         vote.into_iter().chain(purged).chain(entries).collect()
     }
 }
@@ -101,15 +119,15 @@ impl Log {
         }
         if contents.purged > snapshot {
             tracing::warn!("the directory's snapshot is lost, and its log is of no use without it");
-            contents = RaftLogState { vote: contents.vote, ..RaftLogState::default() };
+            contents.begin_after(None);
+            contents.was_dropped = true;
         }
         if let Some(end) = snapshot
             && contents.entries.get(&end.index).is_none_or(|entry| entry.log_id != end)
             && contents.purged != snapshot
         {
             // The snapshot came from a leader, and a crash kept what it overrules in the log.
-            contents =
-                RaftLogState { vote: contents.vote, purged: snapshot, ..RaftLogState::default() };
+            contents.begin_after(snapshot);
         }
         // A lost vote must not leave the term below the log's.
         let last = contents.entries.values().last().map(|entry| entry.log_id).or(contents.purged);
@@ -126,19 +144,28 @@ impl Log {
         Ok(Log { contents: Arc::new(Mutex::new(contents)), jobs })
     }
 
+    pub fn make_room_for_spare_entries(&self, room: SpareRoom) {
+        self.contents().spare.room = room;
+    }
+
+    /// Whether this disk has lost entries in plain sight, and got none since.
+    pub fn was_dropped(&self) -> bool {
+        self.contents().was_dropped
+    }
+
     pub fn last_log_id(&self) -> Option<LogId> {
         let contents = self.contents();
         contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
     }
 
-    /// The last entry that is not among the newest so many `bytes`.
+    /// The last entry of the file that is not among the newest so many `bytes`.
     pub fn last_index_beyond(&self, bytes: usize) -> Option<u64> {
         let (contents, mut total) = (self.contents(), 0);
-        let beyond = contents.entries.iter().rev().find(|(_, entry)| {
+        let beyond = contents.in_file().rev().find(|entry| {
             total += weight(entry);
             total > bytes
         });
-        beyond.map(|(index, _)| *index)
+        beyond.map(|entry| entry.log_id.index)
     }
 
     /// Nothing if the log ends before `index`, or has dropped that entry.

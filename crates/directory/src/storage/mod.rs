@@ -6,6 +6,7 @@ pub mod file;
 mod lineage;
 mod log;
 mod machine;
+mod spare;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ pub use self::archive::Archive;
 pub use self::lineage::Lineage;
 pub use self::log::Log;
 pub use self::machine::{Driver, Machine, blocking, state_in};
+pub use self::spare::SpareRoom;
 
 /// Opens what the folder holds, dropping what is damaged.
 pub fn open(folder: &Path) -> io::Result<(Log, Arc<Machine>)> {

@@ -45,6 +45,7 @@ struct Process {
     runtime: Runtime,
     status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
+    purged: Box<dyn Fn() -> Option<u64> + Send + Sync>,
 }
 
 pub struct Cluster {
@@ -110,8 +111,9 @@ impl Cluster {
         let opened = runtime.spawn(async move { Replica::open(config, endpoint, &data_dir).await });
         let replica = opened.await.unwrap().unwrap();
         let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
+        let purged = Box::new(replica.purge_reader());
         runtime.spawn(async { replica.run(std::future::pending()).await.unwrap() });
-        self.processes[slot] = Some(Process { runtime, status, id });
+        self.processes[slot] = Some(Process { runtime, status, id, purged });
     }
 
     /// Without warning, and waits until nothing more can reach the disk.
@@ -178,6 +180,11 @@ impl Cluster {
 
     pub fn id(&self, slot: usize) -> Incarnation {
         (self.processes[slot].as_ref().unwrap().id)()
+    }
+
+    /// The last entry that Raft has purged.
+    pub fn purged(&self, slot: usize) -> Option<u64> {
+        (self.processes[slot].as_ref().unwrap().purged)()
     }
 
     /// Waits until every running replica serves, and returns the leader's slot.

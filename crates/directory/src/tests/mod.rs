@@ -21,6 +21,7 @@ mod random_restores;
 mod recovering;
 mod relay;
 mod revoked_keys;
+mod running_copies;
 mod sealed_records;
 mod slow_links;
 mod tails;

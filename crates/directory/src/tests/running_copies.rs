@@ -1,0 +1,54 @@
+//! A backup of a running replica may take the snapshot first, and the log after it has been cut.
+
+use super::cluster::*;
+
+const SNAPSHOT_EVERY: u64 = 40;
+
+/// Such a backup, taken across so many `snapshots`, and the count of deposits before it began.
+async fn copy_across(cluster: &Cluster, snapshots: u64) -> (Disk, u32) {
+    let (lab, mut count) = (cluster.lab(0), 0);
+    let mut pass_snapshot = async |nth: u64| {
+        let end = nth * SNAPSHOT_EVERY;
+        while cluster.status(0).last_log_index < end + SNAPSHOT_EVERY / 2 {
+            count = record(&lab, count + 1).await;
+        }
+        let is_cut = || cluster.purged(0) >= Some(end - SNAPSHOT_EVERY / 2);
+        eventually("the log is cut", || is_cut().then_some(())).await;
+        count
+    };
+    let before = pass_snapshot(1).await;
+    let first = cluster.copy_disk(0).0.remove("snapshot").unwrap();
+    for later in 1..=snapshots {
+        pass_snapshot(1 + later).await;
+    }
+    // The file is written in order, so the cut is in it once this is.
+    record(&lab, count + 1).await;
+    let mut backup = cluster.copy_disk(0);
+    backup.0.insert("snapshot", first);
+    (backup, before)
+}
+
+#[tokio::test]
+async fn a_copy_across_a_snapshot_has_all_that_came_before_it() {
+    let mut cluster = Cluster::start(1, SNAPSHOT_EVERY).await;
+    let (backup, before) = copy_across(&cluster, 1).await;
+    cluster.restart(&[(0, Some(&backup))]).await;
+    let lab = cluster.lab(0);
+    assert!(persist(|| lab.ledger(0)).await.count >= before);
+}
+
+#[tokio::test]
+async fn a_copy_whose_log_is_of_no_use_waits_for_the_operator() {
+    let mut cluster = Cluster::start(1, SNAPSHOT_EVERY).await;
+    let (backup, _) = copy_across(&cluster, 2).await;
+    cluster.restart(&[(0, Some(&backup))]).await;
+    let waits = eventually("it waits or serves", || {
+        let status = cluster.status(0);
+        let waits = status.waiting_for.contains("does not follow its snapshot");
+        (waits || status.phase.is_serving()).then_some(waits)
+    });
+    assert!(waits.await);
+    let admin = cluster.admin();
+    persist(|| admin.force_recovery(Vec::new())).await;
+    cluster.healed().await;
+}
