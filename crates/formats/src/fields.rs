@@ -110,19 +110,3 @@ pub(crate) fn split_at(text: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
     let place = text.iter().position(|&byte| byte == separator)?;
     Some((text[..place].trim_ascii(), text[place + 1..].trim_ascii()))
 }
-
-/// Whether a protein or an entry has one of the prefixes that search engines give to decoys.
-pub(crate) fn is_decoy_name(name: &[u8]) -> bool {
-    ["DECOY_", "DECOY-", "rev_", "reverse_", "XXX_"].iter().any(|prefix| starts_with(name, prefix))
-}
-
-/// Whether a list names proteins, and only decoys. A peptide that a target shares is a target.
-pub(crate) fn are_decoy_proteins(list: &[u8]) -> bool {
-    // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
-    let mut names = list
-        .split(|byte| b",;/".contains(byte))
-        .map(<[u8]>::trim_ascii)
-        .filter(|name| !name.iter().all(u8::is_ascii_digit))
-        .peekable();
-    names.peek().is_some() && names.all(is_decoy_name)
-}

@@ -37,6 +37,7 @@ mod mzxml;
 mod peak_list;
 mod peptide;
 mod problem;
+mod proteins;
 mod reader;
 mod record;
 mod rulebook;

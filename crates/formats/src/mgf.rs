@@ -10,6 +10,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding};
+use crate::proteins::are_decoy_proteins;
 use crate::record::{Parser, Record};
 use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
@@ -112,7 +113,7 @@ impl Parser for Mgf<'_> {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         let Some(first_line) = self.seek_entry()? else { return Ok(None) };
         let mut record = Record::starting_at(index, first_line);
-        let mut header = Header::default();
+        let (mut header, book) = (Header::default(), self.lines.book);
         loop {
             let line = self.lines.next().map_err(|stop| record.interrupted_by(stop))?;
             let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
@@ -131,13 +132,13 @@ impl Parser for Mgf<'_> {
             } else if is_comment(text) {
                 Ok(())
             } else if let Some((key, value)) = split_at(text, b'=') {
-                header.read(&mut record, key, value)
+                header.read(&mut record, key, value, book)
             } else {
                 record.peaks.push(&line)
             };
             record.note(outcome, Some(number));
         }
-        header.finish(&mut record, &self.default_charge, self.lines.book);
+        header.finish(&mut record, &self.default_charge, book);
         Ok(Some(record))
     }
 }
@@ -188,7 +189,13 @@ struct Header {
 }
 
 impl Header {
-    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+    fn read(
+        &mut self,
+        record: &mut Record,
+        key: &[u8],
+        value: &[u8],
+        book: &Rulebook,
+    ) -> Result<(), Fault> {
         if is(key, "PEPMASS") {
             let numbers = without_comment(value);
             let (mz, charge) = pepmass(numbers)?;
@@ -224,7 +231,7 @@ impl Header {
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "PROTEIN") {
-            record.decoy |= fields::are_decoy_proteins(value);
+            record.decoy |= are_decoy_proteins(value, book);
         }
         Ok(())
     }

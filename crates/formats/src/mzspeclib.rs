@@ -7,6 +7,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
+use crate::proteins::are_decoy_proteins;
 use crate::record::{Parser, Record};
 use crate::rulebook::Rulebook;
 use crate::text::excerpt;
@@ -49,7 +50,7 @@ struct Attributes {
 }
 
 impl Attributes {
-    fn read(&mut self, accession: &[u8], value: &[u8]) -> Result<(), Fault> {
+    fn read(&mut self, accession: &[u8], value: &[u8], book: &Rulebook) -> Result<(), Fault> {
         let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
         let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
@@ -67,7 +68,7 @@ impl Attributes {
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => {
-                *self.only_decoy_proteins.get_or_insert(true) &= fields::are_decoy_proteins(value);
+                *self.only_decoy_proteins.get_or_insert(true) &= are_decoy_proteins(value, book);
             }
             b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
             b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
@@ -149,8 +150,11 @@ impl<'a> MzSpecLib<'a> {
                         "there is over 1 MiB of attribute sets".into(),
                     )));
                 }
-                let outcome =
-                    self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
+                let outcome = self.sets.by_name.entry(key.clone()).or_default().read(
+                    accession,
+                    value,
+                    self.sets.book,
+                );
                 stray = stray.or(outcome.err().map(here));
             }
         }
@@ -215,7 +219,7 @@ impl Sets {
                 }
                 Ok(())
             }
-            (_, Some((accession, value))) => open.own.read(accession, value),
+            (_, Some((accession, value))) => open.own.read(accession, value, self.book),
         }
     }
 

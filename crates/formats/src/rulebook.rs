@@ -41,6 +41,16 @@ pub(crate) struct Rulebook {
     pub tells_crux_files_apart: bool,
     /// Whether a file that has one of the runs in a table's titles is known not to be another of them.
     pub tells_titled_runs_apart: bool,
+    /// Whether a comma or a slash in a protein's description, or in brackets, is known to begin no other protein.
+    pub keeps_protein_remarks: bool,
+    /// Whether `REV_HV1H2` and its like are real proteins.
+    pub knows_rev_proteins: bool,
+    /// Whether columns such as MSFragger's `modification_info` are read.
+    pub reads_further_lists: bool,
+    /// Whether the plain peptide stands in for a blank modified one.
+    pub falls_back_on_plain_peptide: bool,
+    /// Whether rows that name their spectra alike, but differ in titled run or precursor, each get an estimated q-value.
+    pub parts_spectra_of_one_name: bool,
     /// Takes a scan from one title alone. Without it, all the titles of a file are judged together.
     pub guess_scan: Option<fn(&str) -> Option<u64>>,
     /// The most modifications that a peptide's notation may have.
@@ -65,6 +75,11 @@ const ORIGINAL: Rulebook = Rulebook {
     reads_beyond_ascii: false,
     tells_crux_files_apart: false,
     tells_titled_runs_apart: false,
+    keeps_protein_remarks: false,
+    knows_rev_proteins: false,
+    reads_further_lists: false,
+    falls_back_on_plain_peptide: false,
+    parts_spectra_of_one_name: false,
     guess_scan: Some(any_two_equal_numbers),
     max_tags: 4 * Entry::MAX_PEPTIDE_BYTES,
     max_spread_bytes: usize::MAX,
@@ -86,6 +101,11 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     reads_beyond_ascii: true,
     tells_crux_files_apart: true,
     tells_titled_runs_apart: true,
+    keeps_protein_remarks: true,
+    knows_rev_proteins: true,
+    reads_further_lists: true,
+    falls_back_on_plain_peptide: true,
+    parts_spectra_of_one_name: true,
     guess_scan: None,
     // No more fit in a canonical peptide, where each takes a letter and two brackets.
     max_tags: Entry::MAX_PEPTIDE_BYTES / 3,

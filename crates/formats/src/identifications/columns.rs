@@ -2,6 +2,7 @@
 
 use super::confidence::ScoreKind;
 use super::reference::Numbers;
+use crate::rulebook::Rulebook;
 
 /// Names are folded, and come in order of preference.
 const SPECTRUM: [(&str, Numbers); 12] = [
@@ -28,6 +29,9 @@ const MODIFIED_PEPTIDE: [&str; 6] = [
 ];
 const PEPTIDE: [&str; 3] = ["peptide", "sequence", "seq"];
 const MODIFICATIONS: [&str; 3] = ["modifications", "modification", "mods"];
+/// MSFragger's, and those of tables that list only some modifications.
+const FURTHER_LISTS: [&str; 5] =
+    ["modificationinfo", "variablemodifications", "variablemods", "ptms", "ptm"];
 const CHARGE: [&str; 3] = ["charge", "precursorcharge", "z"];
 const PRECURSOR: [&str; 6] =
     ["expmasstocharge", "precursormz", "observedmz", "spectrumprecursormz", "precursor", "mz"];
@@ -58,6 +62,8 @@ pub(super) struct Columns {
     /// MS-GF+ has -1 for the scan of an MGF spectrum, and its index here.
     pub spare_spectrum: Option<usize>,
     pub peptide: usize,
+    /// A column of modified peptides may be blank for those that have no modification.
+    pub plain_peptide: Option<usize>,
     pub sites: Sites,
     pub charge: Option<usize>,
     pub precursor_mz: Option<usize>,
@@ -95,7 +101,11 @@ pub(super) fn is_match_q_value(folded: &str) -> bool {
 
 impl Columns {
     /// `q_value_score` is the column that an mzTab's metadata declares to be a q-value.
-    pub fn find(header: &[&str], q_value_score: Option<&str>) -> Result<Self, &'static str> {
+    pub fn find(
+        header: &[&str],
+        q_value_score: Option<&str>,
+        book: &Rulebook,
+    ) -> Result<Self, &'static str> {
         let names: Vec<String> = header.iter().map(|name| fold(name)).collect();
         let one = |wanted: &str| names.iter().position(|name| name == wanted);
         let any = |wanted: &[&str]| wanted.iter().find_map(|name| one(name));
@@ -110,6 +120,15 @@ impl Columns {
                 modified.or(any(&PEPTIDE)),
                 any(&MODIFICATIONS).map_or(Sites::Inline, Sites::Other),
             ),
+        };
+        let is_pin = ["specid", "label", "scannr"].iter().all(|name| one(name).is_some());
+        // A PIN's `ptm` is a feature.
+        let may_lack_modifications = !is_pin && any(&MODIFIED_PEPTIDE).is_none();
+        let sites = match (sites, any(&FURTHER_LISTS)) {
+            (Sites::Inline, Some(list)) if book.reads_further_lists && may_lack_modifications => {
+                Sites::Other(list)
+            }
+            _ => sites,
         };
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
         let is_our_pin =
@@ -129,6 +148,7 @@ impl Columns {
             spectrum: spectrum.ok_or("no column names the spectrum; call it scan or title")?,
             spare_spectrum: one("specid"),
             peptide: peptide.ok_or("no column has the peptide; call it peptide")?,
+            plain_peptide: any(&PEPTIDE).filter(|_| book.falls_back_on_plain_peptide),
             sites,
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
@@ -136,7 +156,7 @@ impl Columns {
             neutral_mass: one("expneutralmass").or(one("expmass").filter(|_| is_our_pin)),
             score: scores.min_by_key(|&(_, kind)| kind),
             percolator_id: any(&["psmid", "specid"]),
-            is_pin: ["specid", "label", "scannr"].iter().all(|name| one(name).is_some()),
+            is_pin,
             evidence: one("evidence").filter(|_| is_our_pin),
             rank: any(&["rank", "optglobalrank", "num", "hitrank"]),
             decoy: any(&DECOY),

@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 use std::fmt;
 
+use super::locate::MAX_PRECURSOR_DISAGREEMENT;
 use super::table::Match;
+use super::titled_runs::titled_run;
+use crate::rulebook::Rulebook;
 
 /// Where the q-values come from, the most trusted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,11 +110,12 @@ impl ScoreKind {
 }
 
 /// Gives q-values to first-ranked matches that have none, over all of the file's runs together.
-pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
+pub(super) fn estimate(matches: &mut [Match], book: &Rulebook) -> Confidence {
     let Some(kind) = matches.iter().filter_map(|row| Some(row.score?.kind)).min() else {
         return Confidence::Unknown;
     };
-    let ranked = winners(matches, kind);
+    let spectrum_at = number_spectra(matches, book);
+    let ranked = winners(matches, &spectrum_at, kind);
     let confidence = match SCORES[kind.0].1 {
         Scale::Probability => Confidence::Probabilities,
         Scale::Margin => Confidence::Decoys,
@@ -125,8 +129,8 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
     for tie in ranked.chunk_by(|a, b| a.0 == b.0) {
         // A spectrum counts once, and as a decoy if one of its best matches is.
         let mut spectra = HashMap::new();
-        for row in tie.iter().map(|&(_, place)| &matches[place]) {
-            *spectra.entry((&row.run, &row.spectrum)).or_insert(false) |= row.decoy;
+        for &(_, place) in tie {
+            *spectra.entry(spectrum_at[place]).or_insert(false) |= matches[place].decoy;
         }
         let tied_decoys = spectra.values().filter(|&&decoy| decoy).count() as f64;
         let tied_targets = spectra.len() as f64 - tied_decoys;
@@ -148,13 +152,32 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
     confidence
 }
 
+/// A number for each match's spectrum. A merged file has one scan number several times, and only
+/// the run in a title or the precursor tells those spectra apart.
+fn number_spectra(matches: &[Match], book: &Rulebook) -> Vec<usize> {
+    let parts = book.parts_spectra_of_one_name;
+    let mut rows = Vec::from_iter(matches.iter().enumerate().map(|(place, row)| {
+        let name = (&row.run, &row.spectrum, titled_run(row, book).filter(|_| parts));
+        (name, row.precursor_mz.filter(|_| parts).unwrap_or(f64::NAN), place)
+    }));
+    rows.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    // An unstated precursor is distant from none.
+    let are_distant = |lower: f64, higher: f64| higher - lower > MAX_PRECURSOR_DISAGREEMENT;
+    let spectra = rows.chunk_by(|a, b| a.0 == b.0 && !are_distant(a.1, b.1));
+    let mut numbers = vec![0; matches.len()];
+    for (number, spectrum) in spectra.enumerate() {
+        spectrum.iter().for_each(|&(_, _, place)| numbers[place] = number);
+    }
+    numbers
+}
+
 /// The losses and places of each spectrum's best matches, the best first. A spectrum has several
 /// first-ranked matches when it was searched at several charges, or apart against the decoys.
-fn winners(matches: &[Match], kind: ScoreKind) -> Vec<(f64, usize)> {
+fn winners(matches: &[Match], spectrum_at: &[usize], kind: ScoreKind) -> Vec<(f64, usize)> {
     let scored = || {
         matches.iter().enumerate().filter_map(|(place, row)| {
             let score = row.score.filter(|score| score.kind == kind)?;
-            Some(((&row.run, &row.spectrum), score.loss, place))
+            Some((spectrum_at[place], score.loss, place))
         })
     };
     let mut best = HashMap::new();

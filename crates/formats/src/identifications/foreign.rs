@@ -15,12 +15,16 @@ use crate::rulebook::Rulebook;
 const STRAYS_OF_ANOTHER_RUN: usize = 3;
 /// Tried for a match that states none.
 const MAX_USUAL_CHARGE: u8 = 6;
+/// A mass that is missing from fewer of the unchecked matches than one in so many may be chance.
+const UNCHECKED_PER_SHARED_MASS: usize = 50;
 
 /// What a run's spectra say about a table.
 #[derive(Default)]
 pub(super) struct Testimony {
     /// How many matches agree with their spectra in precursor, charge and the peptide's mass.
-    pub fitting: usize,
+    fitting: usize,
+    /// The matches with neither a stated precursor nor a known mass, by how many daltons their peptides lack.
+    unchecked: HashMap<i64, usize>,
     /// How many do not. One whose spectrum is absent shows nothing: the run may be an excerpt.
     pub contradicted: usize,
     /// The spectra that are named by a match of a distant precursor, which nothing else marks as another run's.
@@ -43,7 +47,21 @@ impl Testimony {
                 strays.insert(by.entry);
             }
         }
-        Self { fitting: 0, contradicted: rows + spectra.len(), strays }
+        Self { contradicted: rows + spectra.len(), strays, ..Self::default() }
+    }
+
+    /// For a match that became an entry, with what [`unchecked_mass`] gave.
+    pub fn add_entry(&mut self, unchecked_mass: Option<f64>) {
+        match unchecked_mass {
+            Some(mass) => *self.unchecked.entry(mass.round() as i64).or_default() += 1,
+            None => self.fitting += 1,
+        }
+    }
+
+    /// In a run's own table an unknown label weighs the same every time. In another's it may seem to weigh anything.
+    fn unchecked_that_agree(&self) -> usize {
+        let least = self.unchecked.values().sum::<usize>().div_ceil(UNCHECKED_PER_SHARED_MASS);
+        self.unchecked.values().filter(|&&count| count >= least.max(2)).sum()
     }
 
     /// Without a stated precursor, a distant peptide may only lack a modification. It is a stray
@@ -76,7 +94,8 @@ impl Testimony {
 
     /// Why the table cannot be trusted for the run in `file`.
     pub fn objection(&self, file: &str) -> Option<String> {
-        let (fitting, contradicted, strays) = (self.fitting, self.contradicted, self.strays.len());
+        let fitting = self.fitting + self.unchecked_that_agree();
+        let (contradicted, strays) = (self.contradicted, self.strays.len());
         if contradicted > fitting {
             return Some(format!(
                 "{contradicted} of its matches contradict their spectra in {file} by precursor, \
@@ -93,4 +112,11 @@ impl Testimony {
             )
         })
     }
+}
+
+/// What an identified spectrum's precursor weighs beyond its peptide, if that has a part of unknown mass.
+pub(super) fn unchecked_mass(record: &Record) -> Option<f64> {
+    let peptide = record.sound_peptide().filter(|peptide| peptide.has_hidden_mass())?;
+    let mass = (record.precursor_mz? - PROTON) * f64::from(record.charge.known()?);
+    Some(mass - peptide.known_mass())
 }

@@ -21,7 +21,7 @@ use std::path::Path;
 use spectra::ReadingRules;
 
 pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
-use self::foreign::Testimony;
+use self::foreign::{Testimony, unchecked_mass};
 use self::locate::{Location, locate};
 use self::numbered_names::NameSurvey;
 pub(crate) use self::numbered_names::NumberedName;
@@ -263,6 +263,7 @@ impl Iterator for AnnotatedRun<'_> {
     type Item = Result<LibraryItem, Problem>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        let mut unchecked = None;
         let item = loop {
             match self.records.next() {
                 None => return self.next_orphan().map(Err),
@@ -274,7 +275,9 @@ impl Iterator for AnnotatedRun<'_> {
                             &self.records.rules.fixed,
                             self.book,
                         );
+                        let lacks_precursor = rows.iter().any(|row| row.precursor_mz.is_none());
                         identify(&mut record, rows);
+                        unchecked = unchecked_mass(&record).filter(|_| lacks_precursor);
                         break self.records.library_item(record);
                     }
                     self.unidentified += 1;
@@ -289,7 +292,7 @@ impl Iterator for AnnotatedRun<'_> {
             }
         };
         match &item {
-            Ok(LibraryItem::Entry(_)) => self.testimony.fitting += 1,
+            Ok(LibraryItem::Entry(_)) => self.testimony.add_entry(unchecked),
             Err(Finding { fault: Fault::Mass { .. }, .. }) => self.testimony.contradicted += 1,
             _ => {}
         }

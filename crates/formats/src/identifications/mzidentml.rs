@@ -5,10 +5,11 @@ use std::collections::{HashMap, HashSet};
 use super::Stop;
 use super::reference::{Numbers, Reference, references};
 use super::runs::run_at_uri;
-use super::table::{Match, Table, is_decoy_protein};
+use super::table::{Match, Table};
 use crate::fields::Charge;
 use crate::peptide::{self, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::proteins::is_decoy_protein;
 use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
@@ -49,7 +50,7 @@ impl File {
             return Ok(peptide.open_element(element)?);
         }
         match (element.name(), &mut self.item) {
-            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?) => {
+            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?, table.book) => {
                 remember(&mut self.decoy_proteins, element, table)?;
             }
             ("Peptide", _) => {

@@ -3,10 +3,11 @@
 use super::Stop;
 use super::reference::{Numbers, Reference, references};
 use super::runs::run_path;
-use super::table::{Match, Table, is_decoy_protein};
+use super::table::{Match, Table};
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::proteins::is_decoy_protein;
 use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
@@ -141,7 +142,7 @@ impl Search {
     fn is_decoy(&self, element: &Element<'_>) -> Result<bool, Fault> {
         let protein = element.text("protein")?;
         let has_prefix = self.decoy_prefix.as_ref().is_some_and(|it| protein.starts_with(it));
-        Ok(has_prefix || is_decoy_protein(&protein))
+        Ok(has_prefix || is_decoy_protein(&protein, self.book))
     }
 }
 

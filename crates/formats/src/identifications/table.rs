@@ -8,7 +8,7 @@ use super::confidence::{self, Confidence, Score, ScoreKind};
 use super::numbered_names::NameSurvey;
 use super::reference::Reference;
 use super::runs;
-use crate::fields::{self, Charge};
+use crate::fields::Charge;
 use crate::peptide::{Peptide, PeptideError};
 use crate::rulebook::Rulebook;
 
@@ -182,7 +182,7 @@ impl Table {
     pub fn finish(mut self) -> Result<Self, String> {
         if let Some(max_q) = self.max_q {
             if self.summary.confidence == Confidence::Unknown && !self.matches.is_empty() {
-                self.summary.confidence = confidence::estimate(&mut self.matches);
+                self.summary.confidence = confidence::estimate(&mut self.matches, self.book);
                 if self.summary.confidence == Confidence::Unknown {
                     return Err("there are no q-values, and no probabilities or scored decoys \
                         to estimate them from; search again with decoys, or pass --prefiltered if \
@@ -222,16 +222,4 @@ impl Summary {
             self.lowest_q = Some(self.lowest_q.map_or(q_value, |lowest| lowest.min(q_value)));
         }
     }
-}
-
-/// Databases mark their decoys in more ways than spectral libraries do.
-pub(super) fn is_decoy_protein(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
-    let accession = name.split(' ').next().unwrap_or_default();
-    fields::is_decoy_name(name.as_bytes())
-        || ["decoy", "random_", "reversed_", "shuffled_", "##"]
-            .iter()
-            .any(|it| name.starts_with(it))
-        || ["_reversed", ":reversed", "_decoy", "_rev"].iter().any(|it| accession.ends_with(it))
-        || accession.contains("_reversed|")
 }

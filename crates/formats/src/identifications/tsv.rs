@@ -9,11 +9,12 @@ use super::confidence::Score;
 use super::pin_id::PinId;
 use super::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use super::runs::{run_at_uri, run_path};
-use super::table::{Match, Table, is_decoy_protein};
+use super::table::{Match, Table};
 use crate::fields::{self, Charge};
 use crate::lines::{Line, Lines};
 use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::proteins::{is_decoy_protein, proteins_in};
 use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
 use crate::transcoding::decode;
@@ -93,7 +94,7 @@ impl TableReader<'_> {
     }
 
     fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
-        let columns = Columns::find(cells, self.q_value_score.as_deref())?;
+        let columns = Columns::find(cells, self.q_value_score.as_deref(), self.table.book)?;
         if self.table.needs_q_values() && columns.q_value.is_none() && columns.score.is_none() {
             return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
         }
@@ -141,7 +142,8 @@ impl TableReader<'_> {
         }
         self.table.add_run(&run)?;
         let q_value = row.q_value().map_err(|fault| fault.to_string())?;
-        let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };
+        let notation = row.cell(Some(columns.peptide)).or(row.cell(columns.plain_peptide));
+        let Some(notation) = notation else { return Ok(()) };
         if row.rank().is_some_and(|rank| rank > 1) {
             return Ok(());
         }
@@ -341,8 +343,8 @@ impl<'a> Row<'a> {
         let Some(first) = self.columns.proteins else { return false };
         let count = if first + 1 == self.columns.count { usize::MAX } else { 1 };
         let lists = self.cells.iter().skip(first).take(count);
-        let names = lists.flat_map(|list| list.split([',', ';'])).map(str::trim);
+        let names = lists.flat_map(|list| proteins_in(list, &[',', ';'], self.book)).map(str::trim);
         let mut names = names.filter(|name| !name.is_empty()).peekable();
-        names.peek().is_some() && names.all(is_decoy_protein)
+        names.peek().is_some() && names.all(|name| is_decoy_protein(name, self.book))
     }
 }

@@ -9,6 +9,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
+use crate::proteins::are_decoy_proteins;
 use crate::record::Record;
 use crate::rulebook::Rulebook;
 use crate::text::excerpt;
@@ -53,6 +54,7 @@ impl Entries<'_> {
         let Some(mut record) = self.seek_entry(index)? else { return Ok(None) };
         let writer = self.is_spectrasts.then_some(Origin::Zero);
         let mut header = Header { writer, ..Header::default() };
+        let book = self.lines.book;
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
                 let (peaks, announced) = (&record.peaks, header.announced_peaks);
@@ -60,7 +62,7 @@ impl Entries<'_> {
                 if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
                     return Err(record.finding(Fault::CutOff));
                 }
-                let is_refused = breaks_off && self.lines.book.refuses_doubtful_end;
+                let is_refused = breaks_off && book.refuses_doubtful_end;
                 record.may_be_cut = is_refused.then_some(Fault::MayBeCut);
                 break;
             };
@@ -75,16 +77,16 @@ impl Entries<'_> {
                 self.lines.put_back();
                 break;
             } else if let Some((key, value)) = split_at(text, b':') {
-                header.read(&mut record, key, value)
+                header.read(&mut record, key, value, book)
             } else if header.announced_peaks.is_some() || !record.peaks.is_empty() {
                 record.peaks.push(&line)
             } else {
                 // A comment that runs over several lines.
-                header.read_comment(&mut record, text)
+                header.read_comment(&mut record, text, book)
             };
             record.note(outcome, Some(number));
         }
-        let counting = header.finish(&mut record, self.lines.book);
+        let counting = header.finish(&mut record, book);
         Ok(Some((record, counting)))
     }
 }
@@ -107,10 +109,16 @@ struct Header {
 
 impl Header {
     /// Takes a `Key: value` line or a comment's `Key=value`: tools put the same facts in either.
-    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+    fn read(
+        &mut self,
+        record: &mut Record,
+        key: &[u8],
+        value: &[u8],
+        book: &Rulebook,
+    ) -> Result<(), Fault> {
         let is_any = |names: &[&str]| names.iter().any(|name| is(key, name));
         if is_any(&["Comment", "Comments"]) {
-            return self.read_comment(record, value);
+            return self.read_comment(record, value, book);
         } else if is_any(&["Num peaks", "NumPeaks", "Num_peaks"]) {
             self.announced_peaks = Some(fields::count("the number of peaks", value)?);
         } else if is_any(&["PrecursorMZ", "Precursor_MZ", "PEPMASS"]) {
@@ -136,17 +144,24 @@ impl Header {
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "Protein") {
-            record.decoy |= fields::are_decoy_proteins(value);
+            record.decoy |= are_decoy_proteins(value, book);
         }
         Ok(())
     }
 
-    fn read_comment(&mut self, record: &mut Record, comment: &[u8]) -> Result<(), Fault> {
+    fn read_comment(
+        &mut self,
+        record: &mut Record,
+        comment: &[u8],
+        book: &Rulebook,
+    ) -> Result<(), Fault> {
         let mut outcome = Ok(());
         for word in words(comment) {
             match split_at(unquote(word), b'=') {
                 Some((key, _)) if starts_with(key, "Comment") || starts_with(key, "Num") => {}
-                Some((key, value)) => outcome = outcome.and(self.read(record, key, unquote(value))),
+                Some((key, value)) => {
+                    outcome = outcome.and(self.read(record, key, unquote(value), book))
+                }
                 None => record.decoy |= word == b"DECOY",
             }
         }

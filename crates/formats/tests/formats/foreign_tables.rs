@@ -104,3 +104,26 @@ fn distant_rows_that_have_another_explanation_do_not_refuse_a_table() {
     let labelled = objection_with(PeptideRules { fixed, any_mass: false }, 460.222, lines, &others);
     assert_eq!(labelled, None);
 }
+
+#[test]
+fn peptides_of_unknown_mass_vouch_for_a_table_only_if_they_lack_the_same_mass() {
+    // Ten labelled peptides grow by a glycine each. Three more rows contradict their spectra.
+    let is_refused = |mz_of: fn(usize) -> f64, column: &str| {
+        let run = String::from_iter((1..=13).map(|scan| {
+            let mz = mz_of(scan);
+            format!("BEGIN IONS\nSCANS={scan}\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
+        }));
+        let rows = String::from_iter((1..=13).map(|scan| {
+            let label = if scan <= 10 { "[My label]" } else { "" };
+            format!("{scan}\t{}K{label}\t{}\n", "G".repeat(scan), mz_of(scan))
+        }));
+        let table = format!("scan\tpeptide\t{column}\n{rows}");
+        let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+        let mut items = table.annotate(Cursor::new(run), "run.mgf").unwrap();
+        assert_eq!(items.by_ref().flatten().count(), 10);
+        items.check_table_is_of_run().is_err()
+    };
+    assert!(is_refused(|_| 900.0, "remark"));
+    assert!(!is_refused(|_| 900.0, "mz"));
+    assert!(!is_refused(|scan| 300.0 + 28.5107 * scan as f64, "remark"));
+}

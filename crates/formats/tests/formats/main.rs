@@ -6,6 +6,7 @@ mod blib;
 mod counting;
 mod damage;
 mod dated_titles;
+mod decoys;
 mod engines;
 mod foreign_tables;
 mod identifications;
@@ -24,6 +25,7 @@ mod precursors;
 mod real_files;
 mod run_names;
 mod samples;
+mod table_rows;
 
 use spectra::{Entry, Spectrum};
 use spectramesh_formats::{
