@@ -28,3 +28,4 @@ The rule changes no entry, and refuses only tables that already had a problem. I
 A chimeric search with windows over 200 m/z wide is refused until its matches of other precursors are filtered out.
 
 A table cannot show another run if it has only a handful of that run's rows, or if both runs keep to the same 100 m/z. Such a table does not differ from a chimeric search's, and only the curator can name its runs.
+That is the open bug [F563](F563-a-few-foreign-rows-pass.md).

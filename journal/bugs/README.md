@@ -25,6 +25,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
 | F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
+| F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
 | F560 | [A held-up change of policy that names no version can undo a later block](F560-held-trust-without-a-version.md) |
 
 ## Fixed
@@ -236,6 +237,12 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
 | F483 | [A table of two unnamed runs passed with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
+| F531 | [A decoy was deposited if its protein had a comma, as all of MS-GF+'s have](F531-decoys-with-a-comma-are-deposited.md) |
+| F532 | [A blank `Modified Peptide` dropped a passing match without a word](F532-blank-modified-peptide-drops-match.md) |
+| F534 | [MSFragger's table got deamidated peptides saved as unmodified ones](F534-msfragger-table-loses-deamidation.md) |
+| F537 | [Where q-values were estimated, a merged MGF lost all but one spectrum of each scan number](F537-estimate-drops-spectra-of-one-scan-number.md) |
+| F564 | [The Rev protein of HIV was taken for a decoy](F564-rev-protein-taken-for-a-decoy.md) |
+| F565 | [Peptides of unknown mass let another run's table pass](F565-unknown-masses-vouch-for-a-foreign-table.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
