@@ -5,6 +5,7 @@ mod certificates;
 mod files;
 mod hostile_labs;
 mod joining;
+mod lost_keys;
 mod operator;
 mod restored_folder;
 mod revoking;

@@ -57,6 +57,10 @@ pub(super) fn prefill(
         }
         let order = folder.node(&node.name).join(ORDER);
         let _ = fs::remove_file(&order);
+        if has_served(&folder.data(&node.name))? {
+            mark_filled(&folder.node(&node.name))?;
+            continue;
+        }
         if NodeConfig::load(&folder.config(&node.name)).is_ok_and(|config| is_in_memory(&config)) {
             let (options, lab_name) = (plan.options.clone(), plan.labs[lab].name.clone());
             let ahead = orders.len().checked_sub(LARGE_AT_ONCE).filter(|_| size(lab) >= LARGE);
@@ -106,6 +110,10 @@ pub fn prefill_own_lab(
     let _locks = node::lock_data_dir(&config.data_dir).map_err(LaunchError::DataDir)?;
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
     let Order { options, lab, lab_name, after } = order.map_err(LaunchError::at(&path))?;
+    if has_served(&config.data_dir)? {
+        fs::remove_file(&path).map_err(LaunchError::at(&path))?;
+        return Ok(None);
+    }
     while after.as_ref().is_some_and(|order| order.exists()) {
         std::thread::sleep(WAIT_FOR_TURN);
     }
@@ -151,6 +159,13 @@ fn fill(
 
 fn is_in_memory(config: &NodeConfig) -> bool {
     matches!(&config.role, RoleConfig::Lab(lab) if lab.index_in_memory)
+}
+
+/// Only a running node writes a ledger. Its folder may hold real deposits, so it is never emptied,
+/// even if the mark is lost or an old order has come back.
+fn has_served(data: &Path) -> Result<bool, LaunchError> {
+    let ledger = data.join("ledger");
+    ledger.try_exists().map_err(LaunchError::at(&ledger))
 }
 
 /// Keeps the folder itself, which may be a link to another disk.

@@ -1,0 +1,27 @@
+//! `up` fills a lab with generated spectra once, and never at the cost of a deposit.
+
+use std::fs;
+use std::path::Path;
+
+use testbed::mesh::Mesh;
+
+use crate::operator::*;
+
+const LAB: &str = "lab-0000";
+
+#[tokio::test]
+async fn a_lab_that_has_lost_its_keys_keeps_its_deposits() {
+    let mut operator = Operator::of_labs(1).await;
+    operator.write_run();
+    operator.run(&format!("deposit run.mgf --mesh mesh --lab {LAB}"));
+    operator.mesh.kill(LAB);
+    let log = fs::read_dir(operator.mesh.folder.data(LAB).join("log")).unwrap();
+    let files = Vec::from_iter(log.map(|entry| entry.unwrap().path()));
+
+    let (folder, options) = (operator.mesh.folder.clone(), operator.mesh.plan.options.clone());
+    operator.mesh.stop().await;
+    fs::remove_dir_all(folder.node(LAB)).unwrap();
+    let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
+    let _mesh = Mesh::launch(folder.path(), &options, binary).await.unwrap();
+    assert!(files.iter().all(|file| file.exists()));
+}
