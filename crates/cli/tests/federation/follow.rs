@@ -270,3 +270,22 @@ async fn a_budget_that_lasts_for_one_batch_goes_to_each_in_turn() {
         assert_eq!(round(&federation).await, (3, vec![found]));
     }
 }
+
+#[tokio::test]
+async fn a_spectrum_without_a_title_is_known_in_another_place_of_the_file() {
+    let federation = start(MeshOptions { labs: 1, ..MeshOptions::default() }).await;
+    let follow = async |peptides: &[&str]| {
+        let mut file = Vec::new();
+        for peptide in peptides {
+            formats::mgf::write_query(&mut file, "none", &ions_of(peptide)).unwrap();
+        }
+        let untitled = String::from_utf8(file).unwrap().replace("TITLE=none\n", "");
+        std::fs::write(federation.mesh.folder.path().join("wanted.mgf"), untitled).unwrap();
+        round(&federation).await.1
+    };
+    federation.deposit(0, library(WANTED[0], "first")).await;
+    federation.deposit(0, library(WANTED[1], "first")).await;
+    await_counts(&federation, &[2]).await;
+    assert_eq!(follow(&[WANTED[0]]).await, [format!("{} lab-0000", WANTED[0])]);
+    assert_eq!(follow(&[WANTED[1], WANTED[0]]).await, [format!("{} lab-0000", WANTED[1])]);
+}

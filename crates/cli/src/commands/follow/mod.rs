@@ -123,6 +123,14 @@ fn digest(value: &impl Serialize) -> String {
     blake3::hash(&json).to_hex()[..32].to_owned()
 }
 
+/// A spectrum without a title is called `index=N`, and N changes when another is put before it.
+fn digest_without_place(spectrum: &QuerySpectrum) -> String {
+    match spectrum.id.strip_prefix("index=").is_some_and(|place| place.parse::<u64>().is_ok()) {
+        true => digest(&QuerySpectrum { id: String::new(), ..spectrum.clone() }),
+        false => digest(spectrum),
+    }
+}
+
 impl Follower {
     async fn follow(
         &mut self,
@@ -236,11 +244,11 @@ impl Follower {
             let (Verdict::Confident, Some(found)) = (assessment.verdict, &assessment.target) else {
                 continue;
             };
-            if !self
-                .state
-                .reported
-                .insert((digest(spectrum), identify::peptide_key(&found.peptide)))
-            {
+            let (reported, peptide) =
+                (&mut self.state.reported, identify::peptide_key(&found.peptide));
+            // An earlier release remembered the place too.
+            let is_known_by_place = reported.contains(&(digest(spectrum), peptide.clone()));
+            if !reported.insert((digest_without_place(spectrum), peptide)) || is_known_by_place {
                 continue;
             }
             let (id, hit) = (&spectrum.id, &result.hits[found.rank - 1]);
