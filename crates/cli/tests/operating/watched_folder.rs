@@ -309,7 +309,7 @@ async fn a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name() 
     put(&operator, "qc.mzXML", mzxml(1));
     let watcher = operator.start("first", &watch());
     operator.await_text("first.out", "qc.mzXML is left").await;
-    // An upload that is cut short of its refusal would rightly hold the run back.
+    // An upload that is cut short of its refusal has a test of its own.
     operator.await_text("first.log", "qc.mgf is left until it changes").await;
     drop(watcher);
 
@@ -398,4 +398,52 @@ async fn a_library_that_has_grown_is_deposited_under_its_new_name() {
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
     assert_eq!(deposits_through(&operator, "z.mgf").await, "v1.mgf:3 v2.mgf:4 z.mgf:1");
+}
+
+#[tokio::test]
+async fn uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now() {
+    let mut operator = Operator::of_labs(1).await;
+    put(&operator, "a.mgf", library(9..10));
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "a.mgf: saved").await;
+    operator.mesh.kill("lab-0000");
+    put(&operator, "bare.mgf", run(1..5));
+    operator.await_text("first.log", "bare.mgf will be tried again").await;
+    // The run must never be seen without its table.
+    put(&operator, "run7.tsv", table(5..7));
+    operator.await_text("first.out", "run7.tsv is left").await;
+    put(&operator, "run7.mgf", run(5..9));
+    operator.await_text("first.log", "run7.mgf will be tried again").await;
+    drop(watcher);
+
+    fs::rename(operator.path("new/bare.mgf"), operator.path("new/renamed.mgf")).unwrap();
+    put(&operator, "renamed.tsv", table(1..4));
+    put(&operator, "run7.better.tsv", table(5..9));
+    put(&operator, "z.mgf", library(10..11));
+    operator.mesh.restart("lab-0000").unwrap();
+    let _watcher = operator.start("watch", &watch());
+    deposits_through(&operator, "renamed.mgf").await;
+    deposits_through(&operator, "z.mgf").await;
+    let all = deposits_through(&operator, "run7.mgf").await;
+    let mut all = Vec::from_iter(all.split(' '));
+    all.sort_unstable();
+    assert_eq!(all, ["a.mgf:1", "renamed.mgf:3", "run7.mgf:2", "z.mgf:1"]);
+}
+
+/// A new mesh with the same lab is like a backup from before the deposit.
+#[tokio::test]
+async fn a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdrawn() {
+    let before = Operator::of_labs(1).await;
+    put(&before, "run7.mgf", library(1..3));
+    let watcher = before.start("watch", &watch());
+    before.await_text("watch.out", "run7.mgf: saved").await;
+    drop(watcher);
+    before.run(&format!("withdraw 2 --yes {LAB}"));
+
+    let after = Operator::of_labs(1).await;
+    fs::rename(before.path("new"), after.path("new")).unwrap();
+    put(&after, "z.mgf", library(6..7));
+    let _watcher = after.start("watch", &watch());
+    assert_eq!(deposits_through(&after, "z.mgf").await, "z.mgf:1");
+    after.await_text("watch.out", "run7.mgf is left: the lab has forgotten").await;
 }

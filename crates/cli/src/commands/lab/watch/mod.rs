@@ -124,7 +124,7 @@ impl Watcher {
                         say(printable(&format!("{} is left: {reason}", file.display())));
                         is_noted
                     }
-                    Step::Deposit(candidate) => is_noted && self.deposit(candidate),
+                    Step::Deposit(candidate) => is_noted && self.deposit(candidate, folder),
                 };
                 if !is_dealt_with {
                     self.agenda.postpone(step, Instant::now());
@@ -139,11 +139,45 @@ impl Watcher {
         true
     }
 
-    /// Says how it went, and returns whether the candidate is dealt with.
-    fn deposit(&mut self, candidate: &Candidate) -> bool {
-        let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
+    /// Returns whether the candidate is dealt with.
+    fn deposit(&mut self, candidate: &Candidate, folder: &Folder) -> bool {
+        let outcome = self.send(candidate);
+        if !matches!(outcome, Ok(Outcome::Repeated(Earlier::Unanswered))) {
+            return self.report(candidate, outcome);
+        }
+        // Only sending the earlier files again can settle whether the lab has the run.
+        let mut others = pairing::all_candidates(&folder.files, &run_of(&candidate.spectra));
+        others.retain(|other| other != candidate);
+        let unanswered = match sending::unanswered(others, &self.state) {
+            Ok(unanswered) if unanswered.is_empty() => return self.report(candidate, outcome),
+            Ok(unanswered) => unanswered,
+            Err(failure) => return self.report(candidate, Err(failure)),
+        };
+        for earlier in unanswered {
+            match self.send(&earlier) {
+                // The candidate's own outcome says all that matters of these.
+                Ok(Outcome::Repeated(_)) | Err(Failure::OfTheFile(_)) => {}
+                outcome => {
+                    if !self.report(&earlier, outcome) {
+                        return false;
+                    }
+                    self.agenda.finish(Step::Deposit(earlier));
+                }
+            }
+        }
+        let outcome = self.send(candidate);
+        self.report(candidate, outcome)
+    }
+
+    fn send(&mut self, candidate: &Candidate) -> Result<Outcome, Failure> {
         let sending = sending::deposit(candidate, &self.selection, &self.lab, &mut self.state);
-        match self.runtime.block_on(sending) {
+        self.runtime.block_on(sending)
+    }
+
+    /// Says how it went, and returns whether the candidate is dealt with.
+    fn report(&mut self, candidate: &Candidate, outcome: Result<Outcome, Failure>) -> bool {
+        let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
+        match outcome {
             Ok(Outcome::Saved(receipt)) => {
                 say(describe(spectra, &receipt));
                 self.sources.insert(run_of(spectra), candidate.clone());
@@ -151,6 +185,10 @@ impl Watcher {
             Ok(Outcome::Withdrawn) => say(format_args!(
                 "{file} is left: a deposit of a run with this name or these spectra was withdrawn \
                  or retired. {TO_PUBLISH}"
+            )),
+            Ok(Outcome::Forgotten) => say(format_args!(
+                "{file} is left: the lab has forgotten a deposit of this run, as after going back \
+                 to a backup, so it may have been withdrawn. {TO_PUBLISH}"
             )),
             Ok(Outcome::Repeated(Earlier::Saved(number))) => say(format_args!(
                 "{file} is left: its run is deposit {number} already, which was made with other \

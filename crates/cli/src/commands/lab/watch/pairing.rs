@@ -25,6 +25,14 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    fn of(files: &BTreeMap<PathBuf, File>, spectra: &Path, table: Option<&Path>) -> Self {
+        Self {
+            spectra: spectra.to_owned(),
+            identifications: table.map(Path::to_owned),
+            stamps: [spectra].into_iter().chain(table).map(|file| files[file].stamp).collect(),
+        }
+    }
+
     /// Whether its files are still as they were when they had settled.
     pub fn is_unchanged(&self) -> bool {
         let files = [&self.spectra].into_iter().chain(&self.identifications);
@@ -41,14 +49,7 @@ pub enum Step {
 /// Every settled file is in a step, unless its run is deposited or waits for a growing file.
 /// `sources` has the files from which runs were deposited, which are preferred to any others.
 pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate>) -> Vec<Step> {
-    let mut runs: BTreeMap<String, Run<'_>> = BTreeMap::new();
-    for (path, file) in files {
-        if let Content::Spectra(format) = file.content
-            && RUN_FORMATS.contains(&format)
-        {
-            runs.entry(run_of(path)).or_default().spectra.push((path, format));
-        }
-    }
+    let mut runs = runs_without_tables(files);
     let latin_1_names = latin_1_names(&runs);
     let mut plan = Plan { files, steps: Vec::new() };
     for (path, file) in files {
@@ -90,6 +91,35 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
         }
     }
     plan.steps
+}
+
+/// Each file of this run with each of its tables, and with none.
+pub fn all_candidates(files: &BTreeMap<PathBuf, File>, name: &str) -> Vec<Candidate> {
+    let runs = runs_without_tables(files);
+    let latin_1_names = latin_1_names(&runs);
+    let mut tables = vec![None];
+    for (path, file) in files {
+        if let Content::Identifications(summary) = &file.content
+            && runs_of_table(path, summary, &runs, &latin_1_names).contains(name)
+        {
+            tables.push(Some(path.as_path()));
+        }
+    }
+    let spectra = runs.get(name).into_iter().flat_map(|run| &run.spectra);
+    let with_each_table = |path| tables.iter().map(move |&table| Candidate::of(files, path, table));
+    spectra.map(|&(path, _)| path).flat_map(with_each_table).collect()
+}
+
+fn runs_without_tables(files: &BTreeMap<PathBuf, File>) -> BTreeMap<String, Run<'_>> {
+    let mut runs: BTreeMap<String, Run<'_>> = BTreeMap::new();
+    for (path, file) in files {
+        if let Content::Spectra(format) = file.content
+            && RUN_FORMATS.contains(&format)
+        {
+            runs.entry(run_of(path)).or_default().spectra.push((path, format));
+        }
+    }
+    runs
 }
 
 #[derive(Default)]
@@ -193,11 +223,7 @@ impl Plan<'_> {
     }
 
     fn deposit(&mut self, spectra: &Path, table: Option<&Path>) {
-        self.steps.push(Step::Deposit(Candidate {
-            spectra: spectra.to_owned(),
-            identifications: table.map(Path::to_owned),
-            stamps: [spectra].into_iter().chain(table).map(|file| self.files[file].stamp).collect(),
-        }));
+        self.steps.push(Step::Deposit(Candidate::of(self.files, spectra, table)));
     }
 
     fn leave(&mut self, file: &Path, reason: String) {

@@ -16,6 +16,8 @@ pub enum Outcome {
     Saved(DepositReceipt),
     /// An earlier deposit of the run was withdrawn.
     Withdrawn,
+    /// The lab no longer lists an earlier deposit of the run, so that may have been withdrawn.
+    Forgotten,
     Repeated(Earlier),
     /// One of its files is being written again.
     Changed,
@@ -51,20 +53,49 @@ pub async fn deposit(
     let digest = prepared.digest()?;
     state.reload().map_err(Failure::Passing)?;
     state.note_fingerprint(&run, &fingerprint);
-    let mut earlier = None;
-    // The very same bytes need no check, because the lab would know them.
-    if state.was_sent_otherwise(&run, &digest) {
+    let (mut earlier, mut is_forgotten) = (None, false);
+    // The very same bytes need no other check, so long as the lab still knows them.
+    if state.was_sent_otherwise(&run, &digest) || seems_forgotten(&run, &digest, lab, state).await?
+    {
         let list =
             lab.confirmed_deposits().await.map_err(|error| Failure::Passing(error.into()))?;
         state.note_withdrawals(&list).map_err(Failure::Passing)?;
         earlier = state.deposited_otherwise(&run, &digest, &list);
+        is_forgotten = state.is_forgotten(&run, &digest, &list);
     }
     state.note_sending(&run, &digest).map_err(Failure::Passing)?;
     Ok(match earlier {
         _ if follows_withdrawal || state.is_withdrawn(&run) => Outcome::Withdrawn,
         Some(earlier) => Outcome::Repeated(earlier),
+        None if is_forgotten => Outcome::Forgotten,
         None => Outcome::Saved(send(prepared, &digest, lab, state).await?),
     })
+}
+
+/// Each start asks this for every run, so it takes one node's word, which needs no directory.
+async fn seems_forgotten(
+    run: &Source,
+    digest: &Digest,
+    lab: &Lab,
+    state: &State,
+) -> Result<bool, Failure> {
+    if !state.was_saved(run) {
+        return Ok(false);
+    }
+    let list = lab.deposits().await.map_err(|error| Failure::Passing(error.into()))?;
+    Ok(state.is_forgotten(run, digest, &list))
+}
+
+/// Those of the candidates that were sent, and have had no answer.
+pub fn unanswered(candidates: Vec<Candidate>, state: &State) -> Result<Vec<Candidate>, Failure> {
+    let mut unanswered = Vec::new();
+    for candidate in candidates {
+        let files = Source::of(&candidate.spectra, candidate.identifications.as_deref());
+        if state.awaits_answer(&files.map_err(Failure::Passing)?) {
+            unanswered.push(candidate);
+        }
+    }
+    Ok(unanswered)
 }
 
 async fn send(
@@ -75,6 +106,9 @@ async fn send(
 ) -> Result<DepositReceipt, Failure> {
     state.note_unanswered(digest, true).map_err(Failure::Passing)?;
     let answer = prepared.send(lab).await.map_err(Failure::from);
+    if let Ok(receipt) = &answer {
+        state.note_saved(&receipt.lab, digest);
+    }
     if !matches!(answer, Err(Failure::Passing(_))) {
         state.note_unanswered(digest, false).map_err(Failure::Passing)?;
     }

@@ -95,6 +95,12 @@ impl Source {
             || (was_gzipped && !is_gzipped)
     }
 
+    /// Whatever the files are called now.
+    pub fn has_files_of(&self, other: &Source) -> bool {
+        let have_no_table = self.table.is_none() && other.table.is_none();
+        self.spectra.content == other.spectra.content && (have_no_table || self.has_table_of(other))
+    }
+
     pub fn has_table_of(&self, other: &Source) -> bool {
         let tables = self.table.as_ref().zip(other.table.as_ref());
         tables.is_some_and(|(ours, theirs)| ours.content == theirs.content)

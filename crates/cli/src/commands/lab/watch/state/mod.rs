@@ -15,7 +15,7 @@ use api::DepositList;
 use serde::{Deserialize, Serialize};
 
 use super::fingerprint::Fingerprint;
-use super::source::{Digest, Source};
+use super::source::{Digest, Source, digest_of_name};
 
 /// Version 1 had no `sources`, version 2 no `side_by_side`, and version 3 no `fingerprints`.
 const VERSION: u32 = 4;
@@ -41,6 +41,9 @@ struct RunDigests {
     /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
     #[serde(default)]
     unanswered: BTreeMap<Digest, bool>,
+    /// For the digest of a lab's name, those deposits that it is known to have saved.
+    #[serde(default)]
+    saved: BTreeMap<Digest, BTreeSet<Digest>>,
     /// Kept, because a lab that goes back to a backup may forget them.
     withdrawn: BTreeSet<Digest>,
 }
@@ -82,6 +85,28 @@ impl State {
     /// Whether any deposit of the run is known to be withdrawn.
     pub fn is_withdrawn(&self, run: &Source) -> bool {
         self.deposits_of(run).iter().any(|sent| self.contents.withdrawn.contains(*sent))
+    }
+
+    /// Whether any deposit of the run is known to have been saved.
+    pub fn was_saved(&self, run: &Source) -> bool {
+        let sent = self.deposits_of(run);
+        self.contents.saved.values().any(|saved| sent.iter().any(|it| saved.contains(*it)))
+    }
+
+    /// Whether the lab lists neither this `deposit` nor one of the run that it had saved. Then it
+    /// went back to a backup, and may have forgotten a withdrawal that was never seen here.
+    pub fn is_forgotten(&self, run: &Source, deposit: &Digest, list: &DepositList) -> bool {
+        let is_listed = |digest: &Digest| list.deposits.iter().any(|it| it.digest == *digest);
+        let Some(saved) = self.contents.saved.get(&digest_of_name(&list.lab)) else { return false };
+        !is_listed(deposit)
+            && self.deposits_of(run).into_iter().any(|it| saved.contains(it) && !is_listed(it))
+    }
+
+    /// Whether these very files were sent, and have had no answer.
+    pub fn awaits_answer(&self, files: &Source) -> bool {
+        let unanswered = self.contents.unanswered.iter().filter(|(_, is_open)| **is_open);
+        let sources = unanswered.filter_map(|(deposit, _)| self.contents.sources.get(deposit));
+        sources.flatten().any(|sent| files.has_files_of(sent))
     }
 
     /// How the lab has the run already, if that is not as this very `deposit`.
@@ -157,7 +182,18 @@ impl State {
         self.save()
     }
 
+    /// A save must follow.
+    pub fn note_saved(&mut self, lab: &str, deposit: &Digest) {
+        self.contents.saved.entry(digest_of_name(lab)).or_default().insert(deposit.clone());
+    }
+
+    /// Also notes what was saved, perhaps without a receipt, and so can be withdrawn later.
     pub fn note_withdrawals(&mut self, list: &DepositList) -> anyhow::Result<()> {
+        for record in &list.deposits {
+            if self.contents.sources.contains_key(&record.digest) {
+                self.note_saved(&list.lab, &record.digest);
+            }
+        }
         let withdrawn = list.deposits.iter().filter(|record| record.withdrawn);
         self.contents.withdrawn.extend(withdrawn.map(|record| record.digest.clone()));
         self.save()
@@ -245,6 +281,7 @@ impl State {
         let path = self.path.display();
         let stored = self.read().with_context(|| format!("cannot read the state in {path}"))?;
         merge(&mut self.contents.sent, &stored.sent);
+        merge(&mut self.contents.saved, &stored.saved);
         merge(&mut self.contents.sources, &stored.sources);
         merge(&mut self.contents.side_by_side, &stored.side_by_side);
         for (content, fingerprint) in &stored.fingerprints {
