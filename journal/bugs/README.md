@@ -245,6 +245,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F565 | [Peptides of unknown mass let another run's table pass](F565-unknown-masses-vouch-for-a-foreign-table.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
+| F541 | [`up` erased a lab whose folder of keys was gone](F541-up-erases-a-lab-whose-keys-are-gone.md) |
+| F535 | [`lab watch` deposited a withdrawn run again after the lab went back to a backup](F535-watch-revives-a-run-after-a-restore.md) |
+| F530 | [`lab watch` left an MGF run for good if it came while the lab was down](F530-watch-leaves-an-mgf-run-after-an-outage.md) |
+| F536 | [`lab watch` left a run for good if a better table came while the lab was down](F536-watch-leaves-a-run-with-a-better-table.md) |
+| F533 | [`follow` printed a match again when its spectrum had no title and moved in the file](F533-follow-repeats-untitled-spectra.md) |
 | F497 | [A run that the earlier release deposited is deposited again in another format](F497-old-state-file-lets-a-copy-through.md) |
 | F495 | [Runs whose names have a blank, or stand in USIs, were still taken for one](F495-runs-with-blanks-are-merged.md) |
 | F505 | [The web page kept a varying number of the spectra before the cut in a packed file](F505-page-drops-spectra-before-a-cut.md) |
