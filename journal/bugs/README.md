@@ -218,6 +218,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F446 | [After a restore and a lost disk, a deposit with a receipt was given up](F446-mark-gives-up-a-receipt.md) |
 | F450 | [Nodes that heard the directory could not tell a cut-off lab of a retirement](F450-retirement-is-not-passed-on.md) |
 | F485 | [A cut-off lab was `behind` once the node that heard of a retirement stopped](F485-lab-behind-once-the-told-node-dies.md) |
+| F520 | [A retirement that was confirmed just before an outage of the directory kept its hits](F520-retirement-just-before-an-outage.md) |
 | F455 | [A cut XML file with a byte order mark was refused as malformed](F455-cut-xml-with-a-byte-order-mark.md) |
 | F456 | [Comet's cysteinylation was read as an oxidation](F456-cysteinyl-read-as-oxidation.md) |
 | F457 | [A SCIEX run with a few early cycles was refused with a table of places](F457-early-sciex-cycles.md) |

@@ -207,6 +207,8 @@ pub struct LastCheckIn {
     pub node: Identity,
     pub report: NodeStatus,
     pub age: Duration,
+    /// How far it had heard the directory by then.
+    pub heard: Cursor,
 }
 
 /// The members at a glance, for an administrator.

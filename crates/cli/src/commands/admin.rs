@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use admin::{AdminFolder, InvitationTerms, Settings};
 use anyhow::Context;
@@ -10,6 +11,9 @@ use net::Role;
 
 use crate::confirmation::Confirmation;
 use crate::logging::Logging;
+
+/// Every node that reaches the directory checks in within this time.
+const TIME_TO_CHECK_IN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -233,7 +237,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Retire { lab, deposit, confirmation } => {
             confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
-            directory().await?.retire_deposit(&lab, deposit).await?;
+            let directory = directory().await?;
+            directory.retire_deposit(&lab, deposit).await?;
+            directory.wait_until_heard(&lab, TIME_TO_CHECK_IN).await.context(
+                "the retirement is recorded, but other nodes may not have heard of it, and could \
+                 still give its hits; repeat this command when the directory answers again",
+            )?;
             println!("Retired deposit {deposit} of {lab}.");
         }
         Task::Recover { without, .. } => {

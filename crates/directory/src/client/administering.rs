@@ -99,9 +99,7 @@ impl DirectoryClient {
     async fn amend(&self, amendment: Amendment) -> Result<(), DirectoryError> {
         let started = Instant::now();
         loop {
-            let Reply::Cursor(read) = self.call(Request::Cursor).await? else {
-                return Err(out_of_turn());
-            };
+            let read = self.cursor().await?;
             let may_repeat = amendment.is_removal() && started.elapsed() < GIVE_UP;
             match self.amend_after(read, amendment.clone()).await {
                 Err(DirectoryError::Overtaken) if may_repeat => {}

@@ -22,7 +22,7 @@ const MAX_PROBLEM_CHARS: usize = 300;
 #[derive(Default)]
 pub struct CheckIns {
     /// By certificate, so only the authority can make it grow.
-    latest: Mutex<BTreeMap<u64, (Identity, NodeStatus, Instant)>>,
+    latest: Mutex<BTreeMap<u64, (Identity, NodeStatus, Cursor, Instant)>>,
     /// The era and the last revocation, or nothing while this replica is out of touch.
     news_for_gateways: watch::Sender<Option<Cursor>>,
     /// Likewise, without what concerns gateways alone, so that a revoked token wakes no lab.
@@ -35,7 +35,7 @@ impl CheckIns {
         if role == Role::Gateway { &self.news_for_gateways } else { &self.news_for_others }
     }
 
-    fn note(&self, node: &Identity, mut report: NodeStatus) {
+    fn note(&self, node: &Identity, mut report: NodeStatus, heard: Cursor) {
         report.problem = report.problem.map(|text| {
             text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect()
         });
@@ -43,14 +43,15 @@ impl CheckIns {
             (report.labs_up, report.first_hits, report.offences) = Default::default();
         }
         let mut latest = self.latest.lock().expect("noting a report does not panic");
-        latest.insert(node.serial, (node.clone(), report, Instant::now()));
+        latest.insert(node.serial, (node.clone(), report, heard, Instant::now()));
     }
 
     fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut latest = self.latest.lock().expect("noting a report does not panic");
-        latest.retain(|_, (_, _, at)| at.elapsed() < FORGOTTEN_AFTER);
+        latest.retain(|_, (.., at)| at.elapsed() < FORGOTTEN_AFTER);
         let all = latest.values().cloned();
-        all.map(|(node, report, at)| LastCheckIn { node, report, age: at.elapsed() }).collect()
+        all.map(|(node, report, heard, at)| LastCheckIn { node, report, age: at.elapsed(), heard })
+            .collect()
     }
 }
 
@@ -62,6 +63,7 @@ impl Core {
             node: self.endpoint.identity().clone(),
             report: NodeStatus { problem: Some(problem), ..NodeStatus::default() },
             age: Duration::ZERO,
+            heard: Cursor::default(),
         }));
         all
     }
@@ -73,7 +75,7 @@ impl Core {
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {
-        self.check_ins.note(node, report);
+        self.check_ins.note(node, report, cursor);
         self.require_ready()?;
         self.ensure_seal_key().await?;
         let mut news = self.check_ins.news_for(node.role).subscribe();

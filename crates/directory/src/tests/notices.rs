@@ -1,10 +1,12 @@
 //! Any node can pass the administrator's retirements on, and none can make one up.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
 use net::{Identity, Revoked, Role};
 use spectra::LabId;
+use tokio::time::timeout;
 
 use super::cluster::*;
 use crate::*;
@@ -110,4 +112,29 @@ async fn no_notice_is_passed_on_twice_or_after_a_later_one() {
     board.hear_directory(&News { cursor, ..News::default() });
     assert!(!is_passed_on(1, 8, &[7, 2]));
     assert_eq!(on(&board), [[4]]);
+}
+
+#[tokio::test]
+async fn the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
+    let gateways = ["a", "b"].map(|name| cluster.client(&Identity::node(Role::Gateway, name)));
+    let check_in = async |node: &DirectoryClient, cursor| {
+        persist(|| node.check_in(NodeStatus::default(), cursor, Duration::ZERO)).await.cursor
+    };
+    for (number, hearers) in [(1, vec![&lab]), (2, Vec::from_iter(&gateways))] {
+        record(&lab, number).await;
+        persist(|| admin.retire_deposit("lab-0", number)).await;
+        // A node has not heard what is only on its way to it.
+        let cursor = check_in(&lab, Cursor::default()).await;
+        let mut wait = pin!(persist(|| admin.wait_until_heard("lab-0", Duration::from_secs(600))));
+        for node in &hearers {
+            check_in(node, Cursor::default()).await;
+        }
+        assert!(timeout(Duration::from_millis(500), &mut wait).await.is_err());
+        for node in hearers {
+            check_in(node, cursor).await;
+        }
+        wait.await;
+    }
 }
