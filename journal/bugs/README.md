@@ -258,3 +258,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F507 | [Python refused an mzML whose first line is blank](F507-python-refuses-a-blank-first-line.md) |
 | F508 | [One gateway's unintelligible answer ended a search](F508-unintelligible-answer-ends-a-search.md) |
 | F540 | [A copy of a running replica restored to its previous snapshot](F540-running-copy-loses-its-log.md) |
+| F542 | [A backup revived a token that was revoked while the directory ran on empty disks](F542-revoked-token-returns-with-a-backup.md) |
+| F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |
+| F544 | [Revoking one lab's node by name shut out another lab's](F544-revoking-a-name-hits-another-lab.md) |
+| F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |

@@ -7,7 +7,7 @@
 //! revoked.json         the keys that are known here to be revoked
 //! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
 //! invitations/SERIAL.toml
-//! researchers/NAME.toml  empty; each name that was given a token
+//! researchers/NAME.toml  the hashes of the tokens that this name was given, one on each line
 //! ```
 
 use std::fmt::Display;

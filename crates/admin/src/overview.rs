@@ -156,7 +156,9 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
             format!("{}: {}", seen.node.name, seen.report.problem.as_ref()?),
         ))
     };
-    let mut complaints: BTreeMap<_, _> = last_check_ins.iter().filter_map(complaint).collect();
+    // The last word of a node that has gone is no longer true.
+    let running = last_check_ins.iter().filter(|seen| seen.age < SILENT_AFTER);
+    let mut complaints: BTreeMap<_, _> = running.filter_map(complaint).collect();
     let is_witness = |seen: &&LastCheckIn| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
     let conduct = Conduct::of(&roster.labs, last_check_ins.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
@@ -182,4 +184,37 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
         }
     };
     roster.labs.iter().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::NodeStatus;
+    use net::Identity;
+    use spectra::LabId;
+
+    use super::*;
+
+    #[test]
+    fn the_complaint_of_a_node_that_has_gone_hides_no_other() {
+        let seen = |node, problem: &str, age| LastCheckIn {
+            node: Identity::lab(node, LabId(0), "hill"),
+            report: NodeStatus { problem: Some(problem.into()), ..NodeStatus::default() },
+            age,
+        };
+        let hill = LabSummary {
+            id: LabId(0),
+            name: "hill".into(),
+            contact: String::new(),
+            suspended: false,
+            deposits: 0,
+            retired: 0,
+            spectra: 0,
+            is_confirmed: true,
+            revoked: false,
+            has_left: false,
+        };
+        let roster = Roster { labs: vec![hill], ..Roster::default() };
+        let all = [seen("here", "damaged", Duration::ZERO), seen("gone", "alone", SILENT_AFTER)];
+        assert_eq!(lab_lines(&roster, &all)[0].trouble.as_deref(), Some("here: damaged"));
+    }
 }

@@ -1,6 +1,6 @@
 //! Revoking keys, and the folder's own record of those that are revoked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -18,6 +18,7 @@ impl AdminFolder {
         let mut named = self.certified_as(what)?;
         let running = directory.last_check_ins().await.into_iter().map(|seen| seen.node);
         named.extend(running.filter(|node| node.name == what));
+        require_one_owner(what, &named, &self.known_revoked()?)?;
         let serials = serials_of(what, &named)?;
         let own = self.endpoint()?.identity().clone();
         ensure!(
@@ -82,6 +83,24 @@ impl AdminFolder {
     fn revoked_file(&self) -> PathBuf {
         self.path.join("revoked.json")
     }
+}
+
+/// Two labs may each have a node of one name. A revocation of that name would shut both out.
+fn require_one_owner(name: &str, named: &[Identity], revoked: &Revoked) -> anyhow::Result<()> {
+    let mut owners: BTreeMap<String, BTreeSet<u64>> = BTreeMap::new();
+    for node in named.iter().filter(|node| node.role != Role::Guest && !revoked.covers(node)) {
+        let owner = match &node.lab {
+            Some((_, lab)) => format!("lab {lab}"),
+            None => node.role.to_string(),
+        };
+        owners.entry(owner).or_default().insert(node.serial);
+    }
+    ensure!(
+        owners.len() < 2,
+        "several nodes are named {name}; revoke the right one by each of its serial numbers: \
+         {owners:?}"
+    );
+    Ok(())
 }
 
 fn serials_of(what: &str, named: &[Identity]) -> anyhow::Result<BTreeSet<u64>> {

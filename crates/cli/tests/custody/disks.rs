@@ -181,6 +181,19 @@ async fn an_empty_mount_point_does_not_let_everybody_in() {
 }
 
 #[tokio::test]
+async fn a_lone_node_that_has_lost_its_policy_does_not_let_everybody_in() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (policy, curator) = (lab.mesh.folder.node(LAB).join("policy.toml"), lab.curator(LAB));
+    curator.deposit(1).await;
+    assert!(curator.command("policy block ada").status().await.unwrap().success());
+
+    lab.reboot(LAB, |_| fs::remove_file(&policy).unwrap());
+    eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+    let log = fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap();
+    assert!(log.contains("policy is missing"), "{log}");
+}
+
+#[tokio::test]
 async fn a_policy_that_is_left_behind_by_a_change_of_its_place_lets_nobody_in() {
     let (mut lab, disk) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
     let (config, curator) = (lab.mesh.folder.config(LAB), lab.curator(LAB));

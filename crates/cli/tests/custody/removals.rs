@@ -12,15 +12,17 @@ use crate::lab::*;
 
 const TOKEN: &str = "ada's token";
 
-async fn admin(lab: &Lab, line: &str) {
+/// Returns what it printed.
+async fn admin(lab: &Lab, line: &str) -> String {
     let run = async || {
         let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
         let output = command.arg("admin").args(line.split(' ')).arg("--mesh").arg(lab.root());
         let output = output.output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
-        if output.status.success() { Ok(()) } else { Err(complaint) }
+        let printed = String::from_utf8_lossy(&output.stdout).trim().to_owned();
+        if output.status.success() { Ok(printed) } else { Err(complaint) }
     };
-    eventually(run).await;
+    eventually(run).await
 }
 
 async fn await_status(lab: &Lab, token: &str, wanted: u16) {
@@ -114,6 +116,25 @@ async fn a_gateway_keeps_to_revocations_that_an_emptied_directory_cannot_take_ba
 
     admin(&lab, "reinstate-lab lab-0000").await;
     lab.await_answer(&[1], |coverage| coverage.covered.contains_key(LAB)).await;
+}
+
+#[tokio::test]
+async fn removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_restore() {
+    let mut lab = Lab::of_nodes(1).await;
+    let add = async |name: &str| admin(&lab, &format!("add-researcher {name}")).await;
+    let [revoked, replaced, kept] = [add("bo").await, add("cy").await, add("di").await];
+    let backup = lab.back_up_directory();
+    empty_directory(&mut lab);
+    for line in ["revoke-researcher bo", "add-researcher cy", "remove-from-group last di"] {
+        admin(&lab, line).await;
+    }
+    await_saved(&lab, GATEWAY, "last").await;
+    await_status(&lab, &kept, 401).await;
+
+    lab.restore_directory(backup);
+    await_status(&lab, &kept, 200).await;
+    await_status(&lab, &revoked, 401).await;
+    await_status(&lab, &replaced, 401).await;
 }
 
 #[tokio::test]

@@ -54,6 +54,16 @@ async fn answers_follow_a_retired_deposit_a_revoked_node_and_a_revoked_lab() {
     assert!(operator.fail("admin revoke-certificate mesh/admin/node.pem").contains("lock you out"));
 }
 
+#[tokio::test]
+async fn a_name_that_two_nodes_bear_is_not_revoked() {
+    let operator = Operator::of_labs(1).await;
+    operator.run("admin certify aggregator lab-0000 --out twin");
+    let refusal = operator.fail("admin revoke-certificate lab-0000");
+    assert!(refusal.contains("several nodes are named lab-0000"), "{refusal}");
+    operator.run("admin revoke-certificate twin/node.pem");
+    operator.run("admin revoke-certificate lab-0000");
+}
+
 /// It is the lab that must hang up, or a stolen leaf could go on searching it.
 #[tokio::test]
 async fn a_lab_hangs_up_on_a_revoked_leaf_and_stays_covered() {

@@ -5,7 +5,7 @@ use tokio::time::Instant;
 use super::{DirectoryClient, GIVE_UP, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
-use crate::{Cursor, DirectoryError, NewLab, NewResearcher, Roster};
+use crate::{Cursor, DirectoryError, Exclusion, NewLab, NewResearcher, Revocation, Roster};
 
 impl DirectoryClient {
     /// Adding a lab again only updates its contact.
@@ -44,6 +44,34 @@ impl DirectoryClient {
 
     pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
         self.amend(Amendment::RevokeResearcher(name.to_owned())).await
+    }
+
+    /// By their hashes, which the directory need not know.
+    pub async fn revoke_tokens(&self, hashes: Vec<[u8; 32]>) -> Result<(), DirectoryError> {
+        self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
+    }
+
+    /// Keeps researchers out of a group, should a backup bring them back into the directory.
+    pub async fn exclude_forgotten(
+        &self,
+        group: &str,
+        researchers: Vec<String>,
+    ) -> Result<(), DirectoryError> {
+        if researchers.is_empty() {
+            return Ok(());
+        }
+        let now = self.cursor().await?.stamp();
+        let exclude = |researcher| {
+            Revocation::Excluded(Exclusion::FromGroup { researcher, group: group.to_owned() }, now)
+        };
+        self.record_revocations(researchers.into_iter().map(exclude).collect()).await
+    }
+
+    async fn record_revocations(&self, all: Vec<Revocation>) -> Result<(), DirectoryError> {
+        for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.administer(Command::RevokeAgain(some.to_vec())).await?;
+        }
+        Ok(())
     }
 
     /// Puts researchers in a group, or takes them out of it.
@@ -87,6 +115,13 @@ impl DirectoryClient {
     pub async fn roster(&self) -> Result<Roster, DirectoryError> {
         match self.call(Request::Roster).await? {
             Reply::Roster(roster) => Ok(roster),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    async fn cursor(&self) -> Result<Cursor, DirectoryError> {
+        match self.call(Request::Cursor).await? {
+            Reply::Cursor(cursor) => Ok(cursor),
             _ => Err(out_of_turn()),
         }
     }

@@ -71,12 +71,13 @@ fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
 
 /// Where a node keeps its policy.
 ///
-/// Beside the certificate, it is on a disk that the node has just read. Elsewhere it may be on one
-/// that is not mounted, and so look like a new node's. And when its place changes, it may be left
-/// behind, or an older copy may lie at the new one. Two marks in `data_dir` tell.
+/// The file may be lost with the node's keys, or lie on a disk that is not mounted, and the node
+/// then looks like a new one. When its place changes, it may be left behind, or an older copy may
+/// lie at the new one. Two marks in `data_dir` tell.
 pub struct PolicyFile {
     path: PathBuf,
-    is_beside_certificate: bool,
+    /// Beside the certificate an absent file is really lost, and only peers can replace it.
+    is_replaced_by_peers: bool,
     /// Holds the path at which the node last had a policy.
     mark: PathBuf,
     /// Holds that policy's version, or an earlier one.
@@ -87,7 +88,7 @@ impl PolicyFile {
     pub fn of(config: &LabConfig, certificate: &Path, data_dir: &Path) -> PolicyFile {
         PolicyFile {
             path: config.policy_path(certificate),
-            is_beside_certificate: config.policy_file.is_none(),
+            is_replaced_by_peers: config.policy_file.is_none() && !config.peers.is_empty(),
             mark: data_dir.join("has-policy"),
             version_mark: data_dir.join("policy-version"),
         }
@@ -98,7 +99,7 @@ impl PolicyFile {
         if self.mark.try_exists()? {
             let has_stayed = self.is_marked();
             ensure!(
-                has_stayed && self.is_beside_certificate || self.path.try_exists()?,
+                has_stayed && self.is_replaced_by_peers || self.path.try_exists()?,
                 "the lab's policy is missing from {}; mount its disk, or bring the file from its \
                  earlier place, a backup or another node of the lab. To start without it, so that \
                  every researcher may search the lab, remove {}",
