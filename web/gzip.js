@@ -24,7 +24,8 @@ export async function* gunzip(blob) {
     if (end === blob.size) return;
     [start, given] = [end, 0];
   }
-  throw new Error(`The gzip data is cut off or damaged: ${failure.message}`);
+  // Chromium begins with the name of the call that failed.
+  throw new Error(`The gzip data is cut off or damaged: ${failure.message.replace(/^Failed to execute .*?: /, "")}`);
 }
 
 async function* unpacked(member) {

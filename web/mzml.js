@@ -34,7 +34,10 @@ export async function* mzmlEntries(chunks) {
   let text = "";
   let count = 0;
   let hasListEnded = false;
+  let hasEnded = false;
   for await (const chunk of withoutAsides(chunks)) {
+    // An index may follow, and only after that comes a packed file's checksum.
+    if (hasEnded) continue;
     text += chunk;
     let end = 0;
     for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
@@ -51,11 +54,11 @@ export async function* mzmlEntries(chunks) {
     text = text.slice(end);
     hasListEnded ||= text.includes("</spectrumList>");
     if (hasListEnded) refuseRemains(text);
-    if (hasListEnded && text.includes("</mzML>")) return;
+    hasEnded = hasListEnded && text.includes("</mzML>");
     // Chromatograms may follow, and need not be kept.
     if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
-  throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+  if (!hasEnded) throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
 }
 
 /** What looks like a tag inside an aside is none. The text of CDATA stays, escaped. */

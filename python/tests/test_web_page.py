@@ -1,6 +1,7 @@
 """The web page, in headless Chromium."""
 
 import base64
+import gzip
 import json
 import random
 import re
@@ -187,6 +188,18 @@ def test_the_page_gives_every_whole_spectrum_before_the_cut_in_a_packed_mzml(pag
         }
     }"""
     assert page.evaluate(read, list(packed)) == [count, True]
+
+
+def test_the_page_reads_past_a_long_index_to_the_checksum(page, tmp_path):
+    text, path = (ODD_FOLDER / "renamed-terms.mzML").read_bytes(), tmp_path / "indexed.mzML.gz"
+    index = base64.b64encode(random.Random(0).randbytes(400_000))
+    packed = bytearray(gzip.compress(text + b"<indexList>" + index + b"</indexList>"))
+    path.write_bytes(packed)
+    assert len(entries_on(page, path)) == len(ODD_FILES["renamed-terms.mzML"])
+    packed[-8] ^= 1
+    path.write_bytes(packed)
+    with pytest.raises(Error, match="damaged"):
+        entries_on(page, path)
 
 
 def test_the_page_reads_mzml_alike_wherever_its_pieces_end(page):
