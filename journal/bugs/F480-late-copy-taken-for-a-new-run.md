@@ -17,8 +17,8 @@ A former name cannot prove a copy: that left new runs for good ([F431](F431-new-
 (`watch/fingerprint.rs`). A spectrum is reduced to the whole masses of its 8 strongest peaks, and their relative heights in 64 steps. That is hashed to 32 bits, and the
 smallest 128 hashes of a file are kept. No spectrum can be recovered from them. Whoever has a spectrum already may be able to confirm it, as the digests confirm a whole file.
 
-- A file is left as withdrawn if it and a withdrawn one share an eighth of the spectra of either.
-- It is a repeat if most of its spectra are in a deposited one. Two libraries are not compared for that, since one may be the other with a few more entries.
+- A file is left as withdrawn if it and a withdrawn one share an eighth of the spectra of either, but for reference spectra ([F571](F571-withdrawal-holds-back-other-files.md)).
+- It is a repeat if a deposited one has as many spectra ([F570](F570-watch-leaves-a-run-that-was-never-deposited.md)), and most are alike. Two libraries are not compared for that, since one may be the other with better peptides.
 
 It was measured on 61 files of real spectra, 32 of them the runs of the test federation, with replicates among them. No two of those 32 had a hash in common in their fingerprints.
 The 16 pairs of files that had one were all exports of the same data, such as mzML, Numpress and MGF, and all overlapped. Each run was also converted:
@@ -30,7 +30,7 @@ The 16 pairs of files that had one were all exports of the same data, such as mz
 | Heights as whole percents | 31 | 1 |
 | Isotopes added to their first peak | 8 | 7 |
 
-The last two rows are [F500](F500-reprocessed-copy-taken-for-a-new-run.md).
+The last two rows are [F500](F500-reprocessed-copy-taken-for-a-new-run.md). Since F570, a copy with every fifth spectrum is no longer a repeat.
 
 ## Tests
 

@@ -5,10 +5,10 @@ Found by the developer who fixed [F480](F480-late-copy-taken-for-a-new-run.md), 
 ## How it shows
 
 A converter changes the heights of the strongest peaks: it centroids profiles, adds isotopes up, or rounds to whole percents. Its copy is deposited, even if the run
-was withdrawn, unless a name or a neighbour with like precursors ties it to the run (`probes/watch_takes_a_reprocessed_copy_for_a_new_run.py`).
+was withdrawn, unless a name or a neighbour ties it to the run (`probes/watch_takes_a_reprocessed_copy_for_a_new_run.py`).
 
 The same holds where the fingerprint has too little to go by: for spectra with under 8 peaks, for an excerpt of about a hundredth of a run, and for a run that left the folder before
-this release saw it. And a whole run is a second deposit if less than half of it was deposited from another file.
+this release saw it. And a copy of a live run is a second deposit if it has more or fewer spectra ([F570](F570-watch-leaves-a-run-that-was-never-deposited.md)).
 
 ## Cause
 

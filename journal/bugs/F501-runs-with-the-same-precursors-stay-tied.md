@@ -1,6 +1,6 @@
 # F501: `lab watch` ties a new run to an old neighbour that has the same precursors
 
-Found by the developer who fixed [F481](F481-runs-without-scan-numbers-stay-tied.md), of which it is the rest. It is open.
+Found by the developer who tried to fix [F481](F481-runs-without-scan-numbers-stay-tied.md). It is open.
 
 ## How it shows
 

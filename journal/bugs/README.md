@@ -12,6 +12,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
+| F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
@@ -235,7 +236,10 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F515 | [As a cut healed, `complete` answers had hits of a suspended lab and of a retired deposit](F515-expired-view-is-complete.md) |
 | F516 | [A gateway that woke from a pause answered a revoked token](F516-woken-gateway-obeys-a-revoked-token.md) |
 | F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
-| F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
+| F570 | [`lab watch` left a file as a repeat although the lab had none of its identified spectra](F570-watch-leaves-a-run-that-was-never-deposited.md) |
+| F571 | [One withdrawal held back every library that had the same reference spectra](F571-withdrawal-holds-back-other-files.md) |
+| F574 | [The web page searched a damaged mzML.gz without a word](F574-page-takes-a-damaged-packed-mzml.md) |
+| F585 | [A copy without scan numbers revived a withdrawn run, although it had lain beside it](F585-sorted-copy-revives-a-run.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |
 | F483 | [A table of two unnamed runs passed with `--skip-invalid`](F483-two-unnamed-runs-pass-as-one.md) |
 | F531 | [A decoy was deposited if its protein had a comma, as all of MS-GF+'s have](F531-decoys-with-a-comma-are-deposited.md) |

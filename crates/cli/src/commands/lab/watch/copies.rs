@@ -101,10 +101,7 @@ impl Signs {
     /// The same peaks prove one run. Other peaks do not prove two, since a converter may have
     /// computed them anew, as from profiles.
     fn show_another_run_than(&self, other: &Self) -> bool {
-        if self.peaks.is_empty() || other.peaks.is_empty() {
-            return self.precursors.contradict(&other.precursors);
-        }
-        !self.peaks.overlaps(&other.peaks) && !self.precursors.resemble(&other.precursors)
+        !self.peaks.overlaps(&other.peaks) && self.precursors.contradict(&other.precursors)
     }
 }
 
@@ -173,9 +170,10 @@ mod tests {
     }
 
     #[test]
-    fn other_peaks_and_precursors_show_another_run_without_scan_numbers() {
+    fn a_copy_without_scan_numbers_stays_its_run_whatever_else_has_changed() {
         let is_other = |headers| signs(7, FIRST).show_another_run_than(&signs(8, headers));
-        assert!(is_other(["PEPMASS=450", "PEPMASS=550"]));
         assert!(!is_other(["PEPMASS=400", "PEPMASS=500"]), "its peaks were computed anew");
+        assert!(!is_other(["PEPMASS=500.0015", "PEPMASS=400.0012"]), "and calibrated");
+        assert!(!is_other(["PEPMASS=499.5", "PEPMASS=399.5"]), "and moved to another isotope");
     }
 }

@@ -22,10 +22,14 @@ const MASS_SPACING: f64 = 1.0005;
 const HEIGHT_STEPS: f64 = 64.0;
 const MOST_HASHES: usize = 128;
 
-/// The hashes are in ascending order. The state's file has them, so what they stand for must not
-/// change.
+/// The state's file has it, so what it stands for must not change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Fingerprint(Vec<u32>);
+pub struct Fingerprint {
+    /// How many of the file's spectra have any peaks.
+    spectra: usize,
+    /// In ascending order.
+    hashes: Vec<u32>,
+}
 
 impl Fingerprint {
     pub fn of(path: &Path) -> anyhow::Result<Self> {
@@ -33,17 +37,18 @@ impl Fingerprint {
     }
 
     pub fn add(&mut self, spectrum: &Spectrum) {
+        self.spectra += usize::from(!spectrum.mz.is_empty());
         if let Some(hash) = hash_of(spectrum)
-            && let Err(place) = self.0.binary_search(&hash)
+            && let Err(place) = self.hashes.binary_search(&hash)
         {
-            self.0.insert(place, hash);
-            self.0.truncate(MOST_HASHES);
+            self.hashes.insert(place, hash);
+            self.hashes.truncate(MOST_HASHES);
         }
     }
 
     /// An empty one shows nothing either way.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.hashes.is_empty()
     }
 
     /// Whether an eighth of either file's spectra are in the other. Coarse rounding leaves a
@@ -53,17 +58,31 @@ impl Fingerprint {
         shared > 0 && 8 * shared >= ours.min(theirs)
     }
 
-    pub fn is_mostly_in(&self, other: &Self) -> bool {
+    /// Whether they are the same spectra. A hash that one lacks may be of a spectrum that was
+    /// rounded, or of a new one. Only the count tells a conversion from a part or a merged file.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        self.spectra == other.spectra && self.is_mostly_in(other)
+    }
+
+    /// Whether they have only the lesser part of each in common, and all of that is in `published`.
+    pub fn shares_only_standards_with(&self, other: &Self, published: &[&Self]) -> bool {
+        let mut shared = self.hashes.iter().filter(|hash| other.hashes.contains(hash));
+        !self.is_mostly_in(other)
+            && !other.is_mostly_in(self)
+            && shared.all(|hash| published.iter().any(|it| it.hashes.contains(hash)))
+    }
+
+    fn is_mostly_in(&self, other: &Self) -> bool {
         let (ours, _, shared) = self.count_with(other);
         2 * shared > ours
     }
 
     /// How many hashes each has, and how many both, in the range where neither has dropped any.
     fn count_with(&self, other: &Self) -> (usize, usize, usize) {
-        let limit = |it: &Self| it.0.get(MOST_HASHES - 1).copied().unwrap_or(u32::MAX);
+        let limit = |it: &Self| it.hashes.get(MOST_HASHES - 1).copied().unwrap_or(u32::MAX);
         let limit = limit(self).min(limit(other));
         let [ours, theirs] =
-            [self, other].map(|it| &it.0[..it.0.partition_point(|&hash| hash <= limit)]);
+            [self, other].map(|it| &it.hashes[..it.hashes.partition_point(|&hash| hash <= limit)]);
         let shared = ours.iter().filter(|hash| theirs.binary_search(hash).is_ok());
         (ours.len(), theirs.len(), shared.count())
     }
@@ -112,7 +131,7 @@ fn strongest_peaks(spectrum: &Spectrum) -> Vec<(f64, f64)> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::ops::Range;
 
     use super::*;
@@ -124,7 +143,7 @@ mod tests {
     }
 
     /// Each injection has the same peptides, and heights that differ by up to a tenth.
-    fn injection(number: u32, peptides: Range<u32>) -> impl Iterator<Item = Spectrum> {
+    pub fn injection(number: u32, peptides: Range<u32>) -> impl Iterator<Item = Spectrum> {
         peptides.map(move |peptide| {
             let mz = |peak| 100.0 + 30.0 * f64::from(peak) + 20.0 * chance([0, peptide, peak]);
             let height = |peak| {
@@ -147,7 +166,7 @@ mod tests {
     #[test]
     fn it_outlasts_a_conversion() {
         let run = Fingerprint::from_iter(injection(0, 0..1000));
-        assert_eq!(run.0.len(), MOST_HASHES);
+        assert_eq!(run.hashes.len(), MOST_HASHES);
         let rounded = converted(|mz, it| vec![((mz * 100.0).round() / 100.0, (it / 1e3).round())]);
         let calibrated = converted(|mz, height| vec![(mz * 1.00001, height)]);
         let filtered = converted(|mz, it| Vec::from_iter((it > 1e5).then_some((mz, it))));

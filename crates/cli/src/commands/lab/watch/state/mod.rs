@@ -60,13 +60,15 @@ pub struct State {
     path: PathBuf,
     contents: RunDigests,
     has_unsaved_notes: bool,
+    /// The deposits that the lab served when it was last asked.
+    live: BTreeSet<Digest>,
 }
 
 impl State {
     /// Fails at once if the file cannot be written.
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
         let contents = RunDigests { version: VERSION, ..RunDigests::default() };
-        let mut state = Self { path, contents, has_unsaved_notes: false };
+        let mut state = Self { path, contents, has_unsaved_notes: false, live: BTreeSet::new() };
         state.save()?;
         Ok(state)
     }
@@ -82,9 +84,19 @@ impl State {
         self.deposits_of(run).iter().any(|sent| *sent != deposit)
     }
 
-    /// Whether any deposit of the run is known to be withdrawn.
+    /// Whether any deposit of the run is known to be withdrawn. Reference spectra tie it to none
+    /// while a live library has them too, since it would bring nothing back.
     pub fn is_withdrawn(&self, run: &Source) -> bool {
-        self.deposits_of(run).iter().any(|sent| self.contents.withdrawn.contains(*sent))
+        let RunDigests { sources, fingerprints, withdrawn, .. } = &self.contents;
+        let live = self.live.difference(withdrawn).filter_map(|it| sources.get(it)).flatten();
+        // Of a run, only the identified spectra are published.
+        let libraries = live.filter(|it| it.table.is_none());
+        let published =
+            Vec::from_iter(libraries.filter_map(|it| fingerprints.get(&it.spectra.content)));
+        let tied = self.deposits_tied_to(run, |ours, theirs| {
+            ours.overlaps(theirs) && !ours.shares_only_standards_with(theirs, &published)
+        });
+        tied.iter().any(|sent| withdrawn.contains(*sent))
     }
 
     /// Whether any deposit of the run is known to have been saved.
@@ -194,6 +206,8 @@ impl State {
                 self.note_saved(&list.lab, &record.digest);
             }
         }
+        let live = list.deposits.iter().filter(|record| !record.retired);
+        self.live = live.map(|record| record.digest.clone()).collect();
         let withdrawn = list.deposits.iter().filter(|record| record.withdrawn);
         self.contents.withdrawn.extend(withdrawn.map(|record| record.digest.clone()));
         self.save()
@@ -202,10 +216,18 @@ impl State {
     /// All that may be of this run: what was sent of any of its files or under any name that they
     /// have had, and of any file that has had its present name or shares spectra with them.
     fn deposits_of(&self, run: &Source) -> BTreeSet<&Digest> {
+        self.deposits_tied_to(run, Fingerprint::overlaps)
+    }
+
+    fn deposits_tied_to(
+        &self,
+        run: &Source,
+        are_alike: impl Fn(&Fingerprint, &Fingerprint) -> bool,
+    ) -> BTreeSet<&Digest> {
         let files = self.files_of(&run.spectra.content);
         let mut digests = Vec::from_iter(run.identity());
         for ours in files.iter().filter_map(|file| self.contents.fingerprints.get(*file)) {
-            let alike = self.contents.fingerprints.iter().filter(|(_, it)| ours.overlaps(it));
+            let alike = self.contents.fingerprints.iter().filter(|(_, it)| are_alike(ours, it));
             digests.extend(alike.flat_map(|(file, _)| self.files_of(file)));
         }
         for seen in self.sightings() {
@@ -239,14 +261,14 @@ impl State {
             || (had_its_name && ours().any(|seen| seen.has_table_of(earlier)))
     }
 
-    /// Two libraries are not compared, since one may well be the other with a few more entries.
+    /// Two libraries are not compared, since one may well be the other with better peptides.
     fn has_spectra_of(&self, run: &Source, earlier: &Source) -> bool {
         let [ours, theirs] = [run, earlier].map(|it| &it.spectra.content);
         let fingerprints = &self.contents.fingerprints;
         let both = fingerprints.get(ours).zip(fingerprints.get(theirs));
         ours != theirs
             && (run.table.is_some() || earlier.table.is_some())
-            && both.is_some_and(|(ours, theirs)| ours.is_mostly_in(theirs))
+            && both.is_some_and(|(ours, theirs)| ours.is_copy_of(theirs))
     }
 
     /// Version 1 noted only the run's name and its bytes, but the lab knows the file's whole name.

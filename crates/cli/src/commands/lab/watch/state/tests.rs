@@ -1,5 +1,8 @@
+use std::ops::Range;
+
 use api::DepositRecord;
 
+use super::super::fingerprint::tests::injection;
 use super::super::source::tests::source;
 use super::*;
 
@@ -93,4 +96,51 @@ fn the_labs_name_for_a_deposit_of_version_1_tells_a_copy_from_a_changed_file() {
     assert!(repeats("x.mzML", "x.mgf=converted") && repeats("x.mzML", "x.mzML.gz=peaks"));
     assert!(repeats("x.mzML.gz", "x.mzML=unzipped"));
     assert!(!repeats("x.mzML", "x.mzML=longer") && !repeats("x.mzML", "y.mgf=other"));
+}
+
+/// Notes that the files have these spectra and were sent as `deposit`.
+fn send(state: &mut State, deposit: &str, files: &str, parts: [Range<u32>; 2]) -> Source {
+    let run = source(files);
+    state.note_fingerprint(&run, &parts.into_iter().flat_map(|it| injection(0, it)).collect());
+    state.note_sending(&run, &deposit.into()).unwrap();
+    run
+}
+
+#[test]
+fn neither_a_part_of_a_file_nor_a_merged_file_is_its_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    let first = send(&mut state, "1", "a.mgf=a a.tsv=a", [0..50, 50..100]);
+    let mut is_copy = |files, parts| {
+        let run = send(&mut state, files, files, parts);
+        state.is_copy(&run, &first)
+    };
+    assert!(is_copy("copy.mzML=copy copy.tsv=copy", [50..100, 0..50]));
+    assert!(!is_copy("part.mzML=part part.tsv=part", [0..0, 50..100]));
+    assert!(!is_copy("merged.mgf=merged merged.tsv=merged", [0..100, 200..202]));
+    assert!(!is_copy("library.msp=library", [0..60, 200..220]));
+}
+
+#[test]
+fn spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    send(&mut state, "gone", "gone.msp=gone", [0..11, 100..150]);
+    send(&mut state, "library", "library.msp=library", [0..11, 200..290]);
+    send(&mut state, "run", "run.mgf=run run.tsv=rows", [0..11, 300..390]);
+    let new = send(&mut state, "new", "new.msp=new", [0..11, 400..490]);
+    let mixed = send(&mut state, "mixed", "mixed.msp=mixed", [0..11, 149..190]);
+    let excerpt = send(&mut state, "excerpt", "excerpt.msp=excerpt", [0..11, 0..0]);
+    let mut are_withdrawn = |live: &str| {
+        let record = |digest: &str, withdrawn| DepositRecord {
+            digest: digest.into(),
+            withdrawn,
+            ..Default::default()
+        };
+        let deposits = vec![record("gone", true), record(live, false)];
+        state.note_withdrawals(&DepositList { deposits, ..Default::default() }).unwrap();
+        [&new, &mixed, &excerpt].map(|it| state.is_withdrawn(it))
+    };
+    assert_eq!(are_withdrawn("library"), [false, true, true]);
+    assert_eq!(are_withdrawn("run"), [true; 3], "its table may leave them out");
 }
