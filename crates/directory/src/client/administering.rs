@@ -119,13 +119,6 @@ impl DirectoryClient {
         }
     }
 
-    async fn cursor(&self) -> Result<Cursor, DirectoryError> {
-        match self.call(Request::Cursor).await? {
-            Reply::Cursor(cursor) => Ok(cursor),
-            _ => Err(out_of_turn()),
-        }
-    }
-
     async fn administer(&self, command: Command) -> Result<(), DirectoryError> {
         self.call(Request::Administer(command)).await.map(drop)
     }
