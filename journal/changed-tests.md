@@ -95,7 +95,7 @@ These were checked last, by reading. None of them was run:
 | `probes/run --check` | One more condition | Stricter |
 | `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name` (F461) | It waits for the lab's refusal of `qc.mgf` before it stops `lab watch` | As strict for F461: the files and the assertion are the same. **But the old one was not wrong.** It failed 18 of 48 times under load because it cut that upload short, and the run was then left for good, which was the bug F530. That is fixed, and `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` stages that case every time, with the new name too. With the fix, the old test passed 24 of 24 times under load |
 | The tests of `watch/state.rs` (F480) | They moved to `watch/state/tests.rs` | The same. Compared without their blanks, all four differ only in one line break, and a fifth is new |
-| `probes/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | **Not yet checked by another.** Its load, times and verdict are unchanged. It failed in three runs of three at 8bd944f, and passed in five of five with the fix |
+| `probes/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | The old one was wrong: in six runs it measured from 22 to 46 batches a second for the same labs, and once gave no verdict. The new one is as strict, and measured 24 to 26. Its overload, times and verdict are unchanged, and the rule that it tests is the gateway's, for which the second leaf does not matter. Run again, it failed in three runs of three at 8bd944f, and passed in three of three with the fix |
 | `other_peaks_and_precursors_show_another_run_without_scan_numbers`, `the_same_scans_or_values_or_order_are_each_a_sign_of_one_run` (F585) | They tested the fix of F481, and went when it was undone | The first required what revived a withdrawn run. Its other assertion is kept in F585's test. F481's probe is unchanged, and is expected to fail again. Only their author has judged this |
 
 These changed with the second fix of F450, and only their author has judged them:
