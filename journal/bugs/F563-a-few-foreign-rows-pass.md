@@ -6,6 +6,7 @@ Found by the developer who fixed [F483](F483-two-unnamed-runs-pass-as-one.md), o
 
 A table mixes in rows of another run, and names its runs nowhere. A foreign row whose precursor agrees by chance with the spectrum of its number, about one in a thousand, is saved on that spectrum.
 The table is refused if three foreign rows lie over 100 m/z from their spectra. It is not if it has only a handful of such rows, or if both runs keep to the same 100 m/z.
+Nor is it if the file merges runs, and one of them lacks each of those scans ([F572](F572-own-table-of-a-merged-file-is-refused.md)).
 The rows that do not fit are listed as problems, so the deposit needs `--skip-invalid` if there are any.
 
 If a table has no precursors, no charges and only peptides of unknown mass, every foreign row fits. `deposit` then warns that their masses were not checked.

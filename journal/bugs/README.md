@@ -248,6 +248,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F537 | [Where q-values were estimated, a merged MGF lost all but one spectrum of each scan number](F537-estimate-drops-spectra-of-one-scan-number.md) |
 | F564 | [The Rev protein of HIV was taken for a decoy](F564-rev-protein-taken-for-a-decoy.md) |
 | F565 | [Peptides of unknown mass let another run's table pass](F565-unknown-masses-vouch-for-a-foreign-table.md) |
+| F566 | [Runs in three more forms of title were taken for one](F566-three-more-forms-of-titled-runs.md) |
+| F572 | [A merged MGF's own table was refused if three of its spectra were absent](F572-own-table-of-a-merged-file-is-refused.md) |
+| F573 | [One run that a table's titles wrote in two forms was taken for two](F573-one-run-in-two-forms-of-title.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F541 | [`up` erased a lab whose folder of keys was gone](F541-up-erases-a-lab-whose-keys-are-gone.md) |

@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::slice;
 
+use super::merged_scans::MergedScans;
 use super::numbered_names::NameSurvey;
 use super::reference::Reference;
 use super::table::Match;
@@ -59,6 +60,8 @@ struct SpectrumAgreement {
     plausible: bool,
     /// Both titles start with the same run, as in `run7.17.17.2`.
     run: bool,
+    /// The same, though perhaps in two forms, such as `run7` and `run7.raw`.
+    run_in_any_form: bool,
     scan: bool,
     ordinal: bool,
     position: bool,
@@ -88,6 +91,7 @@ pub(super) fn locate(
     }
     let mut runs = TitledRuns::of(rows, book);
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
+    let mut merged = MergedScans::default();
     let mut scans_mislead = false;
     let mut doubted_scans = HashSet::new();
     // For each row, whether its number as a doubtful scan and as a place would not mean the same spectrum.
@@ -99,6 +103,9 @@ pub(super) fn locate(
             Some(guess) => guess(record.title.as_deref()?),
             None => survey.scan(name?),
         });
+        if let Some(scan) = scan.filter(|&scan| places.contains_key(&Reference::Scan(scan))) {
+            merged.add(scan, record.precursor_mz);
+        }
         let doubtful = name.filter(|_| scan.is_none() && book.guess_scan.is_none());
         if let Some(name) = doubtful
             && let Some((&doubted, naming)) = places.get_key_value(&Reference::Scan(name.scan))
@@ -126,7 +133,8 @@ pub(super) fn locate(
                 };
                 contradictions[place] = contradictions[place].max(Some(contradiction));
             }
-            let Some(fit) = fit else { continue };
+            let Some(mut fit) = fit else { continue };
+            fit.run_in_any_form = runs.is_same_run(&rows[place], record.title.as_deref());
             is_torn[place] |= fit.ordinal && may_be_other_scan;
             scans_mislead |=
                 fit.title && fit.plausible && has_other_scan(&rows[place], &record, scan);
@@ -144,9 +152,15 @@ pub(super) fn locate(
         let (needs_own_run, is_torn) = (runs.needs_own_run(row), is_torn[place]);
         let is_unchosen = runs.is_of_unchosen_run(row);
         if let Some(by) = &mut contradictions[place] {
-            by.is_explained |= is_unchosen || (!by.has_title && (needs_own_run || scans_mislead));
+            let may_be_absent =
+                row.references.iter().filter_map(Reference::scan).any(|it| merged.has_gap_at(it));
+            by.is_explained |=
+                is_unchosen || (!by.has_title && (needs_own_run || scans_mislead || may_be_absent));
         }
-        found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !fit.title && !fit.run));
+        let is_own_run = |fit: &SpectrumAgreement| {
+            fit.title || fit.run || (fit.run_in_any_form && !runs.file_has_run_of(row))
+        };
+        found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !is_own_run(fit)));
         found.take_if(|_| is_unchosen);
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
@@ -246,6 +260,7 @@ fn fit(
         title,
         plausible: is_near,
         run: run.is_some() && run == titled_run(row, book),
+        run_in_any_form: false,
         scan,
         ordinal,
         position,

@@ -4,6 +4,7 @@ mod columns;
 mod confidence;
 mod foreign;
 mod locate;
+mod merged_scans;
 mod mzidentml;
 mod numbered_names;
 mod pepxml;

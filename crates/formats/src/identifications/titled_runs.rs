@@ -1,6 +1,7 @@
 //! The runs that are named only in titles, and which of them a file is.
 
-use std::collections::{BTreeSet, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use super::reference::{PercolatorId, Reference, SCAN_LABELS};
@@ -16,7 +17,7 @@ pub(super) fn run_in<'a>(title: &'a str, book: &Rulebook) -> Option<&'a str> {
     let word_ends = title.match_indices(' ').map(|(end, _)| end).chain([title.len()]);
     let mut dotted = word_ends.map(|end| before_dotted_scan(&title[..end]));
     match book.tells_titled_runs_apart {
-        true => dotted.take(MAX_WORDS).flatten().next().or_else(|| before_labelled_scan(title)),
+        true => dotted.take(MAX_WORDS).flatten().next().or_else(|| beside_labelled_scan(title)),
         false => dotted.next()?,
     }
 }
@@ -28,13 +29,23 @@ fn before_dotted_scan(name: &str) -> Option<&str> {
 }
 
 /// The other keys of a native id, such as `controllerType=0`, are no part of the run.
-fn before_labelled_scan(title: &str) -> Option<&str> {
-    let before = SCAN_LABELS.iter().find_map(|label| title.split_once(label))?.0;
+fn beside_labelled_scan(title: &str) -> Option<&str> {
+    let (before, after) = SCAN_LABELS.iter().find_map(|label| title.split_once(label))?;
+    if let Some(quoted) = before.strip_prefix("File:\"") {
+        return quoted.split('"').next().filter(|run| !run.is_empty());
+    }
+    let before = before.strip_prefix("mzspec=").unwrap_or(before);
     let before = match before.split_once('=') {
         Some((to_first_key, _)) => to_first_key.trim_end_matches(char::is_alphabetic),
         None => before,
     };
-    Some(before.trim_end_matches([' ', '.', ',', ':', ';', '_', '"'])).filter(|run| !run.is_empty())
+    let before = before.trim_end_matches([' ', '.', ',', ':', ';', '_', '"']);
+    // OpenMS has the m/z and the time there, and the run at the end: `500.2_61.5_scan=17_run7`.
+    let is_mz_and_time = before.split_once('_').is_some_and(|(mz, time)| {
+        mz.contains('.') && mz.parse::<f64>().is_ok() && time.parse::<f64>().is_ok()
+    });
+    let at_end = after.trim_start_matches(|it: char| it.is_ascii_digit()).strip_prefix('_');
+    Some(at_end.filter(|_| is_mz_and_time).unwrap_or(before)).filter(|run| !run.is_empty())
 }
 
 pub(super) fn titled_run<'a>(row: &'a Match, book: &Rulebook) -> Option<&'a str> {
@@ -56,10 +67,29 @@ fn as_path(run: &str) -> String {
     }
 }
 
+/// The path of each of `runs`. `run`, `run.raw` and `PXD1/run` are one run and get the longest,
+/// unless another of that name has other folders.
+fn paths_of(runs: HashSet<&str>) -> HashMap<&str, String> {
+    let mut by_stem = HashMap::<String, Vec<(&str, String)>>::new();
+    for run in runs {
+        let path = as_path(run);
+        by_stem.entry(stem_of(&path).to_owned()).or_default().push((run, path));
+    }
+    for namesakes in by_stem.values_mut() {
+        namesakes.sort_by_key(|(_, path)| Reverse(path.len()));
+        let longest = namesakes[0].1.clone();
+        if namesakes.iter().all(|(_, path)| Path::new(&longest).ends_with(path)) {
+            namesakes.iter_mut().for_each(|(_, path)| path.clone_from(&longest));
+        }
+    }
+    by_stem.into_values().flatten().collect()
+}
+
 /// Compares the runs in a table's titles with those in a file's.
 pub(super) struct TitledRuns<'a> {
     book: &'a Rulebook,
-    in_table: HashSet<&'a str>,
+    /// As the titles write them, each with its path.
+    in_table: HashMap<&'a str, String>,
     in_both: HashSet<&'a str>,
     /// At most two, which is enough to tell whether the file is a single run.
     in_file: BTreeSet<String>,
@@ -69,13 +99,13 @@ pub(super) struct TitledRuns<'a> {
 
 impl<'a> TitledRuns<'a> {
     pub fn of(rows: &'a [Match], book: &'a Rulebook) -> Self {
-        let in_table = rows.iter().filter_map(|row| titled_run(row, book)).collect();
+        let in_table = paths_of(rows.iter().filter_map(|row| titled_run(row, book)).collect());
         Self { book, in_table, in_both: HashSet::new(), in_file: BTreeSet::new(), chosen: None }
     }
 
     pub fn add_title_of_file(&mut self, title: &str) {
         let Some(run) = run_in(title, self.book) else { return };
-        self.in_both.extend(self.in_table.get(run).copied());
+        self.in_both.extend(self.in_table.get_key_value(run).map(|(run, _)| *run));
         if self.in_file.len() < 2 && !self.in_file.contains(run) {
             self.in_file.insert(run.to_owned());
         }
@@ -87,7 +117,7 @@ impl<'a> TitledRuns<'a> {
         if !self.book.tells_titled_runs_apart || !self.in_both.is_empty() {
             return Ok(());
         }
-        let runs = BTreeSet::from_iter(self.in_table.iter().map(|run| as_path(run)));
+        let runs = BTreeSet::from_iter(self.in_table.values().cloned());
         let only_run = self.in_file.first().filter(|_| self.in_file.len() == 1);
         let mut names =
             [run_path(&file.to_string_lossy())].into_iter().chain(only_run.map(|run| as_path(run)));
@@ -106,8 +136,20 @@ impl<'a> TitledRuns<'a> {
         })
     }
 
+    /// Whether the table writes the run of this title in the row's way too.
+    pub fn is_same_run(&self, row: &Match, title: Option<&str>) -> bool {
+        let ours = titled_run(row, self.book).and_then(|run| self.in_table.get(run));
+        let theirs = || self.in_table.get(run_in(title?, self.book)?);
+        self.book.tells_titled_runs_apart && ours.is_some() && ours == theirs()
+    }
+
+    /// Whether the file has the row's run, written just so. Its namesakes are then other runs.
+    pub fn file_has_run_of(&self, row: &Match) -> bool {
+        titled_run(row, self.book).is_some_and(|run| self.in_both.contains(run))
+    }
+
     pub fn is_of_unchosen_run(&self, row: &Match) -> bool {
         let Some(chosen) = &self.chosen else { return false };
-        titled_run(row, self.book).is_some_and(|run| as_path(run) != *chosen)
+        titled_run(row, self.book).is_some_and(|run| self.in_table.get(run) != Some(chosen))
     }
 }

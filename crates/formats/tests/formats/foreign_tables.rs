@@ -127,3 +127,25 @@ fn peptides_of_unknown_mass_vouch_for_a_table_only_if_they_lack_the_same_mass() 
     assert!(!is_refused(|_| 900.0, "mz"));
     assert!(!is_refused(|scan| 300.0 + 28.5107 * scan as f64, "remark"));
 }
+
+#[test]
+fn a_spectrum_that_a_merged_file_lacks_is_no_sign_of_another_run() {
+    // The file has ten scans of one run, and the first five of another, whose precursor is `second`.
+    let is_refused = |second: f64, further_rows: [u32; 3]| {
+        let spectra = || (1..=10).map(|scan| (scan, 500.0)).chain((1..=5).map(|it| (it, second)));
+        let run = String::from_iter(spectra().map(|(scan, mz)| {
+            format!("BEGIN IONS\nSCANS={scan}\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
+        }));
+        let rows = spectra().chain(further_rows.map(|scan| (scan, 1200.0)));
+        let rows = String::from_iter(rows.map(|(scan, mz)| format!("{scan}\tPEPK\t{mz}\n")));
+        let table = format!("scan\tpeptide\tmz\n{rows}");
+        let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+        let mut items =
+            table.annotate(Cursor::new(run), "run.mgf").unwrap().with_rules(crate::any_mass());
+        assert_eq!(items.by_ref().flatten().count(), 15);
+        items.check_table_is_of_run().is_err()
+    };
+    assert!(!is_refused(800.0, [6, 7, 8]));
+    assert!(is_refused(800.0, [1, 2, 3]), "both runs have these scans");
+    assert!(is_refused(510.0, [6, 7, 8]), "it is one run with chimeric spectra");
+}

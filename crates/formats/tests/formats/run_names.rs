@@ -8,7 +8,7 @@ use std::path::Path;
 use spectra::ReadingRules::{self, Corrected, Original};
 use spectramesh_formats::Identifications;
 
-use crate::{any_mass, as_entry};
+use crate::{any_mass, as_entry, merged_runs};
 
 /// The peptides that the table gives a run whose only spectrum is scan 5, or why it is refused.
 fn peptides(table: impl AsRef<[u8]>, run_name: impl AsRef<Path>, rules: ReadingRules) -> String {
@@ -170,4 +170,40 @@ fn an_id_of_percolators_names_its_run_in_a_column_of_titles_too() {
     let table =
         format!("title\tpeptide\n{}", String::from_iter(rows("a", "AAK").chain(rows("b", "EEK"))));
     assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(&table, run, Corrected)), ["AAK", "EEK"]);
+}
+
+#[test]
+fn a_run_may_be_quoted_or_follow_the_scan() {
+    for form in [
+        "mzspec=R.raw: controllerType=0 controllerNumber=1 scan=#",
+        "500.0_#.5_controllerType=0 controllerNumber=1 scan=#_R",
+        r#"File:"R.raw", NativeID:"scan=#""#,
+    ] {
+        for (in_file, path) in [(form, "x.mgf"), ("R.#.#.2", "x.mgf"), ("scan=#", "a.mgf")] {
+            let found = |other, rules| two_runs([in_file, form], ["a", other], path, rules);
+            assert_eq!(found("b", Corrected), "AAK", "{form} for {in_file}");
+            assert_eq!(found("a", Corrected), "AAKEEK", "{form} for {in_file}");
+            assert_eq!(found("b", Original), "AAKEEK", "{form} for {in_file}");
+        }
+    }
+}
+
+#[test]
+fn one_run_may_be_written_in_two_forms() {
+    let found = |titles: &[&str], rows: &str| {
+        let run = merged_runs::mgf(&Vec::from_iter(titles.iter().map(|title| (*title, 500.0))));
+        merged_runs::annotate(&format!("title\tpeptide\na.101.101.2\tAAK\n{rows}"), &run, "a.mgf")
+    };
+    for other_form in ["a.raw scan=102\tEEK\n", "mzspec:PXD000001:a:scan:102\tEEK\n"] {
+        assert_eq!(found(&["scan=101", "scan=102"], other_form), "0 AAK, 1 EEK");
+        let merged = ["a.101.101.2", "b.102.102.2", "a.102.102.2"];
+        assert_eq!(found(&merged, other_form), "0 AAK, 2 EEK");
+        assert!(found(&merged[..2], other_form).contains("has no spectrum"));
+    }
+
+    // They are two runs if the file has both forms, or if the table has them in two folders.
+    let titles = ["a.101.101.2", "a.102.102.2", "p1/a.103.103.2"];
+    assert!(found(&titles, "p1/a.102.102.2\tEEK\n").contains("has no spectrum"));
+    let two_folders = "p1/a.102.102.2\tEEK\np2/a.102.102.2\tEEK\n";
+    assert!(!found(&titles[..2], two_folders).contains("1 EEK"));
 }
