@@ -200,6 +200,7 @@ mod tests {
             node: Identity::lab(node, LabId(0), "hill"),
             report: NodeStatus { problem: Some(problem.into()), ..NodeStatus::default() },
             age,
+            heard: Default::default(),
         };
         let hill = LabSummary {
             id: LabId(0),
