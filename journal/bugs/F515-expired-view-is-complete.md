@@ -17,7 +17,7 @@ departures, suspensions, the administrator's retirements, revocations and change
 For an expired view, a gateway asks a stricter question (`Question` in `gateway/freshness.rs`). A replica agrees only if it knows of no lab and no removal or reinstatement beyond the view, and has none waiting in its log.
 The labs vouch for the rest. So such an answer is `complete` only if its members and removals are those that a read would have given. A view that has only some pages of a read is not asked about.
 
-A view under 8 s old keeps the weaker question. A removal has 10 s to come into force, and must not make answers `partial` during an election.
+A view under 8 s old kept the weaker question, which was [F581](F581-thawed-gateway-hides-a-suspension.md).
 
 ## Tests
 

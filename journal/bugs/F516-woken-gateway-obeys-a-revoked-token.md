@@ -14,6 +14,7 @@ A request for peaks did not wait for a read at all.
 ## Fix
 
 The token is checked once more when the answer is ready (`while_allowed` in `gateway/caller.rs`). A request for peaks first waits for a read if the view has expired.
+That did not hold for a busy gateway, which was [F580](F580-busy-gateway-wakes.md).
 
 ## Tests
 

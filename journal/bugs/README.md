@@ -235,6 +235,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
 | F515 | [As a cut healed, `complete` answers had hits of a suspended lab and of a retired deposit](F515-expired-view-is-complete.md) |
 | F516 | [A gateway that woke from a pause answered a revoked token](F516-woken-gateway-obeys-a-revoked-token.md) |
+| F581 | [A thawed gateway gave `complete` answers with hits of a suspended lab](F581-thawed-gateway-hides-a-suspension.md) |
+| F580 | [A gateway that was paused at work obeyed a revoked token as it woke](F580-busy-gateway-wakes.md) |
+| F523 | [A gateway that was cut off from the directory showed the peaks of a withdrawn deposit](F523-withdrawn-peaks-are-shown.md) |
 | F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
 | F570 | [`lab watch` left a file as a repeat although the lab had none of its identified spectra](F570-watch-leaves-a-run-that-was-never-deposited.md) |
 | F571 | [One withdrawal held back every library that had the same reference spectra](F571-withdrawal-holds-back-other-files.md) |

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::deadline::{Deadline, refuse_after, too_late};
 use super::fair_share::Claim;
 use super::resource_shares::{self, out_of_memory};
-use super::{Gateway, request_body};
+use super::{Gateway, request_body, waking};
 
 const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
@@ -58,7 +58,11 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
     };
     let check_token = || authenticate(gateway, &head.headers).map(drop);
     let answering = taken_back.run_until_cancelled(answer(caller, body));
-    while_allowed(check_token, answering).await?.ok_or_else(resource_shares::taken_back)?
+    let response =
+        while_allowed(check_token, answering).await?.ok_or_else(resource_shares::taken_back)??;
+    waking::refuse_if_so(&gateway.directory_cache.read())?;
+    // The read that ended the waking may have come just now.
+    check_token().map(|()| response)
 }
 
 /// A body may take a minute to come, and so may a search. The last check follows the work, since the

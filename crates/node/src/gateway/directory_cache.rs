@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use super::Gateway;
 use super::directory_reads::{POLL, Read, Reader};
+use super::waking::Grace;
 
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
 const FRESH_FOR: Duration = Duration::from_secs(8);
@@ -31,12 +32,13 @@ pub struct DirectoryCache {
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
     as_of: Option<DualClockInstant>,
-    /// The labs that the directory has named, up to the view's last page.
+    /// The labs that the directory has named, up to the last read that is wholly in the view.
     pub census: Census,
-    /// That page was not a read's last, so the view may lack changes from before the census.
+    /// The view has some pages of a later read.
     pub is_mid_read: bool,
     /// Since when a majority of the replicas has agreed with that each time that it was asked.
     pub agreed_since: Option<Instant>,
+    pub grace: Grace,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
@@ -61,6 +63,20 @@ impl DirectoryCache {
     /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
         self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
+    }
+
+    /// The view has expired before the gateway could try for long to renew it.
+    pub fn is_waking(&self) -> bool {
+        !self.is_fresh() && !self.grace.is_over()
+    }
+
+    /// To be called when a read is wholly in the view.
+    pub fn note_read(&mut self, asked_at: DualClockInstant) {
+        self.as_of = Some(asked_at);
+        // Otherwise a slow directory would pass for a pause.
+        if !self.is_ageing() {
+            self.grace = Grace::WHOLE;
+        }
     }
 
     /// Labs go on changing, and only they tell of it: this gateway alone is cut off.
@@ -222,7 +238,10 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
             tokio::time::sleep_until(due.into()).await;
         }
         let mut directory_cache = gateway.directory_cache.write();
-        (directory_cache.census, directory_cache.is_mid_read) = (census, read.is_none());
+        directory_cache.is_mid_read = read.is_none();
+        if read.is_some() {
+            directory_cache.census = census;
+        }
         directory_cache.view.set_era(EraId(census.cursor.era.number()));
         directory_cache.view.set_unplaced(unplaced);
         if starts_over {
@@ -237,7 +256,7 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
             }
         }
         if let Some(read) = read.filter(|&read| gateway.directory_reads.note_in_view(read)) {
-            directory_cache.as_of = Some(read.asked_at);
+            directory_cache.note_read(read.asked_at);
             directory_cache.view.forget_leased();
         }
     }

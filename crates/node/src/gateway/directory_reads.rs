@@ -10,7 +10,7 @@ use net::DualClockInstant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 pub(super) const POLL: Duration = Duration::from_millis(500);
 /// However many requests wait, the directory is not read more often than this.
@@ -102,6 +102,12 @@ impl DirectoryReads {
         }
         let Some(renewal) = self.renewal(wanted, 3 * self.usual_time()) else { return false };
         renewal.await
+    }
+
+    /// Waits until a read that begins after this call is in the view, however earlier ones have fared.
+    pub async fn renew_within(&self, patience: Duration) -> bool {
+        let (Wanted(latest), mut in_view) = (self.want_one(), self.in_view.subscribe());
+        timeout(patience, in_view.wait_for(|read| *read > latest)).await.is_ok()
     }
 
     /// Whether a batch had better begin while it waits for its read.
@@ -258,6 +264,18 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_later_read_renews_the_view_and_it_is_awaited_although_a_glance_has_failed() {
+        let reads = DirectoryReads::default();
+        let earlier = reads.begin();
+        let (is_renewed, _) =
+            tokio::join!(biased; reads.renew_within(POLL), async { reads.note_in_view(earlier) });
+        assert!(!is_renewed);
+        reads.is_detoured.send_replace(true);
+        let later = async { reads.note_in_view(reads.begin()) };
+        assert!(tokio::join!(biased; reads.renew_within(POLL), later).0);
+    }
 
     #[tokio::test]
     async fn a_late_read_counts_only_if_it_began_after_it_was_wanted() {

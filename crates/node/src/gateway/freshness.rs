@@ -11,9 +11,9 @@ use directory::{Census, DirectoryClient};
 use search::{Answer, Batch, BatchId, BatchParams, PackedBatch, Reason, Selection};
 use tokio::time::{sleep, timeout_at};
 
-use super::Gateway;
 use super::directory_cache::DirectoryCache;
 use super::directory_reads::Wanted;
+use super::{Gateway, waking};
 
 /// A batch waits for the directory no longer than this, nor for more than two fifths of its time.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,12 +45,12 @@ pub(super) enum Members {
     Stale,
 }
 
-/// What a majority of the replicas must agree to, in place of a read.
+/// What a majority of the replicas can agree to without a leader.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Question {
-    /// Any removal that the view lacks is under ten seconds old, and need not be in force yet.
+    /// Shows only that the directory is back.
     NoLabsBeyond(Census),
-    /// For a view that has expired.
+    /// Stands in for a read. A view that seems young may be that of a frozen machine, and lack old removals.
     NoLabsOrRemovalsBeyond(Census),
 }
 
@@ -68,7 +68,9 @@ pub(super) async fn pin_batch<'a>(
     selection: &Selection,
     cut_off: Instant,
 ) -> Pinned<'a> {
-    let patience = (cut_off.saturating_duration_since(Instant::now()) * 2 / 5).min(READ_TIMEOUT);
+    let spare_time = || cut_off.saturating_duration_since(Instant::now()) * 2 / 5;
+    waking::wait(gateway, spare_time()).await;
+    let patience = spare_time().min(READ_TIMEOUT);
     let (mut head_start, mut is_renewed) = (HeadStart::none(gateway), false);
     let wanted = gateway.directory_reads.want_one();
     if let Some(renewal) = gateway.directory_reads.renewal(wanted, patience) {
@@ -95,16 +97,6 @@ pub(super) async fn pin_batch<'a>(
     Pinned { batch, head_start, members, late_read }
 }
 
-/// For a request that is no batch. A gateway that wakes from a pause can read the directory at once.
-pub(super) async fn renew_if_expired(gateway: &Gateway) {
-    let reads = &gateway.directory_reads;
-    if !gateway.directory_cache.read().is_fresh()
-        && let Some(renewal) = reads.renewal(reads.want_one(), READ_TIMEOUT)
-    {
-        renewal.await;
-    }
-}
-
 /// Returns the question about the same view too.
 fn route(
     gateway: &Gateway,
@@ -125,11 +117,9 @@ fn route(
 impl Question {
     /// There is none if asking would only hold the batch up, or a yes would prove too little.
     fn about(cache: &DirectoryCache) -> Option<Question> {
-        if cache.is_fresh() {
-            return Some(Question::NoLabsBeyond(cache.census));
-        }
         let is_back = cache.agreed_since.is_some_and(|then| then.elapsed() < TIME_TO_RETURN);
-        (is_back && !cache.is_mid_read).then_some(Question::NoLabsOrRemovalsBeyond(cache.census))
+        let may_be_current = cache.is_fresh() || is_back && !cache.is_mid_read;
+        may_be_current.then_some(Question::NoLabsOrRemovalsBeyond(cache.census))
     }
 
     async fn ask(self, directory: &DirectoryClient) -> bool {
@@ -147,7 +137,7 @@ impl Question {
 pub(super) async fn look_for_a_majority(gateway: Arc<Gateway>) {
     loop {
         let census = gateway.directory_cache.read().census;
-        let has_agreed = gateway.directory.has_no_labs_beyond(census).await;
+        let has_agreed = Question::NoLabsBeyond(census).ask(&gateway.directory).await;
         let since = gateway.directory_cache.read().agreed_since;
         if has_agreed != since.is_some() {
             gateway.directory_cache.write().agreed_since = has_agreed.then(Instant::now);
@@ -214,6 +204,13 @@ impl Drop for HeadStart<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_view_that_seems_young_is_fresh_only_if_nothing_was_removed_since() {
+        let mut cache = DirectoryCache::default();
+        cache.note_read(net::DualClockInstant::now());
+        assert_ne!(Question::about(&cache), Some(Question::NoLabsBeyond(cache.census)));
+    }
 
     #[test]
     fn an_expired_view_is_fresh_only_if_it_is_whole_and_nothing_was_removed_since() {

@@ -1,6 +1,7 @@
 //! `GET /v1/peaks`: sends a fetch of peaks to a hit's lab.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::{HitPeaks, PeaksRequest, Problem};
 use axum::Json;
@@ -10,15 +11,17 @@ use axum::http::HeaderMap;
 use search::{PeaksFetch, PeaksReply};
 
 use super::caller::authenticate;
-use super::{Gateway, freshness};
+use super::{Gateway, waking};
+
+/// Enough for an election in the directory.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn peaks(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
     request: Result<Query<PeaksRequest>, QueryRejection>,
 ) -> Result<Json<HitPeaks>, Problem> {
-    freshness::renew_if_expired(&gateway).await;
-    let researcher = authenticate(&gateway, &headers)?;
+    let researcher = authenticate_anew(&gateway, &headers).await?;
     let Query(PeaksRequest { lab, deposit, index }) = request.map_err(|error| {
         Problem::bad_request(format!("{error}; give a hit's lab, deposit and index"))
     })?;
@@ -72,4 +75,18 @@ pub(super) async fn peaks(
             Err(Problem::unavailable(format!("{lab} is not answering; try again")))
         }
     }
+}
+
+/// No lab vouches for a fetch, so only a read shows what has been withdrawn, suspended or revoked.
+async fn authenticate_anew(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
+    waking::wait(gateway, READ_TIMEOUT).await;
+    // A stranger must not make the gateway read.
+    authenticate(gateway, headers)?;
+    if !gateway.directory_reads.renew_within(READ_TIMEOUT).await {
+        return Err(Problem::unavailable(
+            "this gateway cannot read the directory, and shows no peaks until it can; try again, \
+             or use another gateway",
+        ));
+    }
+    authenticate(gateway, headers)
 }
