@@ -325,7 +325,7 @@ Builds and other tests ran beside them, some on the same cores during 7401, and 
 | LIV-1 | 2 | 1 | 2 | At 70% of the limit, 54 to 65% of the batches were refused or partial in the calm after `revocations`, `gateways_only`, `lost_reply`, `clocks` and `firewall` | Traced only in part: see below |
 
 - **F550 is new.** If a lab is being shed and a regional falls silent, about one batch calls that lab `stalled` and not `overloaded`. It was staged five times of five, and neither fault does it alone.
-  By reading, the gateway forgets the twin regional's `overloaded` while it still awaits the silent one. That is [F334](bugs/F334-overloaded-lab-is-called-stalled.md) one tier up.
+  By reading, the gateway forgets the twin regional's `overloaded` while it still awaits the silent one. That is [F334](bugs/F334-overloaded-lab-is-called-stalled.md) one tier up, and [has since been fixed](bugs/F550-silent-regional-calls-overloaded-lab-stalled.md).
 - **The five calms.** After `lost_reply` and `clocks` the nodes' cores were only 4 to 10% idle, with 3 to 6% stolen, so the mesh was full at half of the rate that it had carried before, or less. We did not find out why each batch cost more.
   After `firewall` they were up to 20% idle while two thirds of the batches were refused, so the cut may also fall too slowly. Nothing is known of 7401's two. 7101 and 7301 showed such refusals too.
 - In all three, every answer had every receipt and every confirmed removal from before it was asked for, with no 10 s of grace.

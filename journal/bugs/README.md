@@ -174,6 +174,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
+| F550 | [An overloaded lab was called `stalled` as one regional fell silent](F550-silent-regional-calls-overloaded-lab-stalled.md) |
 | F340 | [Far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F350 | [A retired deposit kept its hits while the gateways were cut off from the directory](F350-retired-deposit-keeps-its-hits.md) |
 | F351 | [A `policy trust` that was given up undid a later block](F351-late-trust-undoes-block.md) |

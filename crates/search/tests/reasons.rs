@@ -98,3 +98,9 @@ fn a_leaf_that_the_lab_has_left_is_not_asked_before_one_at_which_it_is_stalled()
     let left = (leaf.routes()[0].cost, Child::Says(Reason::Unreachable));
     assert_eq!(reasons(&[left, (Route::DOWN, Child::Says(Reason::Stalled))]), both("stalled"));
 }
+
+#[test]
+fn a_lab_that_is_shed_behind_the_twin_of_a_silent_aggregator_is_overloaded() {
+    let children = [(0, Child::Silent), (0, Child::Says(Reason::Overloaded))];
+    assert_eq!(reasons(&children), both("overloaded"));
+}

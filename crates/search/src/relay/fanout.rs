@@ -38,7 +38,7 @@ pub(crate) struct Slot {
     pub tries: SmallVec<[(ChildId, bool); 2]>,
     /// The children that have called the lab late.
     late_at: SmallVec<[ChildId; 2]>,
-    /// A leaf that had not found the lab silent has shed it, so no other's word makes it stalled.
+    /// A leaf that had not found the lab silent has shed it, so no other path makes it stalled.
     pub was_shed: bool,
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
@@ -174,12 +174,13 @@ impl Fanout {
     /// forced: once its hits have displaced others from a list, the lab cannot be left out.
     pub fn record(&mut self, place: usize, outcome: Outcome) {
         let slot = &mut self.slots[place];
-        let outcome = match outcome {
-            Outcome::Missing(Reason::Stalled | Reason::SlowAndStalled) if slot.was_shed => {
-                Outcome::Missing(Reason::Overloaded)
-            }
-            _ => outcome,
-        };
+        let outcome =
+            match outcome {
+                Outcome::Missing(
+                    Reason::Stalled | Reason::SlowAndStalled | Reason::PathStalled,
+                ) if slot.was_shed => Outcome::Missing(Reason::Overloaded),
+                _ => outcome,
+            };
         let progress = match outcome {
             Outcome::Late if slot.progress == LabProgress::Awaited => LabProgress::Late,
             Outcome::Missing(_) if slot.is_open() => LabProgress::Missing,
