@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use net::{Endpoint, Revoked};
 use spectra::LabId;
@@ -13,13 +14,14 @@ use crate::revocation::{Seal, in_force};
 use crate::storage::file;
 use crate::{Era, Exclusion, Hearing, Revocation, SealedRevocation};
 
+/// A slower write goes on by itself, so that the node still hears of the next revocation in time.
+const WAIT_FOR_THE_DISK: Duration = Duration::from_secs(1);
+
 /// The revocations that a node holds. Its endpoint shuts out every node that they name.
 pub struct HeldRevocations {
     endpoint: Endpoint,
     path: PathBuf,
     contents: Mutex<KnownSeals>,
-    /// Held while the file is replaced.
-    saving: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -28,6 +30,7 @@ struct KnownSeals {
     /// Whom the node turned away after its last hearing. It has no seals, and is never given back.
     heard: Revoked,
     is_unsaved: bool,
+    is_saving: bool,
 }
 
 impl HeldRevocations {
@@ -46,12 +49,13 @@ impl HeldRevocations {
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
-        let contents = KnownSeals { seals: seals.unwrap_or_default(), heard, is_unsaved: false };
+        let contents =
+            KnownSeals { seals: seals.unwrap_or_default(), heard, ..KnownSeals::default() };
         endpoint.shut_out(contents.shut_out());
         endpoint.suspect(contents.heard.clone());
         let hearing = Hearing::new(endpoint, replicas);
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
-        let held = Arc::new(HeldRevocations { endpoint, path, contents, saving: Mutex::default() });
+        let held = Arc::new(HeldRevocations { endpoint, path, contents });
         let saver = held.clone();
         hearing.before_serving(move || saver.clone().save_what_was_heard());
         Ok(held)
@@ -125,23 +129,37 @@ impl HeldRevocations {
         missing.map(|(one, &seal)| SealedRevocation { revocation: one.clone(), seal }).collect()
     }
 
-    /// A failure stops nothing, since the directory has it all. The next call tries again.
+    /// Neither a failure nor a disk that hangs stops anything, since the directory has it all.
+    /// After a failure, the next call tries again.
     pub(crate) async fn save(self: &Arc<Self>) {
-        if !std::mem::take(&mut self.contents().is_unsaved) {
-            return;
+        {
+            let mut contents = self.contents();
+            if !contents.is_unsaved || std::mem::replace(&mut contents.is_saving, true) {
+                return;
+            }
         }
         let held = self.clone();
-        let saving = tokio::task::spawn_blocking(move || {
-            let _alone = held.saving.lock();
+        let saving = tokio::task::spawn_blocking(move || held.write_until_saved());
+        let _ = tokio::time::timeout(WAIT_FOR_THE_DISK, saving).await;
+    }
+
+    /// Goes on to what was heard during a write, since no other may begin meanwhile.
+    fn write_until_saved(&self) {
+        let mut contents = self.contents();
+        while std::mem::take(&mut contents.is_unsaved) {
             let mut bytes = file::header();
-            file::push_record(&mut bytes, &held.contents().seals);
-            file::push_record(&mut bytes, &held.contents().heard);
-            if let Err(error) = file::replace(&held.path, &bytes) {
+            file::push_record(&mut bytes, &contents.seals);
+            file::push_record(&mut bytes, &contents.heard);
+            drop(contents);
+            let written = file::replace(&self.path, &bytes);
+            contents = self.contents();
+            if let Err(error) = written {
                 tracing::warn!(%error, "cannot save the node's copy of the revocations");
-                held.contents().is_unsaved = true;
+                contents.is_unsaved = true;
+                break;
             }
-        });
-        let _ = saving.await;
+        }
+        contents.is_saving = false;
     }
 
     fn contents(&self) -> MutexGuard<'_, KnownSeals> {

@@ -105,6 +105,33 @@ async fn what_a_node_heard_without_a_check_in_holds_when_it_restarts() {
     assert!(cut_off.has_shut_out(&stolen));
 }
 
+#[tokio::test]
+async fn a_node_whose_disk_hangs_goes_on_hearing_of_revocations() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
+    // Opening a pipe hangs until it has a reader.
+    let draft = folder.path().join("revocations.draft");
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    let node = cluster.endpoint(&identity);
+    let held = HeldRevocations::open(folder.path(), &node, &[]).unwrap();
+    let (directory, notices) = (cluster.client(&identity), NoticeBoard::new(node.clone()));
+    tokio::spawn(check_in::forever(node.clone(), directory, held, notices, NodeStatus::default));
+
+    let hearing = tokio::spawn(async move {
+        for name in ["first", "second"] {
+            let stolen = Identity::node(Role::Aggregator, name);
+            revoke(&cluster, 0, &[&stolen]).await;
+            eventually("it is shut out", || node.has_shut_out(&stolen).then_some(())).await;
+        }
+    });
+    let heard = hearing.await;
+    // Lets the write end, and no other find the pipe.
+    let reader = std::fs::File::options().read(true).write(true).open(&draft).unwrap();
+    std::fs::remove_file(draft).unwrap();
+    std::mem::forget(reader);
+    heard.unwrap();
+}
+
 /// A replica that freezes is given up 2 s after the wait that the lab has asked of it.
 #[tokio::test]
 async fn a_lab_would_get_past_two_frozen_replicas_within_ten_seconds() {
