@@ -13,6 +13,7 @@ use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
+const DISK_HANGS: &str = "its disk hangs, and so it refuses deposits";
 const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
 
 /// Checks in with the directory, and at once whenever the node's health changes.
@@ -26,7 +27,9 @@ pub async fn report_forever(
     let trouble = || summary(&driver.status().borrow());
     let report = || {
         let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
-        let problem = trouble().or_else(|| unsaved().map(|_| "it cannot save its policy"));
+        let hangs = driver.storage().watch.check().err().map(|_| DISK_HANGS);
+        let problem =
+            hangs.or_else(trouble).or_else(|| unsaved().map(|_| "it cannot save its policy"));
         NodeStatus { problem: problem.map(String::from), ..NodeStatus::default() }
     };
     let report_changed = || {
@@ -72,6 +75,9 @@ impl Monitored for LabMonitor {
         let OperatorReport { has_left, cannot_erase, lost, cannot_catch_up, .. } = report;
         if has_left {
             return Some(Refusal::Left.to_string());
+        }
+        if self.lab.driver.storage().watch.check().is_err() {
+            return Some(DISK_HANGS.to_owned());
         }
         if let Some(reason) = cannot_erase {
             return Some(format!("a withdrawn deposit cannot be erased: {reason}"));

@@ -15,6 +15,7 @@ use crate::driver::Driver;
 use crate::machine::{Request, Response};
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::replication::{budgets, notices};
+use crate::storage::disk_watch::DiskHangs;
 
 const MAX_LINKS: usize = 128;
 /// Apart from the curators' parsers, so that a peer's small deposit waits for no large one here.
@@ -101,25 +102,40 @@ impl PeerService {
             return Err(LinkError::Withheld);
         }
         let storage = self.driver.storage();
+        storage.watch.check()?;
         if let Some(rules) = recorded {
-            link.while_working(
-                storage.blocking(move |disk| disk.library.require_rules(&digest, rules)),
-            )
-            .await;
+            let require = storage.blocking(move |disk| disk.library.require_rules(&digest, rules));
+            self.while_disk_works(link, 0, require).await;
             self.driver.note_file(digest);
         }
-        if let Some(rules) = link.while_working(self.verify_and_sync(digest)).await? {
+        if let Some(rules) = self.while_disk_works(link, 0, self.verify_and_sync(digest)).await? {
             return link.send(Message::Kept(rules)).await;
         }
         link.send(Message::Lacking).await?;
         let copy = link.receive_file(storage, None).await?;
+        let bytes = copy.written();
         let import = async {
             let _turn = self.imports.acquire().await;
             storage.blocking(move |disk| disk.library.import(digest, copy)).await
         };
-        let rules = link.while_working(import).await?.rules;
+        let rules = self.while_disk_works(link, bytes, import).await?.rules;
         self.driver.note_file(digest);
         link.send(Message::Kept(rules)).await
+    }
+
+    /// If the disk hangs, the node falls silent and its peer gives up. The work is still finished,
+    /// since the machine must hear of a file that it leaves.
+    async fn while_disk_works<T>(
+        &self,
+        link: &PeerLink,
+        bytes: u64,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = std::pin::pin!(work);
+        match link.while_working(self.driver.storage().unless_hung(bytes, &mut work)).await {
+            Ok(outcome) => outcome,
+            Err(DiskHangs) => work.await,
+        }
     }
 
     /// A file that is withheld is not answered with `Lacking`, for the peer would call it lost.

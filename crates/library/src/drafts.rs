@@ -35,7 +35,7 @@ impl Drafts {
         let mut file = NamedTempFile::new_in(&self.folder)?;
         // Its own tidying up would hide a failure.
         file.disable_cleanup(true);
-        Ok(TempFile { drafts: self.clone(), file, is_renamed: false })
+        Ok(TempFile { drafts: self.clone(), file, written: 0, is_renamed: false })
     }
 
     /// Succeeds only if every file that was dropped is gone.
@@ -52,12 +52,20 @@ impl Drafts {
 pub struct TempFile {
     drafts: Arc<Drafts>,
     file: NamedTempFile,
+    written: u64,
     is_renamed: bool,
 }
 
 impl TempFile {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.drafts.disk.append(self.file.as_file(), bytes)
+        self.drafts.disk.append(self.file.as_file(), bytes)?;
+        self.written += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// How many bytes were appended.
+    pub fn written(&self) -> u64 {
+        self.written
     }
 
     /// Its folder, from which every boot removes all files.

@@ -149,6 +149,13 @@ impl Library {
         Ok(self.log.drafts.create()?)
     }
 
+    /// Writes and syncs one byte, to see whether the disk answers.
+    pub fn try_write(&self) -> Result<(), Error> {
+        let mut file = self.temp_file()?;
+        file.append(&[0])?;
+        Ok(file.sync()?)
+    }
+
     /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that is
     /// corrupt, or that has been unreadable for a minute.
     pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {

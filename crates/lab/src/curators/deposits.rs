@@ -46,10 +46,13 @@ pub async fn deposit(
         let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
         return Err(Problem::bad_request(detail));
     }
+    let storage = api.driver.storage().clone();
+    storage.watch.check()?;
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
     api.driver.request(Request::Admit).await?;
-    let upload = upload::receive(api.driver.storage(), &mut body.into_data_stream()).await?;
+    let upload = upload::receive(&storage, &mut body.into_data_stream()).await?;
+    let bytes = upload.file.written();
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
         let saved = save(&api, DepositRequest { name, skip_invalid, upload }).await;
@@ -59,7 +62,7 @@ pub async fn deposit(
         })
     });
     let stopping = |_| Problem::unavailable("the lab is stopping; try again");
-    let (receipt, is_new) = saving.await.map_err(stopping)??;
+    let (receipt, is_new) = storage.unless_hung(bytes, saving).await?.map_err(stopping)??;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(receipt)))
 }
 
@@ -107,7 +110,7 @@ pub async fn withdraw(
     let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
     let deposit = number.parse().map_err(wrong)?;
     let name = DepositName { number: deposit, digest: expected_digest(&headers)? };
-    api.driver.request(Request::Withdraw(name)).await?;
+    api.driver.storage().unless_hung(0, api.driver.request(Request::Withdraw(name))).await??;
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
 }
 
@@ -127,7 +130,7 @@ pub async fn leave(
     headers: HeaderMap,
 ) -> Result<Json<Departure>, Problem> {
     api.authorize(&headers)?;
-    api.driver.request(Request::Leave).await?;
+    api.driver.storage().unless_hung(0, api.driver.request(Request::Leave)).await??;
     Ok(Json(Departure { lab: api.lab.clone() }))
 }
 

@@ -4,6 +4,7 @@ use api::Problem;
 use axum::http::StatusCode;
 
 use crate::machine::Refusal;
+use crate::storage::disk_watch::DiskHangs;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DepositError {
@@ -58,6 +59,12 @@ impl From<DepositError> for Problem {
             DepositError::Disk(_) | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, error.to_string())
+    }
+}
+
+impl From<DiskHangs> for Problem {
+    fn from(error: DiskHangs) -> Problem {
+        Problem::unavailable(error.to_string())
     }
 }
 

@@ -31,19 +31,21 @@ pub fn check_length(bytes: u64) -> Result<(), Problem> {
 }
 
 pub async fn receive(storage: &Arc<Storage>, body: &mut BodyDataStream) -> Result<Upload, Problem> {
-    let mut file =
-        storage.blocking(|disk| disk.library.temp_file()).await.map_err(DepositError::from)?;
+    let create = storage.blocking(|disk| disk.library.temp_file());
+    let mut file = storage.unless_hung(0, create).await?.map_err(DepositError::from)?;
     let mut hasher = Box::new(blake3::Hasher::new());
     loop {
         let bytes = next_bytes(body).await?;
-        check_length(hasher.count() + bytes.len() as u64)?;
+        let length = hasher.count() + bytes.len() as u64;
+        check_length(length)?;
         let is_last = bytes.len() < WRITE_BYTES;
         let write = storage.blocking(move |_| {
             file.append(&bytes)?;
             hasher.update(&bytes);
             Ok((file, hasher))
         });
-        (file, hasher) = write.await.map_err(DepositError::Library)?;
+        (file, hasher) =
+            storage.unless_hung(length, write).await?.map_err(DepositError::Library)?;
         if is_last {
             return Ok(Upload { digest: hasher.finalize().into(), file });
         }

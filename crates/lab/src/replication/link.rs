@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::access::{Cursor, UsageNews};
 use crate::machine::SyncMessage;
+use crate::storage::disk_watch::DiskHangs;
 use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
@@ -89,6 +90,8 @@ pub enum LinkError {
     Withheld,
     #[error(transparent)]
     Library(#[from] library::Error),
+    #[error(transparent)]
+    Disk(#[from] DiskHangs),
 }
 
 impl LinkError {
@@ -158,7 +161,8 @@ impl PeerLink {
     ) -> Result<TempFile, LinkError> {
         let PeerLink { sender, receiver, .. } = self;
         let copy = async {
-            let mut file = storage.blocking(|disk| disk.library.temp_file()).await?;
+            let create = storage.blocking(|disk| disk.library.temp_file());
+            let mut file = storage.unless_hung(0, create).await??;
             let mut length = 0;
             loop {
                 let message = match first.take() {
@@ -178,7 +182,7 @@ impl PeerLink {
                     return Err(LinkError::Unexpected);
                 }
                 let write = storage.blocking(move |_| file.append(&chunk).map(|()| file));
-                file = write.await.map_err(library::Error::from)?;
+                file = storage.unless_hung(length, write).await?.map_err(library::Error::from)?;
             }
         };
         while_working(sender, copy).await

@@ -138,6 +138,7 @@ impl Peer {
         let peer = &self.address;
         self.try_to_fetch(digest).await.map_err(|error| match error {
             LinkError::Library(error) => format!("it cannot store the copy from {peer}: {error}"),
+            LinkError::Disk(error) => format!("it cannot store the copy from {peer}: {error}"),
             error => format!(
                 "it cannot ask {peer} ({error}); bring that node back with its disk, which may hold \
                  the only copy"

@@ -1,5 +1,6 @@
 //! A node's disk: the library of deposits, the ledger file and the policy file.
 
+pub mod disk_watch;
 pub mod encrypted_names;
 pub mod ledger_file;
 mod owner;
@@ -15,6 +16,7 @@ use library::{Digest, Library, Manifest};
 use net::Endpoint;
 use tokio::task::spawn_blocking;
 
+use self::disk_watch::{DiskHangs, DiskWatch};
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
 use self::policy_file::PolicyFile;
@@ -29,6 +31,7 @@ pub struct Storage {
     pub names: EncryptedNames,
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
+    pub watch: DiskWatch,
 }
 
 impl Storage {
@@ -55,7 +58,7 @@ impl Storage {
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
         let policy_file = PolicyFile::of(config, &endpoint.config().certificate, data_dir);
         let (names, ledger_file) = (EncryptedNames::of_node(&key), LedgerFile::in_folder(data_dir));
-        Ok(Storage { library, names, ledger_file, policy_file })
+        Ok(Storage { library, names, ledger_file, policy_file, watch: DiskWatch::default() })
     }
 
     /// What the directory is told of a file.
@@ -63,6 +66,20 @@ impl Storage {
         let Manifest { name, spectra, bins, rules, .. } = manifest;
         let reading = Reading::new(spectra, rules);
         NewDeposit { digest, name: self.names.seal(&digest, &name), reading, bins }
+    }
+
+    /// Waits for `work`, which writes about so many `bytes`, unless the disk is found to hang.
+    pub async fn unless_hung<T>(
+        self: &Arc<Self>,
+        bytes: u64,
+        work: impl Future<Output = T>,
+    ) -> Result<T, DiskHangs> {
+        let trial = || {
+            let storage = self.clone();
+            // A disk that fails does not hang, and the work meets the error by itself.
+            async move { drop(storage.blocking(|disk| disk.library.try_write()).await) }
+        };
+        self.watch.guard(bytes, work, trial).await
     }
 
     /// As [`blocking`](Self::blocking), for long work that no client waits for.

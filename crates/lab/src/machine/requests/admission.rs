@@ -11,10 +11,12 @@ use crate::machine::turn::Turn;
 pub const MAX_UNCOMMITTED: usize = 64;
 /// How long a deposit waits for a node that has just started.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
+/// A silent peer fails sooner. This is for one that runs, and whose disk holds up its answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Admission {
     deadline: Instant,
-    peers_asked: Option<Ticket>,
+    peers_asked: Option<(Ticket, Instant)>,
 }
 
 impl Admission {
@@ -38,10 +40,12 @@ impl Admission {
         if inventory.backlog() >= MAX_UNCOMMITTED {
             return Some(Err(Refusal::Backlog));
         }
-        let ticket = *self.peers_asked.get_or_insert_with(|| peers.ask_all());
+        let ask = || (peers.ask_all(), turn.after(ANSWER_TIMEOUT));
+        let (ticket, deadline) = *self.peers_asked.get_or_insert_with(ask);
         if peers.count() == 0 || peers.has_any_answered(ticket) {
             return Some(Ok(()));
         }
-        peers.have_all_failed(ticket).then_some(Err(Refusal::NoPeer))
+        let has_failed = peers.have_all_failed(ticket) || turn.has_reached(deadline);
+        has_failed.then_some(Err(Refusal::NoPeer))
     }
 }
