@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::files::{is_present, read_text, read_toml, write_toml};
+use crate::registrar;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -155,17 +156,25 @@ impl AdminFolder {
 
     /// Adds a lab that was certified here to a directory that has forgotten it, so that it can be
     /// revoked or suspended before it comes back by itself.
-    pub async fn recall_lab(&self, name: &str) -> anyhow::Result<()> {
+    ///
+    /// If the folder has forgotten it too, only the administrator can say that it `has_joined`.
+    /// It then has the id that the registrar draws from its name.
+    pub async fn recall_lab(&self, name: &str, has_joined: bool) -> anyhow::Result<()> {
         let directory = self.directory().await?;
-        if directory.roster().await?.labs.iter().any(|lab| lab.name == name) {
+        let roster = directory.roster().await?;
+        if roster.labs.iter().any(|lab| lab.name == name) {
             return Ok(());
         }
         let mut certified = self.certified_labs()?;
         certified.extend(self.started_by_up(name)?.and_then(|node| node.lab));
-        if let Some((id, name)) = certified.into_iter().find(|(_, lab)| lab == name) {
-            directory.add_labs(vec![NewLab { id, name, contact: String::new() }]).await?;
-        }
-        Ok(())
+        ensure!(
+            has_joined || certified.iter().any(|(_, lab)| lab == name),
+            "no lab is named {name}; if it joined after the backups that were restored, and the \
+             name is spelt right, repeat the command with --forgotten"
+        );
+        let id = registrar::id_for(name, &roster, &certified);
+        let lab = NewLab { id, name: name.to_owned(), contact: String::new() };
+        Ok(directory.add_labs(vec![lab]).await?)
     }
 
     /// Every lab that has been given a certificate here.

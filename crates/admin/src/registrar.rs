@@ -177,8 +177,16 @@ fn ids_for(lab: &str) -> impl Iterator<Item = LabId> {
     numbers.filter(|&number| number >= FIRST_DRAWN_ID).map(LabId)
 }
 
-/// A member keeps its id when another of its nodes joins. A directory from a backup may not know all
-/// labs that were `certified`, and two labs must never share an id.
+/// The id of a lab that the `roster` lacks. A directory from a backup may not know all labs that were
+/// `certified`, and two labs must never share an id.
+pub(crate) fn id_for(lab: &str, roster: &Roster, certified: &[(LabId, String)]) -> LabId {
+    let ids = roster.labs.iter().map(|lab| lab.id).chain(certified.iter().map(|(id, _)| *id));
+    let taken: BTreeSet<_> = ids.collect();
+    let earlier_id = certified.iter().find(|(_, name)| name == lab).map(|(id, _)| *id);
+    earlier_id.or_else(|| ids_for(lab).find(|id| !taken.contains(id))).expect("the ids never end")
+}
+
+/// A member keeps its id when another of its nodes joins.
 fn seat_for(
     terms: &InvitationTerms,
     roster: &Roster,
@@ -186,13 +194,9 @@ fn seat_for(
 ) -> anyhow::Result<NewLab> {
     let member = roster.labs.iter().find(|lab| lab.name == terms.lab);
     ensure!(member.is_none_or(|lab| !lab.revoked), "{} has been revoked", terms.lab);
-    let ids = roster.labs.iter().map(|lab| lab.id).chain(certified.iter().map(|(id, _)| *id));
-    let taken: BTreeSet<_> = ids.collect();
-    let new_id = ids_for(&terms.lab).find(|id| !taken.contains(id)).expect("the ids never end");
-    let earlier_id = certified.iter().find(|(_, name)| *name == terms.lab).map(|(id, _)| *id);
     let contact = terms.contact.clone().or(member.map(|lab| lab.contact.clone()));
     Ok(NewLab {
-        id: member.map(|lab| lab.id).or(earlier_id).unwrap_or(new_id),
+        id: member.map_or_else(|| id_for(&terms.lab, roster, certified), |lab| lab.id),
         name: terms.lab.clone(),
         contact: contact.unwrap_or_default(),
     })

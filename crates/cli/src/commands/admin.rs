@@ -78,11 +78,11 @@ enum Task {
     /// Revoke a researcher's token.
     RevokeResearcher { name: String },
     /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
-    SuspendLab { name: String },
+    SuspendLab(LabToRemove),
     /// End a lab's suspension.
     ReinstateLab { name: String },
     /// Remove a lab from the mesh permanently, with all its nodes.
-    RevokeLab { name: String },
+    RevokeLab(LabToRemove),
     /// Shut one node out permanently, and cancel any invitation in its name.
     RevokeCertificate {
         /// The node's name, which covers all its keys so far, or one certificate's file or serial
@@ -111,6 +111,15 @@ enum Task {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
+}
+
+#[derive(clap::Args)]
+struct LabToRemove {
+    name: String,
+    /// The lab joined, under this release, after the backups that were restored. Nothing can then
+    /// check its name, so spell it with care.
+    #[arg(long)]
+    forgotten: bool,
 }
 
 #[derive(clap::Args)]
@@ -211,8 +220,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             folder()?.revoke_researcher(&name).await?;
             println!("Revoked the token of {name}.");
         }
-        Task::SuspendLab { name } => {
-            folder()?.recall_lab(&name).await?;
+        Task::SuspendLab(LabToRemove { name, forgotten }) => {
+            folder()?.recall_lab(&name, forgotten).await?;
             directory().await?.set_suspended(&name, true).await?;
             println!(
                 "Suspended {name}. `spectramesh admin reinstate-lab {name}` ends the suspension."
@@ -222,8 +231,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             directory().await?.set_suspended(&name, false).await?;
             println!("Reinstated {name}.");
         }
-        Task::RevokeLab { name } => {
-            folder()?.recall_lab(&name).await?;
+        Task::RevokeLab(LabToRemove { name, forgotten }) => {
+            folder()?.recall_lab(&name, forgotten).await?;
             directory().await?.revoke_lab(&name).await?;
             println!("Revoked {name}.");
         }

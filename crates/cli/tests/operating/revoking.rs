@@ -55,6 +55,16 @@ async fn answers_follow_a_retired_deposit_a_revoked_node_and_a_revoked_lab() {
 }
 
 #[tokio::test]
+async fn a_lab_of_which_no_record_is_left_is_revoked_on_the_administrators_word() {
+    let operator = Operator::of_labs(1).await;
+    let refusal = operator.fail("admin revoke-lab hill");
+    assert!(refusal.contains("no lab is named hill") && refusal.contains("--forgotten"));
+    assert!(!operator.status().to_string().contains("hill"));
+    operator.run("admin revoke-lab hill --forgotten");
+    operator.run("admin revoke-lab hill");
+}
+
+#[tokio::test]
 async fn a_name_that_two_nodes_bear_is_not_revoked() {
     let operator = Operator::of_labs(1).await;
     operator.run("admin certify aggregator lab-0000 --out twin");
