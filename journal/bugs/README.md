@@ -15,6 +15,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
+| F593 | [`lab watch` deposits a withdrawn run again if its receipt was lost and the lab goes back to a backup](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
@@ -268,6 +269,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F506 | [The web page took the tags in an mzML's comments for real](F506-page-reads-comments.md) |
 | F507 | [Python refused an mzML whose first line is blank](F507-python-refuses-a-blank-first-line.md) |
 | F508 | [One gateway's unintelligible answer ended a search](F508-unintelligible-answer-ends-a-search.md) |
+| F521 | [A node whose disk hung heard of one revocation and of none after it](F521-hung-disk-keeps-a-revoked-gateway-in.md) |
+| F522 | [A disk that hung held deposits without an answer, and passed for healthy](F522-hung-disk-holds-deposits-in-silence.md) |
+| F546 | [A lab that the directory and the administrator's folder had both forgotten could not be revoked](F546-forgotten-lab-cannot-be-revoked.md) |
 | F540 | [A copy of a running replica restored to its previous snapshot](F540-running-copy-loses-its-log.md) |
 | F542 | [A backup revived a token that was revoked while the directory ran on empty disks](F542-revoked-token-returns-with-a-backup.md) |
 | F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |
