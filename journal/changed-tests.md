@@ -96,7 +96,13 @@ These were checked last, by reading. None of them was run:
 | `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name` (F461) | It waits for the lab's refusal of `qc.mgf` before it stops `lab watch` | As strict for F461: the files and the assertion are the same. **But the old one was not wrong.** It failed 18 of 48 times under load because it cut that upload short, and the run was then left for good, which was the bug F530. That is fixed, and `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` stages that case every time, with the new name too. With the fix, the old test passed 24 of 24 times under load |
 | The tests of `watch/state.rs` (F480) | They moved to `watch/state/tests.rs` | The same. Compared without their blanks, all four differ only in one line break, and a fifth is new |
 | `probes/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | The old one was wrong: in six runs it measured from 22 to 46 batches a second for the same labs, and once gave no verdict. The new one is as strict, and measured 24 to 26. Its overload, times and verdict are unchanged, and the rule that it tests is the gateway's, for which the second leaf does not matter. Run again, it failed in three runs of three at 8bd944f, and passed in three of three with the fix |
-| `other_peaks_and_precursors_show_another_run_without_scan_numbers`, `the_same_scans_or_values_or_order_are_each_a_sign_of_one_run` (F585) | They tested the fix of F481, and went when it was undone | The first required what revived a withdrawn run. Its other assertion is kept in F585's test. F481's probe is unchanged, and is expected to fail again. Only their author has judged this |
+| `other_peaks_and_precursors_show_another_run_without_scan_numbers`, `the_same_scans_or_values_or_order_are_each_a_sign_of_one_run` (F585) | They tested the fix of F481, and went when it was undone | Obsolete. One assertion of the first required what revived a withdrawn run, and the second tested a function that is gone. The other assertion is kept in F585's test, with two more copies that must stay one run. F481's probe is unchanged. It was run, and fails again as expected |
+| `probes/watch_story.py`, `probes/watch_revives_run_that_it_did_not_read.py` (F480) | A new function, and a comment | The same stories, times and verdicts |
+| `run_names.rs` (F460, F463) | Its helper takes a path instead of a string | As strict. No old case or assertion has changed since the file was made, and the other fixes only added tests |
+| `probes/first_state_file_lets_a_copy_through.py` (F497) | It writes a state file of version 1, where the bug was first shown with the old binary | As strict, and unchanged since it was added. It was run, and fails before the fix and passes with it. With a state file that 8bd944f itself wrote, the copy is left too |
+| `probes/retirement_misses_a_cut_off_lab.py`, F395's first probe | It now belongs to F450, and F395 has a probe that also cuts off the aggregators | Stricter. The old probe is unchanged, and must now pass. It was run, and fails at 8bd944f and passes with the fix. The new one has the same times and verdict, and fails as expected |
+| `an_answer_is_neither_begun_nor_finished_after_its_deadline` (D5) | It was added for what `test_late_answers.py` had lost | It fails if `reply_by` gives no `cut_at`, or one that is not before the deadline, which was the gap. **Still a little looser** than the old test, which had a real gateway: it would pass if an endpoint did not call `reply_by`. All three do |
+| The lab simulation's excuse after `DropUnpublished` (F353) | It applies only once a tail has been restored | The older test is as strict as before F353, since it plans no tail and so never reaches the excuse. In the tests with tails it still covers every later drop at any lab that has lost a disk, and not only the drop that the tail caused. The 60,000 seeds were not run again |
 
 These changed with the second fix of F450, and only their author has judged them:
 
