@@ -104,9 +104,12 @@ These were checked last, by reading. None of them was run:
 | `an_answer_is_neither_begun_nor_finished_after_its_deadline` (D5) | It was added for what `test_late_answers.py` had lost | It fails if `reply_by` gives no `cut_at`, or one that is not before the deadline, which was the gap. **Still a little looser** than the old test, which had a real gateway: it would pass if an endpoint did not call `reply_by`. All three do |
 | The lab simulation's excuse after `DropUnpublished` (F353) | It applies only once a tail has been restored | The older test is as strict as before F353, since it plans no tail and so never reaches the excuse. In the tests with tails it still covers every later drop at any lab that has lost a disk, and not only the drop that the tail caused. The 60,000 seeds were not run again |
 
-These changed with the second fix of F450, and only their author has judged them:
+These were checked later, by reading:
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `retirements_by_the_leaf.rs`, and `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` | They went with the first fix, whose messages they tested | Replaced by the lab's and the directory's `notices.rs`: a lab insists on the retirement, a gateway can neither make one up nor hide one, and each node hears once. A word of another era now counts, on purpose |
-| `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` | A function that each calls takes a board for notices | The same steps and assertions |
+| `retirements_by_the_leaf.rs` | It went with the first fix of F450, whose messages it tested | Obsolete, and each half of what it showed is still tested. The lab's `notices.rs` shows which retirements a node insists on, and that a hint is none of them and hides none. `cut_off_gateway.rs` shows that a lab names those and is then covered, and the lab simulation forges hints. The directory's `notices.rs` shows that no gateway can sign one. A word of another era now counts, on purpose. **Something was lost:** none of these takes a notice all the way to a reply. The probes of F450 and F485 do, and were run and pass |
+| `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` | It went with the same fix | Stricter. Its successor in the directory's `notices.rs` keeps all three assertions, and adds gateways, labs, records in a volume and a new era |
+| `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` (F450) | A function that each calls takes a board for notices | The same steps, times and assertions |
+| `probes/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
+| The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
