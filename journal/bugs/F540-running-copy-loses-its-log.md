@@ -25,4 +25,3 @@ Both tests in `directory/src/tests/running_copies.rs` fail without their part of
 ## Cost
 
 A replica keeps up to 30 MB more in memory and in its log, within the old limit of 120 MB, and writes them again whenever it rewrites the log. No format changed.
-The second rule is kept only in memory: a replica that has said so, and is restarted on the same folder, goes on from the snapshot.

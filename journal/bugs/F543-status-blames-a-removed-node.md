@@ -12,12 +12,12 @@ A complaint counted for an hour, whatever its age. It could also hide that of a 
 
 ## Fix
 
-Only the complaints of nodes that still check in count.
+A silent node's complaint no longer counts if another node of its lab checks in. It first never counted, which was [F600](F600-status-calls-a-damaged-lab-well.md).
 
 ## Tests
 
-`the_complaint_of_a_node_that_has_gone_hides_no_other`, in `admin/src/overview.rs`, fails without the fix.
+`the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent`, in `admin/src/overview.rs`, fails without the fix.
 
 ## Cost
 
-A lab whose only node died with a complaint now shows only that no gateway reaches it.
+None.

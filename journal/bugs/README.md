@@ -277,3 +277,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |
 | F544 | [Revoking one lab's node by name shut out another lab's](F544-revoking-a-name-hits-another-lab.md) |
 | F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |
+| F600 | [`status` called a damaged lab well](F600-status-calls-a-damaged-lab-well.md) |
+| F601 | [`up` erased a log that had been restored without its ledger](F601-up-erases-a-restored-log.md) |
+| F602 | [A restart ended the wait of a replica that had dropped its log](F602-restart-forgets-a-dropped-log.md) |

@@ -156,9 +156,13 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
             format!("{}: {}", seen.node.name, seen.report.problem.as_ref()?),
         ))
     };
-    // The last word of a node that has gone is no longer true.
-    let running = last_check_ins.iter().filter(|seen| seen.age < SILENT_AFTER);
-    let mut complaints: BTreeMap<_, _> = running.filter_map(complaint).collect();
+    // A silent node may have been removed, so its last word counts only if its lab has no later one.
+    let is_recent = |seen: &LastCheckIn| seen.age < SILENT_AFTER;
+    let recent = last_check_ins.iter().filter(|seen| is_recent(seen));
+    let heard: BTreeSet<_> = recent.map(|seen| seen.node.lab_id()).collect();
+    let counts = |seen: &&LastCheckIn| is_recent(seen) || !heard.contains(&seen.node.lab_id());
+    let mut complaints: BTreeMap<_, _> =
+        last_check_ins.iter().filter(counts).filter_map(complaint).collect();
     let is_witness = |seen: &&LastCheckIn| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
     let conduct = Conduct::of(&roster.labs, last_check_ins.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
@@ -195,7 +199,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_complaint_of_a_node_that_has_gone_hides_no_other() {
+    fn the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent() {
         let seen = |node, problem: &str, age| LastCheckIn {
             node: Identity::lab(node, LabId(0), "hill"),
             report: NodeStatus { problem: Some(problem.into()), ..NodeStatus::default() },
@@ -217,5 +221,6 @@ mod tests {
         let roster = Roster { labs: vec![hill], ..Roster::default() };
         let all = [seen("here", "damaged", Duration::ZERO), seen("gone", "alone", SILENT_AFTER)];
         assert_eq!(lab_lines(&roster, &all)[0].trouble.as_deref(), Some("here: damaged"));
+        assert_eq!(lab_lines(&roster, &all[1..])[0].trouble.as_deref(), Some("gone: alone"));
     }
 }

@@ -11,6 +11,15 @@ const LAB: &str = "lab-0000";
 
 #[tokio::test]
 async fn a_lab_that_has_lost_its_keys_keeps_its_deposits() {
+    keeps_its_deposits(false).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_only_its_log_left() {
+    keeps_its_deposits(true).await;
+}
+
+async fn keeps_its_deposits(loses_its_ledger: bool) {
     let mut operator = Operator::of_labs(1).await;
     operator.write_run();
     operator.run(&format!("deposit run.mgf --mesh mesh --lab {LAB}"));
@@ -21,6 +30,9 @@ async fn a_lab_that_has_lost_its_keys_keeps_its_deposits() {
     let (folder, options) = (operator.mesh.folder.clone(), operator.mesh.plan.options.clone());
     operator.mesh.stop().await;
     fs::remove_dir_all(folder.node(LAB)).unwrap();
+    if loses_its_ledger {
+        fs::remove_file(folder.data(LAB).join("ledger")).unwrap();
+    }
     let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
     let _mesh = Mesh::launch(folder.path(), &options, binary).await.unwrap();
     assert!(files.iter().all(|file| file.exists()));

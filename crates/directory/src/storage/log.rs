@@ -40,8 +40,9 @@ struct RaftLogState {
     purged: Option<LogId>,
     entries: BTreeMap<u64, Arc<Entry>>,
     spare: Spare,
-    /// The file did not follow the snapshot, and nothing has taken its place yet.
-    was_dropped: bool,
+    /// Where a log began that did not follow the snapshot. The file keeps that until there is a new
+    /// entry, so that every start finds the gap again.
+    dropped: Option<LogId>,
 }
 
 impl RaftLogState {
@@ -50,7 +51,7 @@ impl RaftLogState {
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::Entry(entry) => {
                 self.entries.insert(entry.log_id.index, entry.clone());
-                self.was_dropped = false;
+                self.dropped = None;
             }
             Record::TruncateAfter(last) => {
                 self.entries.split_off(&last.map_or(0, |last| last.index + 1));
@@ -83,7 +84,8 @@ impl RaftLogState {
 
     fn records(&self) -> Vec<Record> {
         let entries = self.in_file().cloned().map(Record::Entry);
-        let (vote, purged) = (self.vote.map(Record::Vote), self.spare.after.map(Record::Purge));
+        let (vote, purged) =
+            (self.vote.map(Record::Vote), self.dropped.or(self.spare.after).map(Record::Purge));
         vote.into_iter().chain(purged).chain(entries).collect()
     }
 }
@@ -119,8 +121,8 @@ impl Log {
         }
         if contents.purged > snapshot {
             tracing::warn!("the directory's snapshot is lost, and its log is of no use without it");
+            contents.dropped = contents.purged;
             contents.begin_after(None);
-            contents.was_dropped = true;
         }
         if let Some(end) = snapshot
             && contents.entries.get(&end.index).is_none_or(|entry| entry.log_id != end)
@@ -150,7 +152,7 @@ impl Log {
 
     /// Whether this disk has lost entries in plain sight, and got none since.
     pub fn was_dropped(&self) -> bool {
-        self.contents().was_dropped
+        self.contents().dropped.is_some()
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -257,8 +259,9 @@ impl Log {
     ) -> io::Result<()> {
         let slot = self.jobs.reserve().await.map_err(|_| writer_stopped())?;
         let mut contents = self.contents();
+        let has_gap = contents.dropped.is_some();
         records.iter().for_each(|record| contents.apply(record));
-        let rewrite = matches!(records[..], [Record::Purge(_)]);
+        let rewrite = has_gap || matches!(records[..], [Record::Purge(_)]);
         if rewrite {
             records = contents.records();
         }

@@ -41,14 +41,18 @@ async fn a_copy_across_a_snapshot_has_all_that_came_before_it() {
 async fn a_copy_whose_log_is_of_no_use_waits_for_the_operator() {
     let mut cluster = Cluster::start(1, SNAPSHOT_EVERY).await;
     let (backup, _) = copy_across(&cluster, 2).await;
-    cluster.restart(&[(0, Some(&backup))]).await;
-    let waits = eventually("it waits or serves", || {
-        let status = cluster.status(0);
-        let waits = status.waiting_for.contains("does not follow its snapshot");
-        (waits || status.phase.is_serving()).then_some(waits)
-    });
-    assert!(waits.await);
-    let admin = cluster.admin();
+    for disk in [Some(&backup), None] {
+        cluster.restart(&[(0, disk)]).await;
+        let waits = eventually("it waits or serves", || {
+            let status = cluster.status(0);
+            let waits = status.waiting_for.contains("does not follow its snapshot");
+            (waits || status.phase.is_serving()).then_some(waits)
+        });
+        assert!(waits.await);
+    }
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
     persist(|| admin.force_recovery(Vec::new())).await;
-    cluster.healed().await;
+    let number = record(&lab, 999).await;
+    cluster.restart(&[(0, None)]).await;
+    assert_eq!(persist(|| lab.ledger(0)).await.count, number);
 }

@@ -18,6 +18,8 @@ use super::{Collection, Duty, Folder, LaunchError, MeshOptions, Plan, PlannedNod
 
 /// The mark is kept apart from the data: a lab whose disk was emptied must find it empty.
 const MARK: &str = "prefilled";
+/// Beside it, while the log holds only part of the generated deposits.
+const UNFINISHED: &str = "filling";
 const ORDER: &str = "prefill.json";
 /// A lab that fills itself gives way to the nodes that already run.
 const NICENESS: i32 = 19;
@@ -57,7 +59,7 @@ pub(super) fn prefill(
         }
         let order = folder.node(&node.name).join(ORDER);
         let _ = fs::remove_file(&order);
-        if has_served(&folder.data(&node.name))? {
+        if may_hold_deposits(&folder.node(&node.name), &folder.data(&node.name))? {
             mark_filled(&folder.node(&node.name))?;
             continue;
         }
@@ -84,7 +86,7 @@ pub(super) fn prefill(
         let threads = (2 * cores() as u64 * size(lab)).div_ceil(spectra) as usize;
         let (data, lab) = (folder.data(&node.name), &plan.labs[lab]);
         let _locks = node::lock_data_dir(&data).map_err(LaunchError::DataDir)?;
-        empty(&data)?;
+        begin_filling(&folder.node(&node.name), &data)?;
         let library = Library::open(&data)?;
         fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
         write_back(&data).map_err(LaunchError::at(&data))?;
@@ -110,7 +112,8 @@ pub fn prefill_own_lab(
     let _locks = node::lock_data_dir(&config.data_dir).map_err(LaunchError::DataDir)?;
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
     let Order { options, lab, lab_name, after } = order.map_err(LaunchError::at(&path))?;
-    if has_served(&config.data_dir)? {
+    let node_folder = path.parent().expect("a file has a folder");
+    if may_hold_deposits(node_folder, &config.data_dir)? {
         fs::remove_file(&path).map_err(LaunchError::at(&path))?;
         return Ok(None);
     }
@@ -119,7 +122,7 @@ pub fn prefill_own_lab(
     }
     let (collection, began) =
         (Collection::all(&options, options.slice().as_ref()).swap_remove(lab), Instant::now());
-    empty(&config.data_dir)?;
+    begin_filling(node_folder, &config.data_dir)?;
     let library = Library::open_with_index_in_memory(&config.data_dir)?;
     let work = || {
         // On Linux this holds for one thread, and for those that it starts.
@@ -129,7 +132,7 @@ pub fn prefill_own_lab(
         fill(&library, options.seed, &lab_name, &collection, cores() + 1, &AtomicBool::new(false))
     };
     std::thread::scope(|scope| scope.spawn(work).join().expect("filling does not panic"))?;
-    mark_filled(path.parent().expect("a file has a folder"))?;
+    mark_filled(node_folder)?;
     fs::remove_file(&path).map_err(LaunchError::at(&path))?;
     let (spectra, seconds) = (collection.prefilled_spectra, began.elapsed().as_secs_f64());
     eprintln!("Filled {lab_name} with {spectra} spectra in {seconds:.1} s.");
@@ -161,11 +164,18 @@ fn is_in_memory(config: &NodeConfig) -> bool {
     matches!(&config.role, RoleConfig::Lab(lab) if lab.index_in_memory)
 }
 
-/// Only a running node writes a ledger. Its folder may hold real deposits, so it is never emptied,
-/// even if the mark is lost or an old order has come back.
-fn has_served(data: &Path) -> Result<bool, LaunchError> {
-    let ledger = data.join("ledger");
-    ledger.try_exists().map_err(LaunchError::at(&ledger))
+/// Only a running node writes a ledger, and a log that no filling has left is a backup. Such a
+/// folder is never emptied, even if the mark is lost or an old order has come back.
+fn may_hold_deposits(node_folder: &Path, data: &Path) -> Result<bool, LaunchError> {
+    let exists = |path: PathBuf| path.try_exists().map_err(LaunchError::at(&path));
+    Ok(exists(data.join("ledger"))?
+        || exists(data.join("log"))? && !exists(node_folder.join(UNFINISHED))?)
+}
+
+fn begin_filling(node_folder: &Path, data: &Path) -> Result<(), LaunchError> {
+    let mark = node_folder.join(UNFINISHED);
+    fs::write(&mark, "").map_err(LaunchError::at(&mark))?;
+    empty(data)
 }
 
 /// Keeps the folder itself, which may be a link to another disk.
@@ -191,7 +201,9 @@ fn write_back(folder: &Path) -> io::Result<()> {
 
 fn mark_filled(node_folder: &Path) -> Result<(), LaunchError> {
     let mark = node_folder.join(MARK);
-    fs::write(&mark, "").map_err(LaunchError::at(&mark))
+    fs::write(&mark, "").map_err(LaunchError::at(&mark))?;
+    let _ = fs::remove_file(node_folder.join(UNFINISHED));
+    Ok(())
 }
 
 fn cores() -> usize {
