@@ -22,4 +22,4 @@ A leaf at work reads its clock every 50 ms. Of a longer gap, only 0.1 s now coun
 
 ## Cost
 
-A lab that really was slow during the pause shows it only afterwards. Requests with a long deadline that the leaf [holds back](F207-identify-loses-a-slow-lab.md) still count the pause as their wait, since it has used up their time.
+A lab that really was slow during the pause shows it only afterwards. This fix missed requests with a long deadline: see [F582](F582-woken-leaf-refuses-long-deadlines.md) and [F583](F583-woken-leaf-calls-idle-labs-overloaded.md).

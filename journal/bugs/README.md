@@ -233,6 +233,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F466 | [Python dropped whole spectra before the cut in a packed mzML](F466-python-drops-spectra-before-a-cut.md) |
 | F475 | [A gateway started slowly after many changes of groups](F475-gateway-starts-slowly.md) |
 | F490 | [After a paused leaf wakes, a lightly loaded mesh can refuse batches](F490-woken-leaf-gets-batches-refused.md) |
+| F582 | [After a paused leaf woke, batches with a long deadline were still refused](F582-woken-leaf-refuses-long-deadlines.md) |
+| F583 | [A woken leaf called an idle lab `overloaded` for batches with a long deadline](F583-woken-leaf-calls-idle-labs-overloaded.md) |
 | F491 | [As a cut heals, a few answers name a lab that has left](F491-departed-lab-is-missing-as-a-cut-heals.md) |
 | F498 | [A request that comes just after a leap of the clock can end in silence](F498-request-after-a-leap.md) |
 | F515 | [As a cut healed, `complete` answers had hits of a suspended lab and of a retired deposit](F515-expired-view-is-complete.md) |

@@ -49,12 +49,16 @@ impl Scene {
     }
 
     fn ask(&mut self) {
+        self.ask_within(900);
+    }
+
+    fn ask_within(&mut self, budget_ms: u32) {
         let peaks = [(200_000, 255)].into_iter().collect();
         let packed = PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }]);
         self.requests += 1;
         let request = Request {
             id: self.requests,
-            budget_ms: 900,
+            budget_ms,
             is_first_wave: true,
             params: BatchParams::default().into(),
             targets: [Target::new(LAB, 0, Pin::default())].into(),
@@ -196,4 +200,22 @@ fn a_reply_that_waited_for_a_paused_leaf_shows_no_backlog() {
     scene.run(3);
     assert_eq!(scene.passed_up, [Outcome::Covered]);
     assert!(scene.node.backlog().delay() < 0.2);
+}
+
+#[test]
+fn a_long_deadline_that_was_on_its_way_during_a_pause_shows_no_backlog() {
+    let mut scene = Scene::new(ChildKind::Lab(LAB), &[Some(Outcome::Covered)]);
+    // A prompt reply shows that the link needs no pings.
+    scene.ask_within(2500);
+    scene.run(3);
+    scene.children[0].1 = None;
+    scene.ask_within(2500);
+    scene.run(3);
+    let id = scene.unanswered;
+    scene.now += Duration::from_millis(700);
+    let reply = Reply { id, outcomes: [(0, Outcome::Covered)].into(), ..Reply::default() };
+    scene.node.handle_child_message(scene.children[0].0, Up::Reply(reply), scene.now);
+    scene.run(3);
+    assert_eq!(scene.passed_up, [Outcome::Covered; 2]);
+    assert!(scene.node.backlog().delay() < 0.1, "{}", scene.node.backlog().delay());
 }

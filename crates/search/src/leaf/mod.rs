@@ -244,6 +244,7 @@ impl Tier for Leaf {
 
     fn discount_own_pause(link: &mut LabLink, pause: Duration) {
         link.shedder.discount_own_pause(pause);
+        link.holding.discount_own_pause(pause);
     }
 
     fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {

@@ -52,6 +52,8 @@ struct Flight {
     /// The spectra that were on their way once it had left.
     load: usize,
     left: Instant,
+    /// The time that the leaf itself has lost since then.
+    paused: Duration,
     round_trip: Duration,
 }
 
@@ -99,7 +101,13 @@ impl Window {
             (self.let_out, self.passed) = (0, 0);
         }
         self.let_out += spectra;
-        self.on_the_way.push_back(Flight { offer, spectra, load, left: now, round_trip });
+        let paused = Duration::ZERO;
+        self.on_the_way.push_back(Flight { offer, spectra, load, left: now, paused, round_trip });
+    }
+
+    /// The lab's word may have been waiting in the socket while the leaf was paused.
+    pub fn discount_own_pause(&mut self, pause: Duration) {
+        self.on_the_way.iter_mut().for_each(|flight| flight.paused += pause);
     }
 
     /// Notes a request that leaves with the next frame, without being held.
@@ -151,7 +159,9 @@ impl Window {
         if count > 0 && is_its_frame(self.on_the_way[count - 1].left) {
             self.resize(count - 1, now);
         }
-        self.on_the_way.drain(..count).map(|it| (it.offer, it.left + (now - left))).collect()
+        // A pause that came after the ping is part of the ping's trip already.
+        let due = |it: &Flight| it.left + it.paused.min(left - it.left) + (now - left);
+        self.on_the_way.drain(..count).map(|it| (it.offer, due(&it))).collect()
     }
 
     /// The same, for a word on the request `id`.
@@ -164,11 +174,16 @@ impl Window {
             // The search may be to blame. The next ping will tell.
             false => _ = self.slowness.get_or_insert_default(),
         }
-        self.on_the_way.drain(..=place).map(|it| (it.offer, it.left + it.round_trip)).collect()
+        let read = self.on_the_way.drain(..=place);
+        read.map(|it| (it.offer, it.left + it.paused + it.round_trip)).collect()
     }
 
     fn resize(&mut self, place: usize, now: Instant) {
         let flight = &self.on_the_way[place];
+        // Nobody knows when in the pause it arrived, so it says nothing of the link.
+        if !flight.paused.is_zero() {
+            return;
+        }
         let pace = flight.pace(now);
         let size = flight.load as f64 * pace.min(2.0);
         self.doubts_round_trip |= self.is_thin() && pace >= 1.0 && flight.round_trip > PROMPT;

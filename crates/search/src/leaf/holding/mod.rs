@@ -40,16 +40,24 @@ struct Held {
     offer: Offer,
     request: Request,
     since: Instant,
+    /// The time that the leaf itself has lost since then.
+    paused: Duration,
 }
 
 impl Holding {
     pub fn add(&mut self, offer: Offer, request: Request, since: Instant) {
         self.window.restart_if_idle(since);
-        let held = Held { offer, request, since };
+        let held = Held { offer, request, since, paused: Duration::ZERO };
         match self.queues.iter_mut().find(|queue| queue[0].offer.researcher == offer.researcher) {
             Some(queue) => queue.push_back(held),
             None => self.queues.push_back([held].into()),
         }
+    }
+
+    /// The pause has used up the requests' time, but it is no sign of a queue.
+    pub fn discount_own_pause(&mut self, pause: Duration) {
+        self.window.discount_own_pause(pause);
+        self.queues.iter_mut().flatten().for_each(|held| held.paused += pause);
     }
 
     /// Whether a request could leave, or waits for a ping that has not been sent.
@@ -71,8 +79,9 @@ impl Holding {
         let delay = queue[0].delay(now);
         // Gateways must refuse a flood as promptly as if it stood at the labs. So the rest of a
         // queue is measured against what the company can bear.
-        let beyond_few = queue.get(FEW).map_or(0.0, |held| held.offer.delay(held.since, now));
-        self.delay.note(delay.max(beyond_few), now);
+        let beyond_few =
+            queue.get(FEW).map_or(0.0, |held| held.offer.delay(held.since + held.paused, now));
+        self.delay.note(queue[0].delay(now - queue[0].paused).max(beyond_few), now);
         let place = match delay < IN_ORDER_UNTIL {
             true => 0,
             false => (0..queue.len()).max_by_key(|&place| queue[place].offer.priority)?,

@@ -196,3 +196,29 @@ fn a_lab_that_withholds_its_pongs_is_sent_no_more_however_wide_its_window() {
     link.run(ms(1000));
     assert_eq!(link.sent.len(), 100, "its pongs have come after all");
 }
+
+#[test]
+fn the_leafs_own_pause_passes_neither_for_a_thin_link_nor_for_a_queue() {
+    let mut link = Link::new(ms(2));
+    link.hold(0, 0..20);
+    link.run(ms(10));
+    link.now += ms(1000);
+    link.holding.discount_own_pause(ms(900));
+    link.run(ms(10));
+    assert!(!link.holding.window.is_thin());
+    assert!(link.holding.delay.at(link.now) < 0.25);
+    assert!(link.sent[1].budget_ms < 59_000, "the pause has used up its time all the same");
+}
+
+#[test]
+fn a_pong_counts_a_pause_once_whether_its_ping_left_before_or_after() {
+    for pinged_after in [0, 1000].map(ms) {
+        let mut link = Link::new(ms(2));
+        link.hold(0, [0]);
+        link.holding.release(link.estimate, link.now).unwrap();
+        link.holding.discount_own_pause(ms(1000));
+        let now = link.now + ms(1020);
+        let read = link.holding.window.handle_pong(link.now + pinged_after, now);
+        assert_eq!(read[0].1, now);
+    }
+}
