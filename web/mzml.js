@@ -17,6 +17,7 @@ const SHUFFLED_ZSTD = "MS:1003781";
 const ZSTD = ["MS:1003780", SHUFFLED_ZSTD, "MS:1003783", "MS:1003784", "MS:1003785"];
 const NARROW = ["MS:1000521", "MS:1000519"];
 const MAX_ARRAY_BYTES = 8_000_000;
+const DOCUMENT_START = /(?=<mzML[\s>])/;
 /** How a comment, an instruction and a section of plain text begin and end. */
 const ASIDES = { "<!--": "-->", "<?": "?>", "<![CDATA[": "]]>" };
 const plain = (Type) => (bytes) => Array.from(new Type(bytes.buffer), Number);
@@ -35,10 +36,15 @@ export async function* mzmlEntries(chunks) {
   let count = 0;
   let hasListEnded = false;
   let hasEnded = false;
-  for await (const chunk of withoutAsides(chunks)) {
-    // An index may follow, and only after that comes a packed file's checksum.
-    if (hasEnded) continue;
+  for await (const chunk of cutBeforeDocuments(withoutAsides(chunks))) {
     text += chunk;
+    // An index may follow, a packed file's checksum, and another document, as `cat` leaves it.
+    if (hasEnded) {
+      const start = text.search(DOCUMENT_START);
+      text = text.slice(start < 0 ? -"<mzML".length : start);
+      if (start < 0) continue;
+      hasListEnded = hasEnded = false;
+    }
     let end = 0;
     for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
       refuseRemains(text.slice(end, match.index));
@@ -59,6 +65,11 @@ export async function* mzmlEntries(chunks) {
     if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
   if (!hasEnded) throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+}
+
+/** So that one document's end is seen before the next one's spectra. */
+async function* cutBeforeDocuments(chunks) {
+  for await (const chunk of chunks) yield* chunk.split(DOCUMENT_START);
 }
 
 /** What looks like a tag inside an aside is none. The text of CDATA stays, escaped. */

@@ -202,6 +202,24 @@ def test_the_page_reads_past_a_long_index_to_the_checksum(page, tmp_path):
         entries_on(page, path)
 
 
+def test_the_page_reads_every_mzml_of_a_concatenated_file(page, tmp_path):
+    text, path = (ODD_FOLDER / "renamed-terms.mzML").read_bytes(), tmp_path / "joined.mzML.gz"
+    ids = [it[0] for it in ODD_FILES["renamed-terms.mzML"]]
+    path.write_bytes(gzip.compress(text) * 2)
+    assert len(entries_on(page, path)) == 2 * len(ids)
+    read = """async ([text, size]) => {
+        const { mzmlEntries } = await import("/web/mzml.js");
+        const ids = [];
+        for await (const { id } of mzmlEntries(text.match(new RegExp(`.{1,${size}}`, "gs")))) ids.push(id);
+        return ids;
+    }"""
+    text = text.decode()
+    for size in [1, 7, text.index("</mzML>") + 3, len(text) + text.index("<mzML") + 3, 3 * len(text)]:
+        assert page.evaluate(read, [text * 3, size]) == ids * 3
+        with pytest.raises(Error, match="cut off"):
+            page.evaluate(read, [text + text[: text.index("</spectrumList>")], size])
+
+
 def test_the_page_reads_mzml_alike_wherever_its_pieces_end(page):
     read = """async ([bytes, size]) => {
         const [{ mzmlEntries }, { textElseLatin1 }] = await Promise.all([import("/web/mzml.js"), import("/web/text.js")]);
