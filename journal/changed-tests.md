@@ -10,6 +10,7 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `damage.rs` in `formats` | New cases | No old case changed |
 | `summary.rs` in `client` | One more condition | Stricter |
 | `a_long_ledger_arrives_whole` | It records 80 deposits singly and 1,040 in bulk | The same assertion, over more pages. It no longer meets the bound on a page, which `a_lab_that_reached_the_old_limit_goes_on` checks |
+| `spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one` (F612) | The lab's record now gives the library's 101 spectra, where it gave 0 | The same files and assertions. Only its author has checked this change |
 | `cores_needed` | The figure now comes from the time spent searching | The same scene and figures. A second test tells the new formula from the old |
 | D11's test of a gateway | The other region's route names another node | Stricter: five reasons instead of three, at two costs. A twin that must not be asked has its own test |
 | The search simulation's routes | Each has its node's number | As strict. No seed, fault or check changed |

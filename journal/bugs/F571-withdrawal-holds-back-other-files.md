@@ -13,8 +13,11 @@ A file was tied to a withdrawn one by an eighth of the spectra of either, even i
 
 ## Fix
 
-Shared spectra do not count if a live library has every one of them, and they are at most half of each file (`State::is_withdrawn`). Such a file brings nothing back.
-A live run does not count, since only its identified spectra are published.
+Shared spectra do not count if a live library has every one of them, and they are at most half of each file (`State::deposits_revived_by`).
+A live run does not count, since only its identified spectra are published. Nor does a library of which entries were left out ([F612](F612-skipped-entries-pass-for-published.md)).
+
+This fix is partial. It is reliable only if the live library has at most 128 spectra ([F610](F610-large-library-vouches-for-no-standards.md)), and does not help the later versions of a withdrawn library
+([F611](F611-withdrawn-version-holds-back-later-ones.md)). Both are open.
 
 ## Tests
 
@@ -22,5 +25,5 @@ A live run does not count, since only its identified spectra are published.
 
 ## Cost
 
-None. If no live library from the folder has the shared spectra, the file is still left and named, because it would publish withdrawn spectra again.
+If no live library from the folder has the shared spectra, the file is still left and named, because it would publish withdrawn spectra again.
 The same goes for a run that holds a withdrawn excerpt. Use `deposit` for those.

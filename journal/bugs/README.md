@@ -15,6 +15,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
+| F610 | [`lab watch` leaves a library for its reference spectra, although a large live library has them too](F610-large-library-vouches-for-no-standards.md) |
+| F611 | [Withdrawing an old version of a library makes `lab watch` leave the later ones](F611-withdrawn-version-holds-back-later-ones.md) |
 | F593 | [`lab watch` deposits a withdrawn run again if its receipt was lost and the lab goes back to a backup](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
@@ -245,6 +247,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F480 | [`lab watch` takes a copy that never lay beside its run for a new run](F480-late-copy-taken-for-a-new-run.md) |
 | F570 | [`lab watch` left a file as a repeat although the lab had none of its identified spectra](F570-watch-leaves-a-run-that-was-never-deposited.md) |
 | F571 | [One withdrawal held back every library that had the same reference spectra](F571-withdrawal-holds-back-other-files.md) |
+| F605 | [After a restore, `lab watch` left every new library that shared reference spectra with a forgotten one](F605-watch-leaves-new-runs-after-a-restore.md) |
+| F612 | [Withdrawn spectra came back if a live library's file had them, but its deposit did not](F612-skipped-entries-pass-for-published.md) |
+| F620 | [The web page searched only the first of two concatenated mzML files](F620-page-reads-only-the-first-mzml.md) |
 | F574 | [The web page searched a damaged mzML.gz without a word](F574-page-takes-a-damaged-packed-mzml.md) |
 | F585 | [A copy without scan numbers revived a withdrawn run, although it had lain beside it](F585-sorted-copy-revives-a-run.md) |
 | F482 | [`lab watch` takes a copy with other scan numbers and other precursors for a new run](F482-altered-copy-taken-for-a-new-run.md) |

@@ -46,6 +46,10 @@ impl Fingerprint {
         }
     }
 
+    pub fn spectra(&self) -> u64 {
+        self.spectra as u64
+    }
+
     /// An empty one shows nothing either way.
     pub fn is_empty(&self) -> bool {
         self.hashes.is_empty()

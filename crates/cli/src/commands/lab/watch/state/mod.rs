@@ -60,15 +60,15 @@ pub struct State {
     path: PathBuf,
     contents: RunDigests,
     has_unsaved_notes: bool,
-    /// The deposits that the lab served when it was last asked.
-    live: BTreeSet<Digest>,
+    /// The deposits that the lab served when it was last asked, and how many spectra each has.
+    live: BTreeMap<Digest, u64>,
 }
 
 impl State {
     /// Fails at once if the file cannot be written.
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
         let contents = RunDigests { version: VERSION, ..RunDigests::default() };
-        let mut state = Self { path, contents, has_unsaved_notes: false, live: BTreeSet::new() };
+        let mut state = Self { path, contents, has_unsaved_notes: false, live: BTreeMap::new() };
         state.save()?;
         Ok(state)
     }
@@ -84,19 +84,9 @@ impl State {
         self.deposits_of(run).iter().any(|sent| *sent != deposit)
     }
 
-    /// Whether any deposit of the run is known to be withdrawn. Reference spectra tie it to none
-    /// while a live library has them too, since it would bring nothing back.
+    /// Whether any deposit of the run is known to be withdrawn.
     pub fn is_withdrawn(&self, run: &Source) -> bool {
-        let RunDigests { sources, fingerprints, withdrawn, .. } = &self.contents;
-        let live = self.live.difference(withdrawn).filter_map(|it| sources.get(it)).flatten();
-        // Of a run, only the identified spectra are published.
-        let libraries = live.filter(|it| it.table.is_none());
-        let published =
-            Vec::from_iter(libraries.filter_map(|it| fingerprints.get(&it.spectra.content)));
-        let tied = self.deposits_tied_to(run, |ours, theirs| {
-            ours.overlaps(theirs) && !ours.shares_only_standards_with(theirs, &published)
-        });
-        tied.iter().any(|sent| withdrawn.contains(*sent))
+        self.deposits_revived_by(run).iter().any(|sent| self.contents.withdrawn.contains(*sent))
     }
 
     /// Whether any deposit of the run is known to have been saved.
@@ -110,8 +100,8 @@ impl State {
     pub fn is_forgotten(&self, run: &Source, deposit: &Digest, list: &DepositList) -> bool {
         let is_listed = |digest: &Digest| list.deposits.iter().any(|it| it.digest == *digest);
         let Some(saved) = self.contents.saved.get(&digest_of_name(&list.lab)) else { return false };
-        !is_listed(deposit)
-            && self.deposits_of(run).into_iter().any(|it| saved.contains(it) && !is_listed(it))
+        let is_missing = |earlier: &Digest| saved.contains(earlier) && !is_listed(earlier);
+        !is_listed(deposit) && self.deposits_revived_by(run).into_iter().any(is_missing)
     }
 
     /// Whether these very files were sent, and have had no answer.
@@ -207,7 +197,7 @@ impl State {
             }
         }
         let live = list.deposits.iter().filter(|record| !record.retired);
-        self.live = live.map(|record| record.digest.clone()).collect();
+        self.live = live.map(|record| (record.digest.clone(), record.spectra)).collect();
         let withdrawn = list.deposits.iter().filter(|record| record.withdrawn);
         self.contents.withdrawn.extend(withdrawn.map(|record| record.digest.clone()));
         self.save()
@@ -217,6 +207,29 @@ impl State {
     /// have had, and of any file that has had its present name or shares spectra with them.
     fn deposits_of(&self, run: &Source) -> BTreeSet<&Digest> {
         self.deposits_tied_to(run, Fingerprint::overlaps)
+    }
+
+    /// Like [`Self::deposits_of`], but reference spectra tie the run to none while a live library
+    /// has them too, since it would bring nothing back.
+    fn deposits_revived_by(&self, run: &Source) -> BTreeSet<&Digest> {
+        let published = self.published_whole();
+        self.deposits_tied_to(run, |ours, theirs| {
+            ours.overlaps(theirs) && !ours.shares_only_standards_with(theirs, &published)
+        })
+    }
+
+    /// The live libraries of which nothing was left out. A fingerprint is of a whole file, and so
+    /// also of its decoys, its faulty entries and a run's unidentified spectra.
+    fn published_whole(&self) -> Vec<&Fingerprint> {
+        let RunDigests { sources, fingerprints, withdrawn, .. } = &self.contents;
+        let mut published = Vec::new();
+        for (deposit, &spectra) in self.live.iter().filter(|(it, _)| !withdrawn.contains(*it)) {
+            let libraries =
+                sources.get(deposit).into_iter().flatten().filter(|it| it.table.is_none());
+            let files = libraries.filter_map(|it| fingerprints.get(&it.spectra.content));
+            published.extend(files.filter(|it| it.spectra() == spectra));
+        }
+        published
     }
 
     fn deposits_tied_to(

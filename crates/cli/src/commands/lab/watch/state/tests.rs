@@ -134,6 +134,7 @@ fn spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one() {
     let mut are_withdrawn = |live: &str| {
         let record = |digest: &str, withdrawn| DepositRecord {
             digest: digest.into(),
+            spectra: 101,
             withdrawn,
             ..Default::default()
         };
@@ -143,4 +144,47 @@ fn spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one() {
     };
     assert_eq!(are_withdrawn("library"), [false, true, true]);
     assert_eq!(are_withdrawn("run"), [true; 3], "its table may leave them out");
+}
+
+/// Of these deposits, each with its number of spectra.
+fn list_of(deposits: &[(&str, u64)]) -> DepositList {
+    let record = |&(digest, spectra): &(&str, u64)| DepositRecord {
+        digest: digest.into(),
+        spectra,
+        ..Default::default()
+    };
+    DepositList { deposits: deposits.iter().map(record).collect(), ..Default::default() }
+}
+
+#[test]
+fn a_library_whose_deposit_left_entries_out_vouches_for_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    send(&mut state, "gone", "gone.mgf=gone gone.tsv=rows", [0..40, 40..100]);
+    send(&mut state, "live", "live.mgf=live", [0..40, 200..260]);
+    let new = send(&mut state, "new", "new.mgf=new", [0..40, 400..460]);
+    let mut is_withdrawn = |deposited| {
+        let mut list = list_of(&[("gone", 100), ("live", deposited)]);
+        list.deposits[0].withdrawn = true;
+        state.note_withdrawals(&list).unwrap();
+        state.is_withdrawn(&new)
+    };
+    assert_eq!([100, 99, 60].map(&mut is_withdrawn), [false, true, true]);
+}
+
+#[test]
+fn spectra_that_a_live_library_has_too_tie_no_file_to_a_forgotten_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    send(&mut state, "live", "live.msp=live", [0..11, 100..150]);
+    send(&mut state, "lost", "lost.msp=lost", [0..11, 200..250]);
+    state.note_withdrawals(&list_of(&[("live", 61), ("lost", 61)])).unwrap();
+    let new = send(&mut state, "new", "new.msp=new", [0..11, 300..350]);
+    let mixed = send(&mut state, "mixed", "mixed.msp=mixed", [0..11, 249..290]);
+    let mut are_forgotten = |list: DepositList| {
+        state.note_withdrawals(&list).unwrap();
+        [&new, &mixed].map(|it| state.is_forgotten(it, &"unsent".into(), &list))
+    };
+    assert_eq!(are_forgotten(list_of(&[("live", 61)])), [false, true]);
+    assert_eq!(are_forgotten(list_of(&[])), [true; 2]);
 }
