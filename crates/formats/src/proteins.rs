@@ -63,8 +63,8 @@ pub(crate) fn proteins_in<'a>(
             _ if open_brackets > 0 => false,
             _ if !is_described => true,
             // Descriptions have such words too: `antigen, DRB1 beta chain` and `kinase MEK1/MEK2`.
-            Some(';') => is_like_accession(word),
-            Some(',') => is_like_accession(word) && !piece.starts_with(' '),
+            Some(',') if piece.starts_with(' ') => is_like_uniprots(word),
+            Some(';' | ',') => is_like_accession(word) || is_like_locus_tag(word),
             _ => false,
         };
         if begins_protein {
@@ -82,4 +82,18 @@ fn is_like_accession(word: &str) -> bool {
     word.starts_with(|letter: char| letter.is_ascii_uppercase())
         && word.contains(|letter: char| letter.is_ascii_digit())
         && !word.contains(char::is_lowercase)
+}
+
+/// Such as `P02769` or `A0A024R161`, and unlike a gene's name.
+fn is_like_uniprots(word: &str) -> bool {
+    is_like_accession(word)
+        && word.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        && matches!(word.len(), 6 | 10)
+        && matches!(word.as_bytes(), [_, b'0'..=b'9', .., b'0'..=b'9'])
+}
+
+/// Such as `b0001` or `Cre01.g000050`. Prose has shorter numbers, as in `p120`.
+fn is_like_locus_tag(word: &str) -> bool {
+    word.starts_with(|letter: char| letter.is_ascii_alphabetic())
+        && word.as_bytes().windows(4).any(|four| four.iter().all(u8::is_ascii_digit))
 }

@@ -65,6 +65,8 @@ pub(super) struct Columns {
     /// A column of modified peptides may be blank for those that have no modification.
     pub plain_peptide: Option<usize>,
     pub sites: Sites,
+    /// Read beside a plain peptide, where `sites` names no list.
+    pub further_list: Option<usize>,
     pub charge: Option<usize>,
     pub precursor_mz: Option<usize>,
     pub neutral_mass: Option<usize>,
@@ -122,14 +124,8 @@ impl Columns {
             ),
         };
         let is_pin = ["specid", "label", "scannr"].iter().all(|name| one(name).is_some());
-        // A PIN's `ptm` is a feature.
-        let may_lack_modifications = !is_pin && any(&MODIFIED_PEPTIDE).is_none();
-        let sites = match (sites, any(&FURTHER_LISTS)) {
-            (Sites::Inline, Some(list)) if book.reads_further_lists && may_lack_modifications => {
-                Sites::Other(list)
-            }
-            _ => sites,
-        };
+        // A PIN's `ptm` is a feature, whatever its first column is called.
+        let has_features = one("label").is_some() && one("scannr").is_some();
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
         let is_our_pin =
             ["specid", "margin", "evidence", "cosinerank"].iter().all(|name| one(name).is_some());
@@ -150,6 +146,7 @@ impl Columns {
             peptide: peptide.ok_or("no column has the peptide; call it peptide")?,
             plain_peptide: any(&PEPTIDE).filter(|_| book.falls_back_on_plain_peptide),
             sites,
+            further_list: any(&FURTHER_LISTS).filter(|_| book.reads_further_lists && !has_features),
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),

@@ -161,7 +161,7 @@ pub(super) fn locate(
             fit.title || fit.run || (fit.run_in_any_form && !runs.file_has_run_of(row))
         };
         found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !is_own_run(fit)));
-        found.take_if(|_| is_unchosen);
+        found.take_if(|(fit, _)| is_unchosen && !(fit.run_in_any_form && runs.file_is_merged()));
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
         found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);

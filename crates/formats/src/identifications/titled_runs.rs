@@ -68,7 +68,7 @@ fn as_path(run: &str) -> String {
 }
 
 /// The path of each of `runs`. `run`, `run.raw` and `PXD1/run` are one run and get the longest,
-/// unless another of that name has other folders.
+/// unless another of that name has other folders. A USI's collection differs only from another USI's.
 fn paths_of(runs: HashSet<&str>) -> HashMap<&str, String> {
     let mut by_stem = HashMap::<String, Vec<(&str, String)>>::new();
     for run in runs {
@@ -78,7 +78,12 @@ fn paths_of(runs: HashSet<&str>) -> HashMap<&str, String> {
     for namesakes in by_stem.values_mut() {
         namesakes.sort_by_key(|(_, path)| Reverse(path.len()));
         let longest = namesakes[0].1.clone();
-        if namesakes.iter().all(|(_, path)| Path::new(&longest).ends_with(path)) {
+        let (usis, others): (Vec<_>, Vec<_>) =
+            namesakes.iter().partition(|(run, _)| run.starts_with("mzspec:"));
+        let agree = |paths: &[&(&str, String)]| {
+            paths.iter().all(|(_, path)| Path::new(&paths[0].1).ends_with(path))
+        };
+        if agree(&usis) && agree(&others) {
             namesakes.iter_mut().for_each(|(_, path)| path.clone_from(&longest));
         }
     }
@@ -90,6 +95,8 @@ pub(super) struct TitledRuns<'a> {
     book: &'a Rulebook,
     /// As the titles write them, each with its path.
     in_table: HashMap<&'a str, String>,
+    /// Those paths by their last part.
+    namesakes: HashMap<String, HashSet<String>>,
     in_both: HashSet<&'a str>,
     /// At most two, which is enough to tell whether the file is a single run.
     in_file: BTreeSet<String>,
@@ -100,7 +107,12 @@ pub(super) struct TitledRuns<'a> {
 impl<'a> TitledRuns<'a> {
     pub fn of(rows: &'a [Match], book: &'a Rulebook) -> Self {
         let in_table = paths_of(rows.iter().filter_map(|row| titled_run(row, book)).collect());
-        Self { book, in_table, in_both: HashSet::new(), in_file: BTreeSet::new(), chosen: None }
+        let mut namesakes = HashMap::<_, HashSet<_>>::new();
+        for path in in_table.values() {
+            namesakes.entry(stem_of(path).to_owned()).or_default().insert(path.clone());
+        }
+        let (in_both, in_file) = Default::default();
+        Self { book, in_table, namesakes, in_both, in_file, chosen: None }
     }
 
     pub fn add_title_of_file(&mut self, title: &str) {
@@ -136,11 +148,23 @@ impl<'a> TitledRuns<'a> {
         })
     }
 
-    /// Whether the table writes the run of this title in the row's way too.
+    /// Whether this title's run is the row's, and can be no other of the table's.
     pub fn is_same_run(&self, row: &Match, title: Option<&str>) -> bool {
         let ours = titled_run(row, self.book).and_then(|run| self.in_table.get(run));
-        let theirs = || self.in_table.get(run_in(title?, self.book)?);
-        self.book.tells_titled_runs_apart && ours.is_some() && ours == theirs()
+        let theirs = title.and_then(|title| run_in(title, self.book));
+        let (Some(ours), Some(theirs)) = (ours, theirs) else { return false };
+        let is_alike = || {
+            let theirs = as_path(theirs);
+            self.namesakes[stem_of(ours)].len() == 1
+                && (Path::new(ours).ends_with(&theirs) || Path::new(&theirs).ends_with(ours))
+        };
+        self.book.tells_titled_runs_apart
+            && self.in_table.get(theirs).map_or_else(is_alike, |theirs| theirs == ours)
+    }
+
+    /// Then the file's name tells only one of its runs.
+    pub fn file_is_merged(&self) -> bool {
+        self.in_file.len() > 1
     }
 
     /// Whether the file has the row's run, written just so. Its namesakes are then other runs.

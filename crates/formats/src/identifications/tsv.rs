@@ -296,7 +296,12 @@ impl<'a> Row<'a> {
 
     fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
         let list = |column| self.cell(Some(column)).unwrap_or_default();
-        let inline = |text| Peptide::by_book(text, SiteList::NONE, self.book);
+        let is_plain = self.columns.plain_peptide == Some(self.columns.peptide)
+            || self.cell(Some(self.columns.peptide)).is_none();
+        let inline = |text| match self.columns.further_list.filter(|_| is_plain) {
+            Some(column) => Peptide::with_further_list(text, list(column), self.book),
+            None => Peptide::by_book(text, SiteList::NONE, self.book),
+        };
         match self.columns.sites {
             // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
             Sites::Inline if self.columns.percolator_id.is_some() => match notation.as_bytes() {

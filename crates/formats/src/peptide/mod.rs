@@ -113,6 +113,21 @@ impl Peptide {
         draft.finish(book)
     }
 
+    /// For a column that may only remark on the sequence. A list that cannot be read is passed
+    /// over if the sequence shows as many modifications.
+    pub(crate) fn with_further_list(
+        text: &str,
+        list: &str,
+        book: &Rulebook,
+    ) -> Result<Self, PeptideError> {
+        Self::with_any_list(text, list, book).or_else(|error| {
+            let draft = notation::parse_within(text, usize::MAX, book)?;
+            let shown = draft.modifications.len();
+            let is_complete = site_list::count_remarked(list, shown == 0) <= shown;
+            if is_complete { draft.finish(book) } else { Err(error) }
+        })
+    }
+
     /// With these on every site of theirs that carries nothing yet.
     pub(crate) fn with_fixed(
         self,

@@ -122,6 +122,20 @@ pub(super) fn count_words(list: &str) -> usize {
     super::alternatives(list).filter(|item| !is_nothing(item)).count()
 }
 
+/// As [`count_words`], but without denials, or sites such as the `M2` of `Oxidation,M2`. A bare
+/// sequence may leave carbamidomethylation to the fixed modifications: its mass would miss it.
+pub(super) fn count_remarked(list: &str, sequence_is_bare: bool) -> usize {
+    let names_nothing = |item: &str| {
+        let item = item.trim().to_ascii_lowercase();
+        let is_site = matches!(item.as_bytes(), [b'a'..=b'z', number @ ..]
+            if !number.is_empty() && number.iter().all(u8::is_ascii_digit));
+        ["false", "no", "0.0"].contains(&item.as_str())
+            || (is_site && !sequence_is_bare)
+            || (sequence_is_bare && ["carbamidomethyl", "carbamidomethylation"].contains(&&*item))
+    };
+    super::alternatives(list).filter(|item| !names_nothing(item)).map(count_words).sum()
+}
+
 type Allows = fn(&Known, Place) -> bool;
 
 fn misfit(item: &str) -> PeptideError {

@@ -98,3 +98,21 @@ fn a_decoys_name_outweighs_an_engine_that_denies_it() {
     assert_eq!(verdicts("DECOY_P1"), [true; 2]);
     assert_eq!(verdicts("REV_HV1H2"), [true, false]);
 }
+
+#[test]
+fn a_targets_accession_may_have_small_letters_or_follow_a_blank() {
+    for target in [";b0001", ";Rv0001", "; FBpp0070000", ",Cre01.g000050.t1.1", ", P02769"] {
+        assert_eq!(is_decoy(&format!("rev_P1 kinase{target} albumin")), [false; 2], "{target}");
+    }
+    for remark in [";p120 catenin", ", KIAA1234", ", CYP102", "; 1000 kDa"] {
+        assert_eq!(is_decoy(&format!("rev_P1 kinase{remark}")), [false, true], "{remark}");
+    }
+}
+
+/// Builds up to 270cb5cb recorded these rules for deposits that had this entry.
+#[test]
+#[should_panic(expected = "F607")]
+fn the_corrected_rules_read_a_library_as_they_first_did() {
+    let is_left_out = is_decoy_in_libraries("rev_P1 heat shock, mitochondrial", Corrected);
+    assert!(!is_left_out, "F607: a deposit with this entry cannot be restored");
+}

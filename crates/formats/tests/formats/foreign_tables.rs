@@ -149,3 +149,19 @@ fn a_spectrum_that_a_merged_file_lacks_is_no_sign_of_another_run() {
     assert!(is_refused(800.0, [1, 2, 3]), "both runs have these scans");
     assert!(is_refused(510.0, [6, 7, 8]), "it is one run with chimeric spectra");
 }
+
+#[test]
+fn a_few_repeated_scans_do_not_hide_another_run() {
+    let spectra = || (1..=10).map(|scan| (scan, 500)).chain([(1, 800), (2, 800)]);
+    let run = String::from_iter(spectra().map(|(scan, mz)| {
+        format!("BEGIN IONS\nSCANS={scan}\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
+    }));
+    let rows = spectra().chain([6, 7, 8].map(|scan| (scan, 1200)));
+    let rows = String::from_iter(rows.map(|(scan, mz)| format!("{scan}\tPEPK\t{mz}\n")));
+    let table = format!("scan\tpeptide\tmz\n{rows}");
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let mut items =
+        table.annotate(Cursor::new(run), "run.mgf").unwrap().with_rules(crate::any_mass());
+    assert_eq!(items.by_ref().flatten().count(), 12);
+    assert!(items.check_table_is_of_run().is_err());
+}

@@ -207,3 +207,30 @@ fn one_run_may_be_written_in_two_forms() {
     let two_folders = "p1/a.102.102.2\tEEK\np2/a.102.102.2\tEEK\n";
     assert!(!found(&titles[..2], two_folders).contains("1 EEK"));
 }
+
+/// For the file `a.mgf`, whose spectra have one precursor.
+fn annotated(titles: &[&str], rows: &str) -> String {
+    let run = merged_runs::mgf(&Vec::from_iter(titles.iter().map(|title| (*title, 500.0))));
+    merged_runs::annotate(&format!("title\tpeptide\n{rows}"), &run, "a.mgf")
+}
+
+#[test]
+fn a_merged_file_may_be_named_after_one_of_its_runs() {
+    let titles = ["a.101.101.2", "b.101.101.2", "b.102.102.2"];
+    let rows = "a.raw scan=101\tAAK\nb.raw scan=101\tEEK\n";
+    assert_eq!(annotated(&titles, rows), "0 AAK, 1 EEK");
+    for foreign in ["c.raw scan=102\tDDK\n", "p1/b scan=102\tDDK\np2/b scan=102\tDDK\n"] {
+        assert!(!annotated(&titles, &format!("{rows}{foreign}")).contains("2 DDK"), "{foreign}");
+    }
+}
+
+#[test]
+fn a_usi_and_a_path_may_be_one_run() {
+    let path = r#"File:"D:\data\a.raw", NativeID:"scan=101""#;
+    let rows = format!("{path} \tAAK\nmzspec:PXD000001:a:scan:102\tEEK\n");
+    for titles in [["scan=101", "scan=102"], ["a.101.101.2", "a.102.102.2"]] {
+        assert_eq!(annotated(&titles, &rows), "0 AAK, 1 EEK");
+        let two_collections = format!("{rows}mzspec:PXD000002:a:scan:102\tEEK\n");
+        assert!(annotated(&titles, &two_collections).contains("several runs called"));
+    }
+}

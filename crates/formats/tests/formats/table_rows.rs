@@ -65,3 +65,38 @@ fn the_spectra_of_one_scan_number_each_get_an_estimate() {
                  117|DDK|700|2|0\n117|KDD|700.5|3|1\n118|KEE|800|1|1\n";
     assert_eq!(peptides(table, Some(0.7), &spectra), ["", "AAK EEK"]);
 }
+
+/// By the corrected rules.
+fn peptide_in(table: &str) -> String {
+    let [_, corrected] = peptides(table, None, &[("scan=1", 500)]);
+    corrected
+}
+
+#[test]
+fn a_plain_peptide_that_stands_in_gets_its_listed_modifications() {
+    let header = "scan|peptide|modified peptide|modification_info";
+    let read = |modified| peptide_in(&format!("{header}\n1|ANGK|{modified}|2N(0.984016)\n"));
+    assert_eq!(["", "AN[Deamidated]GK"].map(read), ["AN[Deamidated]GK"; 2]);
+}
+
+#[test]
+fn a_pins_ptm_is_a_feature_whatever_its_id_is_called() {
+    for (id, feature) in [("PSMId", "0.0"), ("id", "0.0"), ("PSMId", "-0.3")] {
+        let table = format!("{id}|Label|ScanNr|ptm|Peptide\nscan=1|1|1|{feature}|K.ANGK.A\n");
+        assert_eq!(peptide_in(&table), "ANGK");
+    }
+}
+
+#[test]
+fn a_remark_on_a_complete_sequence_is_no_fault() {
+    let read = |peptide, list| peptide_in(&format!("scan|peptide|PTM\n1|{peptide}|{list}\n"));
+    for list in ["M57(Oxidation)", "Oxidation,M2"] {
+        assert_eq!(read("AM[Oxidation]NK", list), "AM[Oxidation]NK");
+        assert_eq!(read("AMNK", list), "faulty");
+    }
+    assert_eq!(["FALSE", "Carbamidomethylation"].map(|list| read("ACNK", list)), ["ACNK"; 2]);
+    for peptide in ["ACNK", "AC[Carbamidomethyl]NK"] {
+        assert_eq!(read(peptide, "Carbamidomethylation; Deamidation"), "faulty");
+    }
+    assert_eq!(read("ACNK", "TRUE"), "faulty");
+}
