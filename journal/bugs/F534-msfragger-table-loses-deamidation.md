@@ -21,4 +21,4 @@ makes the match a problem, unless the sequence shows as many modifications. A PI
 
 ## Cost
 
-A `PTM` column that holds something else, such as `no`, now makes problems, and must be renamed. A column of any other name is still not read.
+A `PTM` column that holds something else, such as `yes` beside a bare sequence, now makes problems, and must be renamed ([F616](F616-remarks-on-modifications-are-refused.md)). A column of any other name is still not read.

@@ -13,7 +13,7 @@ An absent spectrum's row met the other run's spectrum of its scan number, far fr
 
 ## Fix
 
-A file merges as many runs as one of its scan numbers has distant precursors. A row is no sign of a further run if its scan has fewer (`identifications/merged_scans.rs`).
+A file merges as many runs as half of its named scans have distant precursors ([F609](F609-one-repeated-scan-lets-a-foreign-run-pass.md)). A row is no sign of a further run if its scan has fewer (`identifications/merged_scans.rs`).
 It is still a problem. The rule changes no entry.
 
 ## Tests
@@ -22,4 +22,4 @@ It is still a problem. The rule changes no entry.
 
 ## Cost
 
-In a merged file, a foreign run shows only at the scans that all the merged runs have. The more runs it merges, the fewer those are ([F563](F563-a-few-foreign-rows-pass.md)).
+In a merged file, a foreign run shows only at the scans that all the merged runs have. Those are at least half of the named scans ([F563](F563-a-few-foreign-rows-pass.md)).

@@ -10,6 +10,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
+| F607 | [A deposit of a build from 22a85c56 to 270cb5cb may not be restored from its file](F607-deposits-of-earlier-builds-are-not-restored.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
@@ -263,6 +264,13 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F566 | [Runs in three more forms of title were taken for one](F566-three-more-forms-of-titled-runs.md) |
 | F572 | [A merged MGF's own table was refused if three of its spectra were absent](F572-own-table-of-a-merged-file-is-refused.md) |
 | F573 | [One run that a table's titles wrote in two forms was taken for two](F573-one-run-in-two-forms-of-title.md) |
+| F606 | [A row with a blank modified peptide lost the deamidation in its `modification_info`](F606-blank-modified-peptide-loses-deamidation.md) |
+| F608 | [A target that was listed after a described decoy was left out](F608-shared-target-is-taken-for-a-decoy.md) |
+| F609 | [One repeated scan number let another run's rows pass](F609-one-repeated-scan-lets-a-foreign-run-pass.md) |
+| F615 | [A PIN's feature `ptm` was read as a list of modifications](F615-pin-feature-is-read-as-modifications.md) |
+| F616 | [A `PTM` column that added nothing to the peptide got its row refused](F616-remarks-on-modifications-are-refused.md) |
+| F617 | [A merged MGF that was named after one of its runs lost the other's rows](F617-merged-file-named-after-one-run.md) |
+| F618 | [One run that was written as a USI and as a path lost the rows of one form](F618-usi-and-path-are-taken-for-two-runs.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F541 | [`up` erased a lab whose folder of keys was gone](F541-up-erases-a-lab-whose-keys-are-gone.md) |
