@@ -25,4 +25,4 @@ The probe is `probes/woken_leaf_calls_idle_labs_overloaded.py`.
 
 A link that becomes thin during a pause is noticed one window later. A leaf that loses over 0.1 s during every trip keeps its windows at their size until that ends.
 
-The probe of [F333](F333-thin-lab-stays-shed-after-a-stop.md) failed once with this fix, while another mesh under load shared its four cores. That was not traced. It then passed five runs of five, as did the code before.
+The probe of [F333](F333-thin-lab-stays-shed-after-a-stop.md) passes by itself. On shared cores it can fail, with this fix and without it: see [F596](F596-thin-lab-stays-shed-on-shared-cores.md).

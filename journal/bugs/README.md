@@ -9,6 +9,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| F596 | [On a busy host, a lab on a thin link can still stay shed after a stop](F596-thin-lab-stays-shed-on-shared-cores.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F607 | [A deposit of a build from 22a85c56 to 270cb5cb may not be restored from its file](F607-deposits-of-earlier-builds-are-not-restored.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
