@@ -24,4 +24,4 @@ A deposit that the lab lists but has lost is still sent again, which restores it
 After such a restore, the forgotten runs that were never withdrawn are left too, as are new runs under their names, until they are deposited by hand. The same holds for a new mesh whose lab has the old name.
 Each start reads the lab's list once for every run that was saved. The state's file has one more field.
 
-A deposit of which `lab watch` saw neither the receipt nor the record before the restore cannot be told from an upload that never arrived, and is sent again. That is open as [F593](F593-watch-revives-a-run-whose-receipt-was-lost.md).
+A deposit of which `lab watch` saw neither the receipt nor the record before the restore cannot be told from an upload that never arrived, and is sent again unless the curator repeats the withdrawal: see [F593](F593-watch-revives-a-run-whose-receipt-was-lost.md).

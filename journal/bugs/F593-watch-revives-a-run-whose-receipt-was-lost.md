@@ -1,21 +1,31 @@
-# F593: `lab watch` deposits a withdrawn run again if its receipt was lost and the lab goes back to a backup
+# F593: `lab watch` deposited a withdrawn run again if its receipt was lost and the lab went back to a backup
 
-Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest. It is open, and no fix was tried, for lack of time.
+Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest.
 
-## How it shows
+## How it showed
 
-The receipt of a run is lost, and `lab watch` is stopped before it tries again. The curator withdraws the deposit. The lab and the directory go back to a backup from before it, and the curator repeats the withdrawal by digest.
-The next start of `lab watch` deposits the run again. To avoid that, take the run out of the folder first.
+The receipt of a run was lost, and `lab watch` was stopped before it tried again. The curator withdrew the deposit. The lab and the directory went back to a backup from before it, and the curator repeated the withdrawal by digest.
+The next start of `lab watch` deposited the run again (`probes/watch_revives_a_run_whose_receipt_was_lost.py`).
 
 ## Cause
 
-Its state, the lab and the directory are then just as if the upload had never arrived, and such an upload must be sent again. `withdraw DIGEST` records nothing if the lab has forgotten the deposit.
+Its state, the lab and the directory were then just as if the upload had never arrived, and such an upload must be sent again. `withdraw DIGEST` recorded nothing if the lab had forgotten the deposit.
 
-## What a fix would take
+## Fix
 
-`lab watch` cannot tell the two cases apart by itself. It could leave every run whose upload had no answer, but then any outage of the lab would drop runs.
-A fix is possible at the lab, if the curator repeats the withdrawal: it could record the withdrawal of a digest that it has no number for, and refuse that file. That needs a new request in its API.
+A lab's ledger keeps withdrawals by digest, and has always kept those whose number a restore took away. `DELETE /v1/files/DIGEST` now enters one directly, in the same steps as any removal.
+`withdraw` sends it for a whole digest that the confirmed list lacks, and the first withdrawal prints the whole digest for that purpose.
+The lab's list names such files under `withdrawn_files`, so `lab watch` leaves the run whichever table or format it comes with.
+
+`lab watch` could instead leave every run whose upload had no answer, but then a power cut during an upload would drop a run.
 
 ## Tests
 
-`probes/watch_revives_a_run_whose_receipt_was_lost.py` is expected to fail.
+`a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it` in `operating/watched_folder.rs`.
+The lab's simulation does not send the new request. In one trial its curators did, for any file at any time, and the labs kept their promises.
+
+## Cost
+
+One more request in the lab's API, and one more field in its list. A whole digest that is given to the wrong lab is refused there for good, so the command asks first.
+
+The withdrawal must be repeated, as the guide says, and with all 64 digits: after such a restore nothing else knows of it. With fewer digits the command warns and asks for all of them.

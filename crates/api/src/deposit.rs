@@ -35,6 +35,13 @@ pub struct Withdrawal {
     pub deposit: u32,
 }
 
+/// The lab has saved that the file with this digest is withdrawn, whether or not it has the file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileWithdrawal {
+    pub lab: String,
+    pub digest: String,
+}
+
 /// A majority of the directory has recorded that the lab has left the mesh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {
@@ -54,6 +61,9 @@ pub struct DepositList {
     /// the lab holds one, is receiving one, or did not answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
+    /// The digests of withdrawn files that are not among the deposits, as after a restore.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_files: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -8,8 +8,8 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
-    LookupRequest, PeaksRequest, PolicyChange, PolicyVersion, Problem, QValuesAnswer,
+    Departure, DepositList, DepositReceipt, FileWithdrawal, HitPeaks, IdentifyAnswer, LabPolicy,
+    LookupAnswer, LookupRequest, PeaksRequest, PolicyChange, PolicyVersion, Problem, QValuesAnswer,
     QValuesRequest, Renumbered, RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer,
     SearchLog, SearchRequest, Withdrawal,
 };
@@ -20,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, leave, list_searches, policy, policy_version, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, leave, list_searches, policy, policy_version, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -157,6 +157,20 @@ fn list_deposits() {}
     )
 )]
 fn withdraw() {}
+
+/// Withdraw a file for good, even if a restore has made the lab forget its deposit.
+///
+/// The lab refuses the file from then on, and withdraws its deposit if it has one. It is safe to retry.
+#[utoipa::path(delete, path = "/v1/files/{digest}", tag = "lab",
+    params(("digest" = String, Path, description = "All 64 digits of the file's digest.")),
+    responses(
+        (status = 200, description = "The withdrawal is recorded.", body = FileWithdrawal),
+        (status = 400, description = "That is not a whole digest.", body = Problem, content_type = "application/problem+json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn withdraw_file() {}
 
 /// Take the lab out of the mesh, for good.
 ///

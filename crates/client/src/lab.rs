@@ -5,7 +5,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use api::{Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Withdrawal};
+use api::{
+    Departure, DepositList, DepositReceipt, FileWithdrawal, LabPolicy, PolicyChange, SearchLog,
+    Withdrawal,
+};
 use futures::{Stream, TryStreamExt};
 use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
@@ -103,6 +106,12 @@ impl Lab {
             exchange(&url, delete.header(IF_MATCH, condition).timeout(SILENCE)).await
         });
         attempt.await
+    }
+
+    /// Makes the lab refuse a file for good, even if it has forgotten the deposit. That takes the
+    /// whole `digest`.
+    pub async fn withdraw_file(&self, digest: &str) -> Result<FileWithdrawal, Error> {
+        self.ask(&Method::DELETE, &format!("/v1/files/{digest}")).await
     }
 
     /// Takes the lab out of the mesh, for good.

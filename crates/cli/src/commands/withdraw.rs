@@ -19,7 +19,8 @@ use crate::depositor::LabChoice;
 pub struct Arguments {
     /// The deposits' numbers or digests, as `spectramesh lab deposits` lists them.
     ///
-    /// To repeat a withdrawal after a restore, give the digest: the number may be another's by then.
+    /// To repeat a withdrawal after a restore, give the whole digest: the number may be another's by
+    /// then. If the lab has forgotten the deposit, it refuses that file from then on.
     #[arg(value_name = "DEPOSIT", required = true)]
     deposits: Vec<Deposit>,
     #[command(flatten)]
@@ -33,6 +34,7 @@ pub struct Arguments {
 
 /// As many digits of a digest as `lab deposits` shows. No number has so many.
 const SHORT_DIGEST: usize = 12;
+const WHOLE_DIGEST: usize = 64;
 /// When the list is wanted only for the digests.
 const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
 
@@ -50,7 +52,8 @@ impl FromStr for Deposit {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Deposit, String> {
-        if (SHORT_DIGEST..=64).contains(&text.len()) && text.bytes().all(|b| b.is_ascii_hexdigit())
+        if (SHORT_DIGEST..=WHOLE_DIGEST).contains(&text.len())
+            && text.bytes().all(|b| b.is_ascii_hexdigit())
         {
             return Ok(Deposit::Digest(text.to_ascii_lowercase()));
         }
@@ -77,9 +80,6 @@ impl Deposit {
                     found.next().is_none(),
                     "several digests start with {start}; give more digits"
                 );
-                if first.is_none() && !list.unsettled {
-                    eprintln!("warning: {lab} has no deposit with the digest {start} to withdraw.");
-                }
                 Ok(first)
             }
         }
@@ -97,10 +97,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
     let list =
         runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
-    let mut may_appear = false;
+    let (mut may_appear, mut forgotten) = (false, Vec::new());
     let (lab_name, chosen) = match (list, unasked) {
         (Ok(list), _) => {
-            let chosen = confirm(&arguments, &list)?;
+            let chosen;
+            (chosen, forgotten) = confirm(&arguments, &list)?;
             may_appear = list.unsettled && chosen.len() < arguments.deposits.len();
             (list.lab, chosen)
         }
@@ -121,6 +122,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!(
             "Hits stop within 10 s. Your own copies and backups of the lab are yours to delete."
         );
+    }
+    for digest in forgotten {
+        (runtime.block_on(lab.withdraw_file(digest)))
+            .with_context(|| format!("the file {digest} is not confirmed as withdrawn"))?;
+        eprintln!("{} refuses the file {digest} from now on.", printable(&lab_name));
     }
     ensure!(
         !may_appear,
@@ -170,26 +176,40 @@ async fn withdraw(lab: &Lab, (number, digest): &Chosen) -> Result<String, client
     let lab_name = lab.withdraw(*number, digest.as_deref()).await?.lab;
     println!("Withdrew deposit {number} of {}.", printable(&lab_name));
     if let Some(digest) = digest {
-        println!(
-            "To repeat this after a restore, name it {digest:.SHORT_DIGEST$}, and not {number}."
-        );
+        println!("To repeat this after a restore, name it {digest}, and not {number}.");
     }
     Ok(lab_name)
 }
 
-/// Shows what would be withdrawn, and asks.
-fn confirm(arguments: &Arguments, list: &DepositList) -> anyhow::Result<Vec<Chosen>> {
-    let mut numbers = Vec::new();
+/// Shows what would be withdrawn, and asks. Returns the lab's deposits among them, and the whole
+/// digests of those that it has forgotten.
+fn confirm<'a>(
+    arguments: &'a Arguments,
+    list: &DepositList,
+) -> anyhow::Result<(Vec<Chosen>, Vec<&'a str>)> {
+    let (lab, mut numbers, mut forgotten) = (printable(&list.lab), Vec::new(), Vec::new());
     for deposit in &arguments.deposits {
-        let Some(record) = deposit.find_in(list)? else { continue };
+        let Some(record) = deposit.find_in(list)? else {
+            if let Deposit::Digest(digest) = deposit
+                && !list.unsettled
+            {
+                eprintln!("warning: {lab} has no deposit with the digest {digest} to withdraw.");
+                if digest.len() == WHOLE_DIGEST {
+                    eprintln!("That file will be refused if it is sent again.");
+                    forgotten.push(digest.as_str());
+                } else {
+                    eprintln!("To have that file refused, give all {WHOLE_DIGEST} digits.");
+                }
+            }
+            continue;
+        };
         let DepositRecord { deposit, name, spectra, digest, withdrawn, .. } = record;
         let name = printable(if *withdrawn { "withdrawn already" } else { name });
         eprintln!("Deposit {deposit}: {name}, {spectra} spectra, digest {digest:.SHORT_DIGEST$}");
         numbers.push((*deposit, Some(digest.clone())));
     }
-    if !numbers.is_empty() {
-        let question = format!("Withdraw from {} and erase, for good?", printable(&list.lab));
-        arguments.confirmation.ask(&question)?;
+    if !numbers.is_empty() || !forgotten.is_empty() {
+        arguments.confirmation.ask(&format!("Withdraw from {lab} and erase, for good?"))?;
     }
-    Ok(numbers)
+    Ok((numbers, forgotten))
 }

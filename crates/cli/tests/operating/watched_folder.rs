@@ -447,3 +447,27 @@ async fn a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdra
     assert_eq!(deposits_through(&after, "z.mgf").await, "z.mgf:1");
     after.await_text("watch.out", "run7.mgf is left: the lab has forgotten").await;
 }
+
+/// The first upload gets no answer. For all that `watch` can tell, it was saved, withdrawn, and
+/// forgotten in a restore.
+#[tokio::test]
+async fn a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it() {
+    let mut operator = Operator::of_labs(1).await;
+    put(&operator, "a.mgf", library(9..10));
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "a.mgf: saved").await;
+    operator.mesh.kill("lab-0000");
+    put(&operator, "run7.mgf", library(1..3));
+    operator.await_text("first.log", "run7.mgf will be tried again").await;
+    drop(watcher);
+    operator.mesh.restart("lab-0000").unwrap();
+
+    let digest = blake3::hash(library(1..3).as_bytes());
+    operator.run(&format!("withdraw {digest} --yes {LAB}"));
+    operator.mesh.kill("lab-0000");
+    operator.mesh.restart("lab-0000").unwrap();
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "a.mgf:1 z.mgf:1");
+    operator.await_text("watch.out", "run7.mgf is left: a deposit of a run").await;
+}

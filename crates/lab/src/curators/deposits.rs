@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, Withdrawal};
+use api::{
+    Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem, Withdrawal,
+};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
@@ -114,6 +116,19 @@ pub async fn withdraw(
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
 }
 
+pub async fn withdraw_file(
+    State(api): State<Arc<CuratorApi>>,
+    Path(digits): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<FileWithdrawal>, Problem> {
+    api.authorize(&headers)?;
+    let wrong = |_| Problem::bad_request("name the file by all 64 digits of its digest");
+    let digest = blake3::Hash::from_hex(digits).map_err(wrong)?.into();
+    let withdrawing = api.driver.request(Request::WithdrawFile(digest));
+    api.driver.storage().unless_hung(0, withdrawing).await??;
+    Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
+}
+
 /// The digest that `If-Match` names, with or without its quotes.
 fn expected_digest(headers: &HeaderMap) -> Result<Option<Digest>, Problem> {
     let Some(value) = headers.get(header::IF_MATCH).filter(|value| *value != "*") else {
@@ -184,7 +199,9 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
         }
     };
     let mut listing = api.driver.query(|machine| machine.begin_list())?;
-    let mut list = DepositList { lab: api.lab.clone(), ..DepositList::default() };
+    let files = api.driver.query(|machine| machine.list_withdrawn_files(&listing));
+    let withdrawn_files = files.iter().map(library::hex).collect();
+    let mut list = DepositList { lab: api.lab.clone(), withdrawn_files, ..DepositList::default() };
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {

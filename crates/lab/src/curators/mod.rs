@@ -23,6 +23,7 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
     Router::new()
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
+        .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))

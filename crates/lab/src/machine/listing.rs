@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use directory::RecordedDeposit;
+use library::Digest;
 
 use super::{LabMachine, ListedDeposit, Refusal};
 
@@ -55,6 +56,13 @@ impl LabMachine {
         let page = Vec::from_iter(ledger.records_after(listing.listed).take(rows).map(listed));
         listing.listed += page.len() as u32;
         Ok(page)
+    }
+
+    /// The withdrawn files for which the list has no row.
+    pub fn list_withdrawn_files(&self, listing: &Listing) -> Vec<Digest> {
+        let ledger = self.services.inventory.ledger();
+        let has_no_row = |file: &&Digest| ledger.number_of(file).is_none_or(|n| n > listing.count);
+        ledger.withdrawn().iter().filter(has_no_row).copied().collect()
     }
 
     /// The whole list at once.

@@ -28,6 +28,8 @@ pub enum Request {
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
     CatchUp,
     Withdraw(DepositName),
+    /// Needs no record of the file, which a restore may have lost.
+    WithdrawFile(Digest),
     Leave,
     /// Is answered when the node has the policy of each peer that answers soon.
     HearPolicies,

@@ -14,7 +14,7 @@ use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
-use self::removal::Removal;
+use self::removal::{Removal, Removed};
 use super::protocol::{Action, Request, RequestId, Response};
 use super::services::Services;
 use super::turn::Turn;
@@ -45,9 +45,12 @@ impl Requests {
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
             Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
             Request::Withdraw(deposit) => {
-                Progress::Removal(Removal::begin(Some(deposit), services, turn))
+                Progress::Removal(Removal::begin(Removed::Deposit(deposit), services, turn))
             }
-            Request::Leave => Progress::Removal(Removal::begin(None, services, turn)),
+            Request::WithdrawFile(digest) => {
+                Progress::Removal(Removal::begin(Removed::File(digest), services, turn))
+            }
+            Request::Leave => Progress::Removal(Removal::begin(Removed::Lab, services, turn)),
             Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))

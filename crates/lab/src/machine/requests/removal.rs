@@ -11,6 +11,8 @@
 
 use std::time::Instant;
 
+use library::Digest;
+
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::DepositName;
@@ -25,16 +27,23 @@ enum Stage {
     Confirming(Confirmation),
 }
 
+#[derive(Clone, Copy)]
+pub enum Removed {
+    Deposit(DepositName),
+    /// If it has no number, only the ledgers keep its withdrawal.
+    File(Digest),
+    Lab,
+}
+
 pub struct Removal {
-    /// With none, the lab leaves.
-    deposit: Option<DepositName>,
+    removed: Removed,
     stage: Stage,
 }
 
 impl Removal {
-    pub fn begin(deposit: Option<DepositName>, services: &mut Services, turn: &Turn) -> Removal {
+    pub fn begin(removed: Removed, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-        Removal { deposit, stage }
+        Removal { removed, stage }
     }
 
     pub fn step(
@@ -42,7 +51,7 @@ impl Removal {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<(), Refusal>> {
-        if self.deposit.is_some() && services.inventory.ledger().has_left() {
+        if !matches!(self.removed, Removed::Lab) && services.inventory.ledger().has_left() {
             return Some(Err(Refusal::Left));
         }
         loop {
@@ -71,18 +80,23 @@ impl Removal {
 
     fn enter(&self, services: &mut Services) -> Result<(), Refusal> {
         let Services { inventory, reconciler, .. } = services;
-        let Some(DepositName { number, digest }) = self.deposit else {
-            inventory.leave();
-            return Ok(());
-        };
-        let record = inventory.ledger().record(number);
-        let record = record.filter(|_| number <= reconciler.recorded_count());
-        let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
-        if digest.is_some_and(|digest| digest != recorded) {
-            return Err(Refusal::OtherDeposit(number));
+        match self.removed {
+            Removed::Deposit(DepositName { number, digest }) => {
+                let record = inventory.ledger().record(number);
+                let record = record.filter(|_| number <= reconciler.recorded_count());
+                let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
+                if digest.is_some_and(|digest| digest != recorded) {
+                    return Err(Refusal::OtherDeposit(number));
+                }
+                inventory.withdraw(recorded);
+                tracing::info!(deposit = number, "withdrawing a deposit");
+            }
+            Removed::File(digest) => {
+                inventory.withdraw(digest);
+                tracing::info!(digest = library::hex(&digest), "withdrawing a file");
+            }
+            Removed::Lab => _ = inventory.leave(),
         }
-        inventory.withdraw(recorded);
-        tracing::info!(deposit = number, "withdrawing a deposit");
         Ok(())
     }
 }

@@ -200,6 +200,7 @@ impl State {
         self.live = live.map(|record| (record.digest.clone(), record.spectra)).collect();
         let withdrawn = list.deposits.iter().filter(|record| record.withdrawn);
         self.contents.withdrawn.extend(withdrawn.map(|record| record.digest.clone()));
+        self.contents.withdrawn.extend(list.withdrawn_files.iter().cloned());
         self.save()
     }
 
