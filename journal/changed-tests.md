@@ -114,3 +114,4 @@ These were checked later, by reading:
 | `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` (F450) | A function that each calls takes a board for notices | The same steps, times and assertions |
 | `probes/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
 | The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
+| Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |

@@ -223,6 +223,38 @@ fn a_slow_leaf_is_avoided_soon_after_a_time_when_both_lagged() {
 }
 
 #[test]
+fn a_long_avoidance_ends_soon_once_the_other_leaf_lags_too() {
+    let mut regional = Node::regional();
+    for (seconds, lags) in [(1, [0, 0]), (30, [150, 0]), (2, [150, 150]), (6, [0, 0])] {
+        for step in 0..10 * seconds {
+            regional.sent.iter_mut().for_each(VecDeque::clear);
+            regional.ask(request(LABS, 1));
+            // An even lag would be taken for a longer route.
+            regional.run_for(ms(100), &lags.map(|lag| Some(ms(lag * (1 + step % 3)))));
+        }
+    }
+    assert_eq!([0, 1].map(|leaf| regional.owed_by(leaf)), [LABS.into(), 0]);
+}
+
+#[test]
+fn work_that_congests_either_leaf_moves_once_and_comes_back() {
+    let (mut regional, mut in_use) = (Node::regional(), Vec::new());
+    let labs = || (0..LABS).map(|lab| LabId(lab.into()));
+    for _ in 0..600 {
+        regional.sent.iter_mut().for_each(VecDeque::clear);
+        regional.ask(request(LABS, 1));
+        let busy = usize::from(regional.owed_by(0) == 0);
+        regional.hear(busy, Up::LinkLags(labs().map(|lab| (lab, 200)).collect()));
+        regional.hear(1 - busy, Up::LinkLags(labs().map(|lab| (lab, 0)).collect()));
+        regional.hear(busy, Up::LateLinks(labs().collect()));
+        regional.run_for(ms(100), &[Some(ms(0)); 2]);
+        in_use.push(busy);
+    }
+    in_use.dedup();
+    assert_eq!(in_use, [0, 1, 0]);
+}
+
+#[test]
 fn a_leaf_that_has_been_idle_does_not_report_its_last_backlog() {
     let mut leaf = Node::leaf();
     leaf.ask(request(1, 1));

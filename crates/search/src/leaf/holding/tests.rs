@@ -222,3 +222,14 @@ fn a_pong_counts_a_pause_once_whether_its_ping_left_before_or_after() {
         assert_eq!(read[0].1, now);
     }
 }
+
+#[test]
+fn only_a_queue_that_stands_excuses_a_silence() {
+    let mut link = Link::new(ms(100));
+    link.hold(0, 0..50);
+    let is_excused = [ms(300), ms(700), ms(7000)].map(|length| {
+        link.run(length);
+        link.holding.excused_silence(link.now).is_some()
+    });
+    assert_eq!(is_excused, [false, true, false]);
+}

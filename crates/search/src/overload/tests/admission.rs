@@ -42,6 +42,20 @@ fn one_batch_after_an_open_search_hardly_moves_the_usual_priority() {
     assert!(recent.lowest().rank() < 3.0);
 }
 
+#[test]
+fn one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority() {
+    let (mut weights, mut recent, now) =
+        (ResearcherRates::default(), RecentPriorities::default(), Instant::now());
+    (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
+    for _ in 0..1000 {
+        weights.draw("flood", now);
+        weights.note_work("flood", 5000.0);
+    }
+    let (_, weight) = weights.draw("flood", now);
+    recent.add(Priority::of_rank(weight), 100.0, now);
+    assert!(recent.lowest().rank() < 3.0);
+}
+
 /// A refused batch is not read, so its size is only a guess.
 #[test]
 fn one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused() {

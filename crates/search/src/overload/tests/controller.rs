@@ -54,6 +54,16 @@ fn a_long_overload_stops_not_quite_everything_and_its_cut_ends_soon_after_it() {
 }
 
 #[test]
+fn a_cut_that_stops_nothing_ends_before_any_trial() {
+    let mut steered = Steered::new();
+    steered.run(1.0, ms(200));
+    steered.run(0.0, ms(1500));
+    assert!(steered.controller.cut().is_some());
+    steered.run(0.0, ms(1000));
+    assert!(steered.controller.is_open());
+}
+
+#[test]
 fn a_deep_cut_falls_slowly_until_it_is_tried() {
     let mut steered = Steered::new();
     steered.run(1.0, ms(2500));
@@ -95,6 +105,17 @@ fn a_calm_whose_delay_has_crept_back_to_the_aim_must_last_longer() {
     assert!(steered.controller.cut().is_some());
     steered.run(0.9 * AIM, ms(1000));
     assert_eq!(steered.controller.cut(), None);
+}
+
+#[test]
+fn under_the_usual_load_only_a_calm_near_the_aim_puts_off_the_trial() {
+    for (delay, is_lifted) in [(0.5 * AIM, true), (0.9 * AIM, false)] {
+        let mut steered = Steered::new();
+        steered.run(0.0, ms(15_000));
+        steered.run(1.0, ms(10_000));
+        steered.run(delay, ms(4000));
+        assert_eq!(steered.controller.cut().is_none(), is_lifted, "{delay}");
+    }
 }
 
 #[test]
@@ -276,6 +297,19 @@ fn equal_delays_lead_to_equal_cuts() {
         steered.run(1.0, late_at_first);
         steered.run(0.105, ms(400_000));
         steered.run(0.105, ms(1000))
+    });
+    assert!((one - other).abs() < 0.05, "{one} against {other}");
+}
+
+/// A trial that succeeds makes them equal too, so here the delay is too long for one.
+#[test]
+fn cuts_that_are_never_tried_draw_together() {
+    let [one, other] = [ms(1000), ms(3000)].map(|late_at_first| {
+        let controller = Controller::new(Gains { needed_at: AIM, ..GAINS });
+        let mut steered = Steered { controller, ..Steered::new() };
+        steered.run(1.0, late_at_first);
+        steered.run(0.105, ms(400_000));
+        steered.controller.cut().unwrap().value()
     });
     assert!((one - other).abs() < 0.05, "{one} against {other}");
 }

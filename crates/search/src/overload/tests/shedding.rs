@@ -148,6 +148,18 @@ fn a_lab_that_has_a_cut_only_for_its_silence_is_soon_suspect() {
 }
 
 #[test]
+fn a_lab_without_a_cut_is_excused_only_while_it_owes_old_work_with_a_long_deadline() {
+    let due = Instant::now();
+    let is_excused = [(9600, 1000), (9600, 100), (600, 1000)].map(|(budget, heard_after)| {
+        let offer = Offer { id: 1, researcher: 0, priority: priority(1), budget: ms(budget) };
+        let mut lab = LabShedder::default();
+        lab.add_pending(vec![(offer, due)], false);
+        lab.excused_silence(due + ms(heard_after)).is_some()
+    });
+    assert_eq!(is_excused, [true, false, false]);
+}
+
+#[test]
 fn silence_is_no_delay_that_labs_share() {
     let mut leaf = Leaf::new(5);
     leaf.run(&[60_000; 5], ms(500));
