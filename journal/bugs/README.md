@@ -296,3 +296,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F600 | [`status` called a damaged lab well](F600-status-calls-a-damaged-lab-well.md) |
 | F601 | [`up` erased a log that had been restored without its ledger](F601-up-erases-a-restored-log.md) |
 | F602 | [A restart ended the wait of a replica that had dropped its log](F602-restart-forgets-a-dropped-log.md) |
+| F627 | [A woken gateway searched by its old groups and suspensions](F627-woken-gateway-uses-old-groups.md) |

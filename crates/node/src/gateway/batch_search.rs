@@ -80,7 +80,7 @@ pub(super) async fn search(
         ..BatchParams::default()
     };
     let Pinned { batch, head_start, members, late_read } =
-        freshness::pin_batch(gateway, params, packed, &selection, cut_off).await;
+        freshness::pin_batch(gateway, params, packed, &selection, cut_off).await?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.

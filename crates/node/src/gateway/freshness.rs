@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use api::Problem;
 use directory::{Census, DirectoryClient};
 use search::{Answer, Batch, BatchId, BatchParams, PackedBatch, Reason, Selection};
 use tokio::time::{sleep, timeout_at};
@@ -67,7 +68,7 @@ pub(super) async fn pin_batch<'a>(
     packed: PackedBatch,
     selection: &Selection,
     cut_off: Instant,
-) -> Pinned<'a> {
+) -> Result<Pinned<'a>, Problem> {
     let spare_time = || cut_off.saturating_duration_since(Instant::now()) * 2 / 5;
     waking::wait(gateway, spare_time()).await;
     let patience = spare_time().min(READ_TIMEOUT);
@@ -75,7 +76,8 @@ pub(super) async fn pin_batch<'a>(
     let wanted = gateway.directory_reads.want_one();
     if let Some(renewal) = gateway.directory_reads.renewal(wanted, patience) {
         if gateway.directory_reads.are_slow() && !params.is_costly() {
-            let (batch, _) = route(gateway, params.clone(), packed.clone(), selection);
+            let (batch, _) =
+                route(&gateway.directory_cache.read(), params.clone(), packed.clone(), selection)?;
             head_start.id =
                 gateway.driver.handle(|waiters, now| waiters.begin(batch, cut_off, now));
         }
@@ -83,7 +85,7 @@ pub(super) async fn pin_batch<'a>(
     }
     // After a wait in vain, there is no time to ask a far lab twice.
     let params = BatchParams { require_lease: !is_renewed, may_extend_pins: !is_renewed, ..params };
-    let (batch, question) = route(gateway, params, packed, selection);
+    let (batch, question) = route(&gateway.directory_cache.read(), params, packed, selection)?;
     let members = match question {
         _ if is_renewed => Members::Fresh,
         Some(question) => {
@@ -94,24 +96,25 @@ pub(super) async fn pin_batch<'a>(
         None => Members::Stale,
     };
     let late_read = (!is_renewed).then(|| LateRead { batch: batch.clone(), wanted });
-    Pinned { batch, head_start, members, late_read }
+    Ok(Pinned { batch, head_start, members, late_read })
 }
 
 /// Returns the question about the same view too.
 fn route(
-    gateway: &Gateway,
+    directory_cache: &DirectoryCache,
     params: BatchParams,
     packed: PackedBatch,
     selection: &Selection,
-) -> (Batch, Option<Question>) {
-    let directory_cache = gateway.directory_cache.read();
+) -> Result<(Batch, Option<Question>), Problem> {
+    // The view decides on groups and suspensions here, and a later read would not undo that.
+    waking::refuse_if_so(directory_cache)?;
     let groups = directory_cache.groups_of(&params.researcher);
     let params = BatchParams { groups, ..params };
     let batch = Batch {
         expects_next_try: params.require_lease && directory_cache.is_outpaced(),
         ..directory_cache.view.route(params, packed, selection)
     };
-    (batch, Question::about(&directory_cache))
+    Ok((batch, Question::about(directory_cache)))
 }
 
 impl Question {
@@ -210,6 +213,14 @@ mod tests {
         let mut cache = DirectoryCache::default();
         cache.note_read(net::DualClockInstant::now());
         assert_ne!(Question::about(&cache), Some(Question::NoLabsBeyond(cache.census)));
+    }
+
+    #[test]
+    fn no_batch_is_routed_by_the_view_of_a_gateway_that_is_waking() {
+        let mut cache = DirectoryCache::default();
+        cache.grace = waking::Grace::WHOLE;
+        let (params, selection) = Default::default();
+        assert!(route(&cache, params, PackedBatch::new(&[]), &selection).is_err());
     }
 
     #[test]
