@@ -13,6 +13,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F607 | [A deposit of a build from 22a85c56 to 270cb5cb may not be restored from its file](F607-deposits-of-earlier-builds-are-not-restored.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
+| F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
+| F626 | [A node whose disk hangs on a peer's withdrawal passes for healthy, while its lab refuses deposits](F626-hung-peer-passes-for-healthy.md) |
+| F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
