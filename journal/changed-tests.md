@@ -10,7 +10,7 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `damage.rs` in `formats` | New cases | No old case changed |
 | `summary.rs` in `client` | One more condition | Stricter |
 | `a_long_ledger_arrives_whole` | It records 80 deposits singly and 1,040 in bulk | The same assertion, over more pages. It no longer meets the bound on a page, which `a_lab_that_reached_the_old_limit_goes_on` checks |
-| `spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one` (F612) | The lab's record now gives the library's 101 spectra, where it gave 0 | The same files and assertions. Only its author has checked this change |
+| `spectra_that_a_live_library_has_too_tie_no_file_to_a_withdrawn_one` (F612) | The lab's record now gives the library's 101 spectra, where it gave 0 | As strict, by a second person's reading. The old record was wrong: the file has 11 + 90 spectra, and no lab would list 0. The run has 101 too, so the last assertion still depends on its table and not on the count. The case of a count that differs has a new test |
 | `cores_needed` | The figure now comes from the time spent searching | The same scene and figures. A second test tells the new formula from the old |
 | D11's test of a gateway | The other region's route names another node | Stricter: five reasons instead of three, at two costs. A twin that must not be asked has its own test |
 | The search simulation's routes | Each has its node's number | As strict. No seed, fault or check changed |
@@ -115,3 +115,4 @@ These were checked later, by reading:
 | `probes/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
 | The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
 | Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |
+| `probes/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |

@@ -1,6 +1,6 @@
 # F593: `lab watch` deposited a withdrawn run again if its receipt was lost and the lab went back to a backup
 
-Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest.
+Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest. It is fixed for a whole digest, and [open for a short one](#what-is-still-open).
 
 ## How it showed
 
@@ -29,3 +29,8 @@ The lab's simulation does not send the new request. In one trial its curators di
 One more request in the lab's API, and one more field in its list. A whole digest that is given to the wrong lab is refused there for good, so the command asks first.
 
 The withdrawal must be repeated, as the guide says, and with all 64 digits: after such a restore nothing else knows of it. With fewer digits the command warns and asks for all of them.
+
+## What is still open
+
+With the 12 digits that `lab deposits` shows, the repeated `withdraw` warns and exits with 0, and the run comes back. The ledger keeps only whole digests.
+A tester of the fix confirmed that when there was no time left to test another, and none was tried. `probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` is expected to fail.

@@ -22,3 +22,5 @@ A word that begins with a letter and has four digits in a row is an accession to
 ## Cost
 
 A decoy whose description has such a word just after a separator passes for a target. A target of any other shape is still taken for part of the description, as in `rev_b0002 thrA, b0001 thrL`.
+
+See [F642](F642-described-proteins-are-split-wrongly.md), which is open.

@@ -22,3 +22,5 @@ Only a table with `SpecId` was known to have features.
 ## Cost
 
 A table that has both those columns has no `modification_info` or `PTM` read, whatever its other columns.
+
+See [F643](F643-listed-deamidation-is-still-lost.md), which is open.

@@ -21,3 +21,5 @@ It begins again at each further `<mzML>`, and that document must have its end to
 ## Cost
 
 None.
+
+See [F646](F646-page-takes-a-cut-mzml-among-others.md), which is open.

@@ -22,6 +22,14 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
 | F610 | [`lab watch` leaves a library for its reference spectra, although a large live library has them too](F610-large-library-vouches-for-no-standards.md) |
 | F611 | [Withdrawing an old version of a library makes `lab watch` leave the later ones](F611-withdrawn-version-holds-back-later-ones.md) |
+| F640 | [A chimeric spectrum's second match gets a table with probabilities refused](F640-chimeric-match-refuses-the-table.md) |
+| F641 | [A run's own table with a few faulty matches can be refused as another run's](F641-own-table-is-taken-for-another-runs.md) |
+| F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
+| F643 | [Three kinds of table still lose a deamidation that only their list has](F643-listed-deamidation-is-still-lost.md) |
+| F644 | [A merged file can take the rows of a run that it lacks](F644-merged-file-takes-a-row-of-another-run.md) |
+| F645 | [`lab watch` can bring withdrawn spectra back if a live library has entries without peaks](F645-empty-entries-make-a-library-pass-for-whole.md) |
+| F646 | [The web page does not notice every cut in concatenated mzML files](F646-page-takes-a-cut-mzml-among-others.md) |
+| F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
@@ -290,7 +298,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F521 | [A node whose disk hung heard of one revocation and of none after it](F521-hung-disk-keeps-a-revoked-gateway-in.md) |
 | F522 | [A disk that hung held deposits without an answer, and passed for healthy](F522-hung-disk-holds-deposits-in-silence.md) |
 | F546 | [A lab that the directory and the administrator's folder had both forgotten could not be revoked](F546-forgotten-lab-cannot-be-revoked.md) |
-| F593 | [`lab watch` deposited a withdrawn run again if its receipt was lost and the lab went back to a backup](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F540 | [A copy of a running replica restored to its previous snapshot](F540-running-copy-loses-its-log.md) |
 | F542 | [A backup revived a token that was revoked while the directory ran on empty disks](F542-revoked-token-returns-with-a-backup.md) |
 | F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |

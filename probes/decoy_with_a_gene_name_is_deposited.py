@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""formats.md: "Decoys are left out of a deposit". A decoy's description has a word like an accession just after a separator,
+and its match is saved. In the control that word is plain."""
+import sys
+sys.dont_write_bytecode = True
+from client_kit import need, peptide_number
+from scene import staged
+from table_kit import is_saved, run_of, saved_as
+
+CONTROL = "rev_P05109 calgranulin A, mitochondrial"
+LISTS = ["rev_P05109 calgranulin A, S100A8", "rev_Q9P2W7 glucuronyltransferase, B3GAT1", "rev_P1 hypothetical protein;Rv0001 homolog"]
+with staged("--labs", 1) as mesh:
+    proteins = {peptide_number(number): it for number, it in enumerate(["P02769", CONTROL, *LISTS])}
+    rows = [(scan, it, 0, proteins[it]) for scan, it in enumerate(proteins, 1)]
+    need("it is saved", is_saved(mesh, run_of(proteins), [("scan", "peptide", "q-value", "protein"), *rows]))
+    print(found := {names: bool(saved_as(mesh, it)) for it, names in proteins.items()})
+need("control: a plain description changes nothing", not found[CONTROL])
+sys.exit(any(found[it] for it in LISTS))
