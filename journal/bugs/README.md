@@ -33,6 +33,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
+| F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |
 
 ## Shown to have no fix
 
