@@ -33,4 +33,10 @@ The withdrawal must be repeated, as the guide says, and with all 64 digits: afte
 ## What is still open
 
 With the 12 digits that `lab deposits` shows, the repeated `withdraw` warns and exits with 0, and the run comes back. The ledger keeps only whole digests.
-A tester of the fix confirmed that when there was no time left to test another, and none was tried. `probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` is expected to fail.
+A tester of the fix confirmed that when little time was left. Two remedies were weighed by reading the code, and neither was written or run:
+
+- An error in place of the warning. It would still record nothing, so the run would come back all the same. And
+  `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` requires that this very command succeeds.
+- Keeping the start of a digest as withdrawn. That would be a fix, but it changes the lab's ledger and its API, and there was no time to test that.
+
+`probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` is expected to fail.

@@ -23,4 +23,4 @@ A live library counts only if the lab lists as many spectra for it as its file h
 
 A library with decoys or skipped entries no longer excuses its reference spectra, so a file that shares those with a withdrawn one is left and named. That is part of [F610](F610-large-library-vouches-for-no-standards.md).
 
-See [F645](F645-empty-entries-make-a-library-pass-for-whole.md), which is open.
+The file's count at first passed over entries without peaks: see [F645](F645-empty-entries-make-a-library-pass-for-whole.md).

@@ -27,7 +27,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
 | F643 | [Three kinds of table still lose a deamidation that only their list has](F643-listed-deamidation-is-still-lost.md) |
 | F644 | [A merged file can take the rows of a run that it lacks](F644-merged-file-takes-a-row-of-another-run.md) |
-| F645 | [`lab watch` can bring withdrawn spectra back if a live library has entries without peaks](F645-empty-entries-make-a-library-pass-for-whole.md) |
 | F646 | [The web page does not notice every cut in concatenated mzML files](F646-page-takes-a-cut-mzml-among-others.md) |
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
@@ -262,6 +261,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F571 | [One withdrawal held back every library that had the same reference spectra](F571-withdrawal-holds-back-other-files.md) |
 | F605 | [After a restore, `lab watch` left every new library that shared reference spectra with a forgotten one](F605-watch-leaves-new-runs-after-a-restore.md) |
 | F612 | [Withdrawn spectra came back if a live library's file had them, but its deposit did not](F612-skipped-entries-pass-for-published.md) |
+| F645 | [`lab watch` brought withdrawn spectra back if a live library had entries without peaks](F645-empty-entries-make-a-library-pass-for-whole.md) |
 | F620 | [The web page searched only the first of two concatenated mzML files](F620-page-reads-only-the-first-mzml.md) |
 | F574 | [The web page searched a damaged mzML.gz without a word](F574-page-takes-a-damaged-packed-mzml.md) |
 | F585 | [A copy without scan numbers revived a withdrawn run, although it had lain beside it](F585-sorted-copy-revives-a-run.md) |

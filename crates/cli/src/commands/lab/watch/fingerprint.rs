@@ -27,6 +27,9 @@ const MOST_HASHES: usize = 128;
 pub struct Fingerprint {
     /// How many of the file's spectra have any peaks.
     spectra: usize,
+    /// With those that have none, as a lab counts them.
+    #[serde(default)]
+    entries: u64,
     /// In ascending order.
     hashes: Vec<u32>,
 }
@@ -37,6 +40,7 @@ impl Fingerprint {
     }
 
     pub fn add(&mut self, spectrum: &Spectrum) {
+        self.entries += 1;
         self.spectra += usize::from(!spectrum.mz.is_empty());
         if let Some(hash) = hash_of(spectrum)
             && let Err(place) = self.hashes.binary_search(&hash)
@@ -46,8 +50,9 @@ impl Fingerprint {
         }
     }
 
-    pub fn spectra(&self) -> u64 {
-        self.spectra as u64
+    /// Unknown if an earlier release took it.
+    pub fn entries(&self) -> Option<u64> {
+        (self.entries > 0).then_some(self.entries)
     }
 
     /// An empty one shows nothing either way.

@@ -228,7 +228,7 @@ impl State {
             let libraries =
                 sources.get(deposit).into_iter().flatten().filter(|it| it.table.is_none());
             let files = libraries.filter_map(|it| fingerprints.get(&it.spectra.content));
-            published.extend(files.filter(|it| it.spectra() == spectra));
+            published.extend(files.filter(|it| it.entries() == Some(spectra)));
         }
         published
     }

@@ -1,6 +1,7 @@
 use std::ops::Range;
 
 use api::DepositRecord;
+use spectra::Spectrum;
 
 use super::super::fingerprint::tests::injection;
 use super::super::source::tests::source;
@@ -170,6 +171,26 @@ fn a_library_whose_deposit_left_entries_out_vouches_for_none() {
         state.is_withdrawn(&new)
     };
     assert_eq!([100, 99, 60].map(&mut is_withdrawn), [false, true, true]);
+}
+
+#[test]
+fn entries_without_peaks_do_not_make_up_for_those_that_were_left_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut state = State::open(folder.path().join("state")).unwrap();
+    send(&mut state, "gone", "gone.mgf=gone gone.tsv=rows", [0..40, 40..100]);
+    let new = send(&mut state, "new", "new.mgf=new", [0..40, 400..460]);
+    let live = source("live.mgf=live");
+    let empty = injection(0, 0..40).map(|it| Spectrum { mz: vec![], intensity: vec![], ..it });
+    let entries = injection(0, 0..40).chain(injection(0, 200..260)).chain(empty);
+    state.note_fingerprint(&live, &entries.collect());
+    state.note_sending(&live, &"live".into()).unwrap();
+    let mut is_withdrawn = |deposited| {
+        let mut list = list_of(&[("gone", 100), ("live", deposited)]);
+        list.deposits[0].withdrawn = true;
+        state.note_withdrawals(&list).unwrap();
+        state.is_withdrawn(&new)
+    };
+    assert_eq!([140, 100].map(&mut is_withdrawn), [false, true]);
 }
 
 #[test]
