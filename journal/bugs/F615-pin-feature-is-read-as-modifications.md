@@ -23,4 +23,4 @@ Only a table with `SpecId` was known to have features.
 
 A table that has both those columns has no `modification_info` or `PTM` read, whatever its other columns.
 
-See [F643](F643-listed-deamidation-is-still-lost.md), which is open.
+See [F643](F643-listed-deamidation-is-still-lost.md) for the deamidations that this lost.

@@ -24,4 +24,4 @@ Nor does carbamidomethylation beside a bare sequence, since the check of the mas
 
 The modifications of such a list are counted, and not compared with the sequence's.
 
-See [F643](F643-listed-deamidation-is-still-lost.md), which is open.
+See [F643](F643-listed-deamidation-is-still-lost.md) for the deamidations that this lost.

@@ -4,17 +4,21 @@ Found by a tester of the fix of [F608](F608-shared-target-is-taken-for-a-decoy.m
 
 ## How it shows
 
-- The match of `rev_P05109 calgranulin A, S100A8` or `rev_P1 hypothetical protein;Rv0001 homolog` is saved, and searches return it. The fix of F531 had ended that, and the fix of F608 brought it back for these shapes.
-- The match of `rev_b0002 thrA, b0001 thrL` is left out as a decoy's, although a target shares it. So it is with `YAL001C`, `P02769-2` or `ENSP00000354587` after the comma. The fix of F531 caused that.
+- The match of `rev_Q9P2W7 glucuronyltransferase, B3GAT1` or `rev_P1 hypothetical protein;Rv0001 homolog` is saved, and searches return it. The fix of F531 had ended that, and the fix of F608 brought it back for these shapes.
+- The match of `rev_b0002 thrA, b0001 thrL` is left out as a decoy's, although a target shares it. So it is with `YAL001C` or `ENSP00000354587` after the comma. The fix of F531 caused that.
 
 ## Cause
 
-A comma or a semicolon may part two proteins, or go on with a description. `proteins_in` in `formats/src/proteins.rs` guesses by the shape of the next word, and the gene `S100A8` has the shape of a UniProt accession.
+A comma or a semicolon may part two proteins, or go on with a description. `proteins_in` in `formats/src/proteins.rs` guesses by the shape of the next word, and the gene `B3GAT1` has the shape of a UniProt accession.
 
 ## Why it is open
 
-It was found when there was no time left to test a fix, and none was tried. No rule of shapes can be right for every list. A row that is in doubt could be made a problem instead.
+A closer rule for UniProt's accessions was tried, and kept: the gene `S100A8` is no longer taken for a target, and the isoform `P02769-2` now is.
+No rule of shapes can do the rest. `B3GAT1` is a well-formed accession, and `rev_P1 hypothetical protein;Rv0001 homolog`, a decoy, has the shape of `rev_P1 kinase;Rv0001 albumin`, which a target shares.
+
+A row that is in doubt could be made a problem instead. That was not tried, for lack of time: it needs a third verdict in the readers of tables and of three kinds of library, and would refuse lists that are read rightly today.
 
 ## Tests
 
 `probes/decoy_with_a_gene_name_is_deposited.py` and `probes/target_after_a_comma_and_a_blank_is_dropped.py` are expected to fail.
+`a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is` in `formats/tests/formats/decoys.rs` shows the part that is fixed.

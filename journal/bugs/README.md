@@ -25,8 +25,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F640 | [A chimeric spectrum's second match gets a table with probabilities refused](F640-chimeric-match-refuses-the-table.md) |
 | F641 | [A run's own table with a few faulty matches can be refused as another run's](F641-own-table-is-taken-for-another-runs.md) |
 | F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
-| F643 | [Three kinds of table still lose a deamidation that only their list has](F643-listed-deamidation-is-still-lost.md) |
-| F644 | [A merged file can take the rows of a run that it lacks](F644-merged-file-takes-a-row-of-another-run.md) |
 | F646 | [The web page does not notice every cut in concatenated mzML files](F646-page-takes-a-cut-mzml-among-others.md) |
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
@@ -283,6 +281,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F616 | [A `PTM` column that added nothing to the peptide got its row refused](F616-remarks-on-modifications-are-refused.md) |
 | F617 | [A merged MGF that was named after one of its runs lost the other's rows](F617-merged-file-named-after-one-run.md) |
 | F618 | [One run that was written as a USI and as a path lost the rows of one form](F618-usi-and-path-are-taken-for-two-runs.md) |
+| F643 | [Three kinds of table still lose a deamidation that only their list has](F643-listed-deamidation-is-still-lost.md) |
+| F644 | [A merged file can take the rows of a run that it lacks](F644-merged-file-takes-a-row-of-another-run.md) |
 | F484 | [Runs that a table named only in its titles were taken for one](F484-runs-named-only-in-titles.md) |
 | F496 | [Many runs that wait for their tables hold up `lab watch`](F496-waiting-runs-delay-watch.md) |
 | F541 | [`up` erased a lab whose folder of keys was gone](F541-up-erases-a-lab-whose-keys-are-gone.md) |

@@ -84,12 +84,18 @@ fn is_like_accession(word: &str) -> bool {
         && !word.contains(char::is_lowercase)
 }
 
-/// Such as `P02769` or `A0A024R161`, and unlike a gene's name.
+/// Such as `P02769`, `P02769-2` or `A0A024R161`, and unlike most names of genes, such as `S100A8`.
 fn is_like_uniprots(word: &str) -> bool {
+    let isoform = word.split_once('-').filter(|(_, number)| number.parse::<u8>().is_ok());
+    let word = isoform.map_or(word, |(accession, _)| accession);
     is_like_accession(word)
         && word.bytes().all(|byte| byte.is_ascii_alphanumeric())
         && matches!(word.len(), 6 | 10)
-        && matches!(word.as_bytes(), [_, b'0'..=b'9', .., b'0'..=b'9'])
+        && matches!(
+            word.as_bytes(),
+            [b'O'..=b'Q', b'0'..=b'9', .., b'0'..=b'9']
+                | [_, b'0'..=b'9', b'A'..=b'Z', .., b'0'..=b'9']
+        )
 }
 
 /// Such as `b0001` or `Cre01.g000050`. Prose has shorter numbers, as in `p120`.

@@ -67,6 +67,8 @@ pub(super) struct Columns {
     pub sites: Sites,
     /// Read beside a plain peptide, where `sites` names no list.
     pub further_list: Option<usize>,
+    /// Every list that may name a deamidation, whether it is read or not.
+    pub lists: Vec<usize>,
     pub charge: Option<usize>,
     pub precursor_mz: Option<usize>,
     pub neutral_mass: Option<usize>,
@@ -126,6 +128,7 @@ impl Columns {
         let is_pin = ["specid", "label", "scannr"].iter().all(|name| one(name).is_some());
         // A PIN's `ptm` is a feature, whatever its first column is called.
         let has_features = one("label").is_some() && one("scannr").is_some();
+        let lists = MODIFICATIONS.iter().chain(&FURTHER_LISTS).filter_map(|name| one(name));
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
         let is_our_pin =
             ["specid", "margin", "evidence", "cosinerank"].iter().all(|name| one(name).is_some());
@@ -147,6 +150,7 @@ impl Columns {
             plain_peptide: any(&PEPTIDE).filter(|_| book.falls_back_on_plain_peptide),
             sites,
             further_list: any(&FURTHER_LISTS).filter(|_| book.reads_further_lists && !has_features),
+            lists: lists.filter(|_| book.reads_further_lists).collect(),
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),

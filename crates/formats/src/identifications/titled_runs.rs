@@ -98,6 +98,8 @@ pub(super) struct TitledRuns<'a> {
     /// Those paths by their last part.
     namesakes: HashMap<String, HashSet<String>>,
     in_both: HashSet<&'a str>,
+    /// Whether a title of the file has one of the table's runs, in whatever form.
+    shares_a_run: bool,
     /// At most two, which is enough to tell whether the file is a single run.
     in_file: BTreeSet<String>,
     /// The table's run that the file is, as a path, if no titles have shown it.
@@ -112,15 +114,24 @@ impl<'a> TitledRuns<'a> {
             namesakes.entry(stem_of(path).to_owned()).or_default().insert(path.clone());
         }
         let (in_both, in_file) = Default::default();
-        Self { book, in_table, namesakes, in_both, in_file, chosen: None }
+        Self { book, in_table, namesakes, in_both, shares_a_run: false, in_file, chosen: None }
     }
 
     pub fn add_title_of_file(&mut self, title: &str) {
         let Some(run) = run_in(title, self.book) else { return };
         self.in_both.extend(self.in_table.get_key_value(run).map(|(run, _)| *run));
+        self.shares_a_run = self.shares_a_run || self.alike_in_table(run).is_some();
         if self.in_file.len() < 2 && !self.in_file.contains(run) {
             self.in_file.insert(run.to_owned());
         }
+    }
+
+    /// The path of the table's run that this is another form of, if it can be no other.
+    fn alike_in_table(&self, run: &str) -> Option<&String> {
+        let theirs = as_path(run);
+        let ours =
+            self.namesakes.get(stem_of(&theirs)).filter(|it| it.len() == 1)?.iter().next()?;
+        (Path::new(ours).ends_with(&theirs) || Path::new(&theirs).ends_with(ours)).then_some(ours)
     }
 
     /// For after the last title. If none was like the table's, the file's path may tell which run
@@ -140,10 +151,10 @@ impl<'a> TitledRuns<'a> {
         Ok(())
     }
 
-    /// If the file names its runs as the table does, another run's scan does not stand in for this row's.
+    /// If the file's titles have one of the table's runs, another run's scan does not stand in for this row's.
     pub fn needs_own_run(&self, row: &Match) -> bool {
         titled_run(row, self.book).is_some_and(|run| match self.book.tells_titled_runs_apart {
-            true => !self.in_both.is_empty(),
+            true => !self.in_both.is_empty() || (self.shares_a_run && self.chosen.is_none()),
             false => self.in_both.contains(run),
         })
     }
@@ -153,13 +164,8 @@ impl<'a> TitledRuns<'a> {
         let ours = titled_run(row, self.book).and_then(|run| self.in_table.get(run));
         let theirs = title.and_then(|title| run_in(title, self.book));
         let (Some(ours), Some(theirs)) = (ours, theirs) else { return false };
-        let is_alike = || {
-            let theirs = as_path(theirs);
-            self.namesakes[stem_of(ours)].len() == 1
-                && (Path::new(ours).ends_with(&theirs) || Path::new(&theirs).ends_with(ours))
-        };
         self.book.tells_titled_runs_apart
-            && self.in_table.get(theirs).map_or_else(is_alike, |theirs| theirs == ours)
+            && self.in_table.get(theirs).or_else(|| self.alike_in_table(theirs)) == Some(ours)
     }
 
     /// Then the file's name tells only one of its runs.

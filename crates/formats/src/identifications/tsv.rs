@@ -147,7 +147,7 @@ impl TableReader<'_> {
         if row.rank().is_some_and(|rank| rank > 1) {
             return Ok(());
         }
-        let peptide = row.peptide(notation);
+        let peptide = row.peptide(notation).and_then(|peptide| row.agreeing_with_lists(peptide));
         let in_notation = peptide.as_ref().ok().and_then(Peptide::charge).map(Charge::One);
         let charge = row.charge().map_err(|fault| fault.to_string())?;
         let score = columns.score.and_then(|(column, kind)| kind.read(row.cell(Some(column))?));
@@ -321,6 +321,11 @@ impl<'a> Row<'a> {
                 Peptide::by_book(notation, SiteList::FragPipe(list(column)), self.book)
             }
         }
+    }
+
+    fn agreeing_with_lists(&self, peptide: Peptide) -> Result<Peptide, PeptideError> {
+        let mut lists = self.columns.lists.iter().filter_map(|&column| self.cell(Some(column)));
+        lists.try_for_each(|list| peptide.check_deamidation(list)).map(|()| peptide)
     }
 
     /// A column of these names may hold something else, such as isotope labels. The proteins then decide.

@@ -128,6 +128,26 @@ impl Peptide {
         })
     }
 
+    /// Fails if the list has a deamidation and the peptide none. The check of the mass finds other
+    /// losses, but takes this one for an isotope error.
+    pub(crate) fn check_deamidation(&self, list: &str) -> Result<(), PeptideError> {
+        let names_one = |text: &str| {
+            // After another residue, the number is more likely a site's probability.
+            let masses = ["N(0.98", "Q(0.98", "R(0.98", "+0.98", "_0.98"];
+            text.to_ascii_lowercase().contains("deamid")
+                || masses.iter().any(|it| text.contains(it))
+        };
+        if !names_one(list) || names_one(&self.proforma) {
+            return Ok(());
+        }
+        let placed = notation::parse(&self.proforma)?.modifications;
+        let may_be_one = |it: &Modification| it.mass().is_none_or(|mass| mass.round() == 1.0);
+        match placed.iter().any(|(_, it)| may_be_one(it)) {
+            true => Ok(()),
+            false => Err(PeptideError::Site(excerpt(list))),
+        }
+    }
+
     /// With these on every site of theirs that carries nothing yet.
     pub(crate) fn with_fixed(
         self,

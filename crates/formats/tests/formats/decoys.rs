@@ -116,3 +116,11 @@ fn the_corrected_rules_read_a_library_as_they_first_did() {
     let is_left_out = is_decoy_in_libraries("rev_P1 heat shock, mitochondrial", Corrected);
     assert!(!is_left_out, "F607: a deposit with this entry cannot be restored");
 }
+
+#[test]
+fn a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is() {
+    assert_eq!(is_decoy("rev_P05109 calgranulin A, S100A8"), [false, true]);
+    for target in ["P02769-2", "A2BC19", "A0A024R161"] {
+        assert_eq!(is_decoy(&format!("rev_P1 kinase, {target} albumin")), [false; 2], "{target}");
+    }
+}

@@ -113,3 +113,16 @@ fn a_row_counter_in_a_pins_ids_does_not_beat_its_scans() {
     let table = counted_pin(&[("1", "AAK"), ("2", "EEK")]);
     assert_eq!(annotate(&table, &run, "run.mgf"), "0 EEK, 1 AAK");
 }
+
+#[test]
+fn a_merged_file_takes_no_row_of_a_run_that_it_lacks_in_any_form_of_title() {
+    let run = mgf(&[("a.101.101.2", 500.0), ("c.102.102.2", 600.0)]);
+    let read = |first: &str, second: &str| {
+        let table = format!("title\tpeptide\n{first} scan=101\tAAK\n{second} scan=102\tEEK\n");
+        annotate(&table, &run, "run.mgf")
+    };
+    assert_eq!(read("a.raw", "c.raw"), "0 AAK, 1 EEK");
+    assert_eq!(read("run.raw", "run.raw"), "0 AAK, 1 EEK");
+    let found = read("a.raw", "b.raw");
+    assert!(found.starts_with("0 AAK, ") && found.contains("has no spectrum"), "{found}");
+}

@@ -100,3 +100,22 @@ fn a_remark_on_a_complete_sequence_is_no_fault() {
     }
     assert_eq!(read("ACNK", "TRUE"), "faulty");
 }
+
+#[test]
+fn a_deamidation_that_only_a_list_has_is_not_passed_over() {
+    for table in [
+        "scan|peptide|modified peptide|modification_info\n1|AMNK|{}|2M(15.9949), 3N(0.984016)\n",
+        "ScanNr|Label|peptide|modification_info\n1|1|{}|3N(0.984016)\n",
+        "scan|peptide|PTM\n1|{}|Deamidation\n",
+        "scan|peptide|modifications\n1|{}|Deamidation (NQ)\n",
+    ] {
+        let read = |peptide| peptide_in(&table.replace("{}", peptide));
+        assert_eq!(read("AM[147]NK"), "faulty", "{table}");
+        assert_eq!(read("AM[147]N[115]K"), "AM[Oxidation]N[Deamidated]K", "{table}");
+    }
+}
+
+#[test]
+fn a_sites_probability_is_no_deamidation() {
+    assert_eq!(peptide_in("scan|peptide|PTM\n1|AS[Phospho]NK|S(0.984)\n"), "AS[Phospho]NK");
+}
