@@ -26,3 +26,5 @@ Every column of modifications is looked at, whether it is read or not. If it nam
 ## Cost
 
 Such a row is named, and not repaired. The check asks only whether the peptide has a deamidation, and not how many or where.
+
+See [F650](F650-true-row-is-refused-for-a-deamidation.md) and [F651](F651-deamidation-is-lost-in-other-notations.md), which are open.

@@ -1,0 +1,22 @@
+# F653: joined mzML files share their parameter groups, so spectra can be left out
+
+Found by a tester. 8bd944f has it too. It is open.
+
+## How it shows
+
+Two mzML files are joined with `cat`, and each has a `referenceableParamGroup` of one id. The first says MS level 1. The second has no level, and its spectra state level 2 before they refer to it.
+`search` leaves out those spectra, gives no notice and exits with 0. If both groups have a level, the later one wins, which is right.
+
+With an error, it also refuses plain arrays whose group said zlib in the first file, and 70 joined files that each have a group of four parameters.
+
+## Cause
+
+`Groups` in `formats/src/mzml/mod.rs` appends to a group whose id it already has, and is not emptied when a new document begins.
+
+## Why it is open
+
+It was found when there was no time left to test a fix, and none was tried.
+
+## Tests
+
+`probes/joined_mzml_inherits_parameter_groups.py` is expected to fail.

@@ -1,0 +1,20 @@
+# F654: a merged file that is named after a run that it lacks takes that run's rows
+
+Found by a tester of the fix of [F644](F644-merged-file-takes-a-row-of-another-run.md), of which it is the rest. It is open.
+
+## How it shows
+
+`b.mgf` has the titles `a.101.101.2` and `c.102.102.2`. Its table has `a.raw scan=101` and `b.raw scan=102`. The row of `b` has the mass of the spectrum of `c`, and is saved on it.
+With the file's own form of title in the table, that row is a problem.
+
+## Cause
+
+Once the file's name has chosen a run, that run's rows go by scan number and mass alone, although the titles show other runs (`needs_own_run` in `identifications/titled_runs.rs`).
+
+## Why it is open
+
+It was found when there was no time left to test a fix, and none was tried.
+
+## Tests
+
+`probes/merged_file_named_after_a_run_that_it_lacks.py` is expected to fail.
