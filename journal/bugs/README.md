@@ -38,6 +38,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F637 | [`up` gives up on a far lab that is still recording its deposits](F637-up-gives-up-on-a-lab-that-is-recording.md) |
+| F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 
 ## Shown to have no fix
 

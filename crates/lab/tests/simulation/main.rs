@@ -125,6 +125,13 @@ fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
     }
 }
 
+/// F638, which is open.
+#[test]
+#[should_panic(expected = "an answer is not exact")]
+fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back() {
+    run(7_835_581);
+}
+
 #[test]
 fn a_seed_repeats_its_schedule() {
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
