@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs) has its own cost. These runs measure them together, by turns on an otherwise idle virtual machine of 32 cores, with 200 labs. Three runs prove little.
+Each [bug's page](bugs) has its own cost. These runs measure them together, by turns on an otherwise idle virtual machine of 32 cores, with 200 labs unless the command says otherwise. Three runs prove little.
 
 ## Under an ordinary load
 
@@ -50,3 +50,33 @@ The first two cases are `bench mesh --labs 2000 --spectra-per-lab 20000 --resear
 
 The draft read on one connection, and dropped a first wave whenever one of its labs had deposited. In the first sitting a region lost its only gateway, and its batches are left out. The second had two in each region.
 The directory takes 0.2 cores more, and so do the gateways. What the kill still cost was [F234](bugs/F234-election-costs-far-labs.md).
+
+## 2,000 thin labs, with nodes killed halfway
+
+**One of three runs of 7e6733e missed the goal of 99% good, and another barely met it.** One run of 8bd944f missed it too, while the host was busy.
+These runs compare the two by turns, in the order of the table, and none was left out. The builds were `cargo build --locked --profile quick -p spectramesh`, and `ulimit -n` was 20,000.
+
+```sh
+spectramesh bench mesh --labs 2000 --spectra-per-lab 20000 --researchers 3000 --wan global --network-faults \
+  --batches-per-s 400 --mean-batch 10 --seconds 180 --kill-at 90 --gateways-per-region 2
+```
+
+| Code | Good | Covered | Refused | Seconds under 99% good | Median wait | Cores used by nodes | Messages a second | CPU taken by the host |
+|---|---|---|---|---|---|---|---|---|
+| 8bd944f | **91.20%** | 92.18% | 7.52% | 38 | 702 ms | 19.6 | 72,436 | 3.8% |
+| 7e6733e | 99.01% | 99.92% | 0.00% | 21 | 769 ms | 22.3 | 77,413 | under 0.1% |
+| 8bd944f | 99.87% | 99.98% | 0.00% | 2 | 698 ms | 20.6 | 74,535 | 0.2% |
+| 7e6733e | **98.03%** | 99.64% | 0.11% | 23 | 764 ms | 22.0 | 77,558 | under 0.1% |
+| 8bd944f | 99.98% | 99.99% | 0.00% | 1 | 685 ms | 19.5 | 75,200 | under 0.1% |
+| 7e6733e | 99.62% | 99.96% | 0.00% | 12 | 760 ms | 21.8 | 77,865 | under 0.1% |
+
+The figures in bold miss the goal. In every run, all 6,175 deposits were acknowledged, and none of the 1,000 spectra checked had a wrong answer.
+Of about 72,000 batches a run, 13, 8 and 7 were answered late by 8bd944f, and 16, 39 and 15 by 7e6733e.
+
+By the medians, the fixes together took the good batches from 99.87% to 99.01%, and added 66 ms to the wait, 12% to the CPU and 4% to the messages.
+The gateways went from 1.7 to 2.4 cores, the directory from 0.2 to 0.6, the leaves from 4.5 to 4.9, and the labs from 11.9 to 12.7.
+
+The first run of 8bd944f had 36 of its 38 bad seconds in the first minute, before the kill. The host is the likely cause, but we have its share only for the whole run.
+The host does not explain the losses of 7e6733e. It had no bad second until the kill, and then had them on and off from second 100 or later to the last ten seconds. In the worst second of each run, 66, 8 and 88% were good.
+Most of the batches that were not good lacked a healthy lab that had missed the deadline. We did not trace the cause, and made no run without the kill.
+So we do not know whether it is the kill, or the labs' growth by deposits on a machine that was 72 to 73% busy, against 64 to 68% for 8bd944f.
