@@ -132,6 +132,13 @@ fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone
     run(7_835_581);
 }
 
+/// F639, which is open.
+#[test]
+#[should_panic(expected = "an answer lacks a saved deposit")]
+fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has() {
+    run(7_976_755);
+}
+
 #[test]
 fn a_seed_repeats_its_schedule() {
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
