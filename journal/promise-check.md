@@ -345,3 +345,33 @@ Each was tried once by a script of its own, on a small mesh, and all held. The f
 | CLI-7 | 22 runs of `identify`, each signalled three times, under 43 faults, gave the `psms.tsv` of a run without faults |
 | REM-10 | `lab watch` made 50 deposits of 50 files, under 25 faults and 12 kills of its own, and brought back none of the 6 that were withdrawn and then gzipped |
 | TIM-6 | `search` dropped an answer that a proxy had held past its deadline, and asked again |
+
+## 22a8f862, after the round's last fixes
+
+**No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked where it was not excused. The runs came one after the other, with 5 cores for their nodes and their folders in memory.
+Builds and other tests used the machine's other cores. The shares of the CPU are means over the episodes and their calms.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7501 | 1 | 0.2% | 28% | 1,024 | 116 | 175,014 | 4,962,030 | 14,406 | 44 of 44 | 1 |
+| 7502 | 2, five replicas | 1.0% | 26% | 606 | 87 | 119,570 | 3,264,481 | 12,601 | 44 of 44 | 1 |
+| 7503 | 3, TLS | 2.7% | 20% | 1,024 | 117 | 183,182 | 5,061,680 | 13,452 | 44 of 44 | 1 |
+
+| Promise | 7501 | 7502 | 7503 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 117 | | 276 | A gateway that had been frozen with its clocks answered late | F31 |
+| LIV-3 | 1 | | | A lab of three was `deadline` in a batch of 200 spectra, which was sent 0.06 s after one of its nodes got a slow link | Not traced. By reading, a leaf asks another node only if the first falls silent, and one on a slow link may not |
+| LIV-3 | | 12 | | A lab of three was `stalled` after 0.1 s, in batches that were sent within about 20 ms. One of its nodes was throttled, and a leaf had been deaf until 0.85 s before | Not traced. The nodes' cores were a third idle, so it was not want of CPU |
+| FRE-3 | | | 30 | A lab of one was `deadline`, in batches that were sent 4.1 to 4.4 s after a restored directory started with one slow disk | The lab's log shows that it had just noticed the restore, and had its deposits recorded 0.9 s later. It probably held the batches meanwhile. The check allows `behind` and `unproven` then, but not `deadline` |
+| FRE-3, LIV-1 | | | 4 | A healthy lab of one was `deadline` at 25% of the limit, in batches that were sent within about 0.1 s | Probably want of CPU. The nodes' cores were at most 2% idle, with up to 4% stolen. We did not find out why so light a load filled them |
+| LIV-1 | 1 | | | Only 1,048 of 2,213 batches were complete from 5 s after `slow_then_paused`, at 70% of the limit | The mesh was full. It had recovered, and nearly every batch was complete for 4 s. Then the nodes' cores had no idle time for 3 s, with no fault and almost nothing stolen. They had been 1 to 10% idle at that load 15 s before |
+
+**The two spells of LIV-3 may be new bugs.** They have no id and no probe, because neither could be staged on a small mesh of the same build. All of those answers named the lab as missing.
+
+| What was staged | Batches | Lacked a lab |
+|---|---|---|
+| Each node of a lab of three in turn got a link of 0.05, 0.3 or 2 Mbit/s, at 60 batches a second | 4,506 | 0 |
+| The same with 0.3 or 2 Mbit/s, at 225 batches a second and with larger libraries | 15,053 | 0 |
+| Each node in turn was cut off from the aggregators | 1,502 | 0 |
+| One node was throttled | 10,528 | 0 |
+| One node was throttled while each leaf in turn was deaf, once without deposits and twice with them | 31,605 | 0 |
