@@ -42,3 +42,4 @@ Five other runs failed while the probe was being written, each for a fault of th
   The probe now waits for those. The first failed the same test, but did not say which part of it.
 
 At 28af8f7, with the directory's format 9, the probe was run once more, and all four of its scenes held.
+They all held at 22a8f862 too, which has the last fixes of 0.2.

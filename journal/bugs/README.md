@@ -40,6 +40,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F637 | [`up` gives up on a far lab that is still recording its deposits](F637-up-gives-up-on-a-lab-that-is-recording.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
+| F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
 
