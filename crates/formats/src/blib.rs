@@ -18,7 +18,6 @@ use crate::input::Input;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::record::{Parser, Record};
-use crate::rulebook::Rulebook;
 
 pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 const MAX_FILE_BYTES: u64 = 64 << 30;
@@ -32,7 +31,6 @@ pub(crate) struct Blib {
     database: Connection,
     lists_modifications: bool,
     last_row: i64,
-    book: &'static Rulebook,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
 }
@@ -64,12 +62,7 @@ fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Locat
 }
 
 impl Blib {
-    pub fn open(
-        input: Input<'_>,
-        file: &str,
-        scratch: Option<&Path>,
-        book: &'static Rulebook,
-    ) -> Result<Self, FileError> {
+    pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
             let reason = format!("it cannot be copied to {folder}: {error}");
@@ -90,7 +83,7 @@ impl Blib {
             let index = format!("CREATE INDEX by_spectrum_{table} ON {table} (RefSpectraID)");
             database.execute_batch(&index).map_err(unreadable)?;
         }
-        Ok(Self { database, lists_modifications, last_row: i64::MIN, book, _copy: location })
+        Ok(Self { database, lists_modifications, last_row: i64::MIN, _copy: location })
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
@@ -120,10 +113,7 @@ impl Blib {
         record.note(outcome, None);
         if !notation.is_empty() {
             let listed = self.modifications(id)?;
-            record.add_peptide(
-                &notation,
-                Peptide::by_book(&notation, SiteList::Placed(&listed), self.book),
-            );
+            record.add_peptide(&notation, Peptide::with_list(&notation, SiteList::Placed(&listed)));
         }
         Ok(Some(record))
     }
@@ -134,7 +124,7 @@ impl Blib {
         )?;
         let decode = |row: &Row<'_>| {
             let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
-            if self.book.refuses_zero_bytes && (has_zeroed_page(mz) || has_zeroed_page(intensity)) {
+            if has_zeroed_page(mz) || has_zeroed_page(intensity) {
                 let reason =
                     "it has a block of zero bytes, as a crash leaves them; copy the file again";
                 return Ok(Some(Err(Fault::Array(reason.into()))));

@@ -40,7 +40,6 @@ mod problem;
 mod proteins;
 mod reader;
 mod record;
-mod rulebook;
 mod text;
 mod transcoding;
 mod xml;
@@ -57,7 +56,5 @@ pub use peptide::{
     PlacedModification, former_name,
 };
 pub use problem::{FileError, Problem};
-pub use reader::{
-    LibraryReader, QueryReader, open, read_library, read_library_by, read_library_in, read_queries,
-};
+pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

@@ -4,7 +4,6 @@ use std::io::{self, Cursor, Read};
 
 use crate::input::{self, Input};
 use crate::problem::{Fault, FileError, Finding};
-use crate::rulebook::{CORRECTED, Rulebook};
 
 const BUFFER_BYTES: usize = 128 << 10;
 /// A consensus spectrum's comment lists every sample behind it, and can reach a megabyte.
@@ -24,7 +23,6 @@ pub(crate) struct Lines<'a> {
     after_carriage_return: bool,
     /// Where the last line handed out began.
     last_start: usize,
-    pub book: &'static Rulebook,
 }
 
 pub(crate) struct Line<'a> {
@@ -49,7 +47,6 @@ impl<'a> Lines<'a> {
             number: 0,
             after_carriage_return: false,
             last_start: 0,
-            book: &CORRECTED,
         })
     }
 
@@ -60,10 +57,7 @@ impl<'a> Lines<'a> {
         loop {
             let start = self.start;
             let unsearched = &self.buffer[start + searched..self.end];
-            let found = match self.book.refuses_zero_bytes {
-                true => memchr::memchr3(b'\n', b'\r', 0, unsearched),
-                false => memchr::memchr2(b'\n', b'\r', unsearched),
-            };
+            let found = memchr::memchr3(b'\n', b'\r', 0, unsearched);
             let stop = match (found, &self.ending) {
                 (Some(offset), _) if unsearched[offset] == 0 => {
                     return Err(Finding::between_entries(Fault::ZeroBytes, Some(self.number + 1)));

@@ -12,7 +12,6 @@ use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding};
 use crate::proteins::are_decoy_proteins;
 use crate::record::{Parser, Record};
-use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 
 const BEGIN: &str = "BEGIN IONS";
@@ -113,7 +112,7 @@ impl Parser for Mgf<'_> {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         let Some(first_line) = self.seek_entry()? else { return Ok(None) };
         let mut record = Record::starting_at(index, first_line);
-        let (mut header, book) = (Header::default(), self.lines.book);
+        let mut header = Header::default();
         loop {
             let line = self.lines.next().map_err(|stop| record.interrupted_by(stop))?;
             let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
@@ -132,13 +131,13 @@ impl Parser for Mgf<'_> {
             } else if is_comment(text) {
                 Ok(())
             } else if let Some((key, value)) = split_at(text, b'=') {
-                header.read(&mut record, key, value, book)
+                header.read(&mut record, key, value)
             } else {
                 record.peaks.push(&line)
             };
             record.note(outcome, Some(number));
         }
-        header.finish(&mut record, &self.default_charge, book);
+        header.finish(&mut record, &self.default_charge);
         Ok(Some(record))
     }
 }
@@ -189,21 +188,11 @@ struct Header {
 }
 
 impl Header {
-    fn read(
-        &mut self,
-        record: &mut Record,
-        key: &[u8],
-        value: &[u8],
-        book: &Rulebook,
-    ) -> Result<(), Fault> {
+    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         if is(key, "PEPMASS") {
-            let numbers = without_comment(value);
-            let (mz, charge) = pepmass(numbers)?;
+            let (mz, charge) = pepmass(without_comment(value))?;
             if record.precursor_mz.is_none() {
                 (record.precursor_mz, self.charge_in_pepmass) = (mz, charge?);
-                if numbers.len() < value.len() {
-                    record.former_fault = pepmass(value).and_then(|(_, charge)| charge).err();
-                }
             }
         } else if is(key, "CHARGE") {
             self.has_charge_line = true;
@@ -231,16 +220,16 @@ impl Header {
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "PROTEIN") {
-            record.decoy |= are_decoy_proteins(value, book);
+            record.decoy |= are_decoy_proteins(value);
         }
         Ok(())
     }
 
-    fn finish(self, record: &mut Record, default_charge: &Result<Charge, Fault>, book: &Rulebook) {
+    fn finish(self, record: &mut Record, default_charge: &Result<Charge, Fault>) {
         let mut modifications = self.pride_modifications.split(';');
         for text in self.sequences.iter().flat_map(|list| peptide::alternatives(list)) {
             let listed = peptide::SiteList::Pride(modifications.next().unwrap_or_default());
-            record.add_peptide(text, Peptide::by_book(text, listed, book));
+            record.add_peptide(text, Peptide::with_list(text, listed));
         }
         if self.sequence_lines_differ {
             record.peptide = Some(Err(Fault::SeveralPeptides));

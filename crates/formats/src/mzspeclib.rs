@@ -9,7 +9,6 @@ use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
 use crate::proteins::are_decoy_proteins;
 use crate::record::{Parser, Record};
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 
 /// The attribute sets stay in memory, and are applied to entry after entry.
@@ -50,7 +49,7 @@ struct Attributes {
 }
 
 impl Attributes {
-    fn read(&mut self, accession: &[u8], value: &[u8], book: &Rulebook) -> Result<(), Fault> {
+    fn read(&mut self, accession: &[u8], value: &[u8]) -> Result<(), Fault> {
         let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
         let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
@@ -68,7 +67,7 @@ impl Attributes {
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => {
-                *self.only_decoy_proteins.get_or_insert(true) &= are_decoy_proteins(value, book);
+                *self.only_decoy_proteins.get_or_insert(true) &= are_decoy_proteins(value);
             }
             b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
             b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
@@ -117,12 +116,11 @@ pub(crate) struct MzSpecLib<'a> {
 struct Sets {
     by_name: HashMap<(Section, Vec<u8>), Attributes>,
     bytes: usize,
-    book: &'static Rulebook,
 }
 
 impl<'a> MzSpecLib<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        Self { sets: Sets { by_name: HashMap::new(), bytes: 0, book: lines.book }, lines }
+        Self { sets: Sets { by_name: HashMap::new(), bytes: 0 }, lines }
     }
 
     /// Finds the next `<Spectrum=N>`, and learns the attribute sets on the way.
@@ -150,11 +148,8 @@ impl<'a> MzSpecLib<'a> {
                         "there is over 1 MiB of attribute sets".into(),
                     )));
                 }
-                let outcome = self.sets.by_name.entry(key.clone()).or_default().read(
-                    accession,
-                    value,
-                    self.sets.book,
-                );
+                let outcome =
+                    self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
                 stray = stray.or(outcome.err().map(here));
             }
         }
@@ -219,7 +214,7 @@ impl Sets {
                 }
                 Ok(())
             }
-            (_, Some((accession, value))) => open.own.read(accession, value, self.book),
+            (_, Some((accession, value))) => open.own.read(accession, value),
         }
     }
 
@@ -231,7 +226,7 @@ impl Sets {
             own.inherit(all);
         }
         if let Some(text) = own.proforma.as_ref().or(own.stripped_sequence.as_ref()) {
-            record.add_peptide(text, Peptide::by_book(text, SiteList::NONE, self.book));
+            record.add_peptide(text, Peptide::with_list(text, SiteList::NONE));
         }
         entry.inherit(&own);
         record.title.clone_from(&entry.name);

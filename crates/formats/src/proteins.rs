@@ -1,7 +1,6 @@
 //! Telling decoys from targets by the names of their proteins.
 
 use crate::fields::starts_with;
-use crate::rulebook::Rulebook;
 
 /// How the species of lentiviruses begin in UniProt, which calls their Rev proteins `REV_HV1H2` and so on.
 const LENTIVIRUSES: [&str; 10] =
@@ -9,21 +8,21 @@ const LENTIVIRUSES: [&str; 10] =
 const MAX_SPECIES_LETTERS: usize = 5;
 
 /// Whether a library's list names proteins, and only decoys. A peptide that a target shares is a target.
-pub(crate) fn are_decoy_proteins(list: &[u8], book: &Rulebook) -> bool {
+pub(crate) fn are_decoy_proteins(list: &[u8]) -> bool {
     let list = String::from_utf8_lossy(list);
     // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
-    let mut names = proteins_in(&list, &[',', ';', '/'], book)
+    let mut names = proteins_in(&list, &[',', ';', '/'])
         .map(str::trim_ascii)
         .filter(|name| !name.bytes().all(|byte| byte.is_ascii_digit()))
         .peekable();
-    names.peek().is_some() && names.all(|name| has_decoy_prefix(name, book))
+    names.peek().is_some() && names.all(has_decoy_prefix)
 }
 
 /// Databases mark their decoys in more ways than spectral libraries do.
-pub(crate) fn is_decoy_protein(name: &str, book: &Rulebook) -> bool {
+pub(crate) fn is_decoy_protein(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
-    let accession = accession_of(&lower, book);
-    has_decoy_prefix(name, book)
+    let accession = accession_of(&lower);
+    has_decoy_prefix(name)
         || ["decoy", "random_", "reversed_", "shuffled_", "##"]
             .iter()
             .any(|it| lower.starts_with(it))
@@ -31,35 +30,32 @@ pub(crate) fn is_decoy_protein(name: &str, book: &Rulebook) -> bool {
         || accession.contains("_reversed|")
 }
 
-fn has_decoy_prefix(name: &str, book: &Rulebook) -> bool {
-    let is_rev_protein = accession_of(name, book).strip_prefix("REV_").is_some_and(|species| {
+fn has_decoy_prefix(name: &str) -> bool {
+    let is_rev_protein = accession_of(name).strip_prefix("REV_").is_some_and(|species| {
         species.len() <= MAX_SPECIES_LETTERS
             && LENTIVIRUSES.iter().any(|it| species.starts_with(it))
     });
     let prefixes = ["DECOY_", "DECOY-", "rev_", "reverse_", "XXX_"];
-    prefixes.iter().any(|prefix| starts_with(name.as_bytes(), prefix))
-        && !(book.knows_rev_proteins && is_rev_protein)
+    prefixes.iter().any(|prefix| starts_with(name.as_bytes(), prefix)) && !is_rev_protein
 }
 
 /// Without a description, or MS-GF+'s `(pre=K,post=A)`.
-fn accession_of<'a>(name: &'a str, book: &Rulebook) -> &'a str {
-    let end = if book.keeps_protein_remarks { "(pre=" } else { " " };
+fn accession_of(name: &str) -> &str {
     let word = name.split(' ').next().unwrap_or_default();
-    word.split(end).next().unwrap_or_default()
+    word.split("(pre=").next().unwrap_or_default()
 }
 
 /// The pieces of a list that begin a protein. The others go on with a description, or with a remark in brackets.
 pub(crate) fn proteins_in<'a>(
     list: &'a str,
     separators: &'a [char],
-    book: &'a Rulebook,
 ) -> impl Iterator<Item = &'a str> {
     let (mut is_described, mut open_brackets, mut separator) = (false, 0, None);
     list.split_inclusive(separators).filter_map(move |with_separator| {
         let piece = with_separator.strip_suffix(separators).unwrap_or(with_separator);
         let word = piece.trim().split([' ', '(', '=']).next().unwrap_or_default();
         let begins_protein = match separator {
-            _ if !book.keeps_protein_remarks || word.contains(['|', '_']) => true,
+            _ if word.contains(['|', '_']) => true,
             _ if open_brackets > 0 => false,
             _ if !is_described => true,
             // Descriptions have such words too: `antigen, DRB1 beta chain` and `kinase MEK1/MEK2`.

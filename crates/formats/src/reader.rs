@@ -4,12 +4,9 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use spectra::ReadingRules;
-
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
-use crate::rulebook::{CORRECTED, Rulebook};
 use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
 
 const MAX_WARNINGS: usize = 100;
@@ -40,24 +37,14 @@ pub fn read_library<'a>(
     Records::open(source, file_name).map(LibraryReader)
 }
 
-/// Like [`read_library`], for a file that may have been deposited by earlier rules.
-pub fn read_library_by<'a>(
-    source: impl Read + Send + 'a,
-    file_name: &str,
-    rules: ReadingRules,
-) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(None, source, file_name, Rulebook::of(rules)).map(LibraryReader)
-}
-
-/// Like [`read_library_by`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
+/// Like [`read_library`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
 /// A crash leaves that copy behind, so the caller must empty the folder whenever it starts.
 pub fn read_library_in<'a>(
     scratch: &Path,
     source: impl Read + Send + 'a,
     file_name: &str,
-    rules: ReadingRules,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(Some(scratch), source, file_name, Rulebook::of(rules)).map(LibraryReader)
+    Records::open_in(Some(scratch), source, file_name).map(LibraryReader)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
@@ -111,42 +98,38 @@ pub(crate) struct Records<'a> {
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
-    book: &'static Rulebook,
 }
 
 impl<'a> Records<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
-        Self::open_in(None, source, file, &CORRECTED)
+        Self::open_in(None, source, file)
     }
 
     pub fn open_in(
         scratch: Option<&Path>,
         source: impl Read + Send + 'a,
         file: &str,
-        book: &'static Rulebook,
     ) -> Result<Self, FileError> {
         let mut lines = Lines::open(source, file)?;
-        lines.book = book;
         let format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines)),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines)),
-            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch, book)?),
+            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
-        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0, book })
+        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })
     }
 
     pub fn set_rules(&mut self, rules: PeptideRules) {
-        let fixed = rules.fixed.into_iter().map(|fixed| fixed.by_book(self.book)).collect();
-        self.rules = PeptideRules { fixed, ..rules };
+        self.rules = rules;
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
-        record.into_library_item(self.format, &self.rules, self.book, |warning| {
+        record.into_library_item(self.format, &self.rules, |warning| {
             if self.warnings.len() < MAX_WARNINGS {
                 self.warnings.push(warning.in_file(&self.file));
             }
@@ -167,7 +150,7 @@ impl Iterator for Records<'_> {
             }
             Some(Ok(record)) => {
                 self.next_index += 1;
-                if record.peaks.ends_in_number && self.book.refuses_doubtful_end {
+                if record.peaks.ends_in_number {
                     record.warning.get_or_insert(Fault::EndMayBeCut);
                     record.may_be_cut.get_or_insert(Fault::EndMayBeCut);
                 }

@@ -7,7 +7,6 @@ use crate::identifications::{NumberedName, labelled_scan};
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
 
@@ -41,8 +40,7 @@ pub enum LibraryItem {
 pub struct PeptideRules {
     /// Added to every site of theirs on which the file has nothing.
     pub fixed: Vec<FixedModification>,
-    /// Takes a peptide whatever its precursor, as version 0.1 did, and refuses the few entries that
-    /// it could not read. For restoring its deposits.
+    /// Takes a peptide whatever its precursor. Only the tests of syntax do, whose precursors are made up.
     pub any_mass: bool,
 }
 
@@ -71,8 +69,6 @@ pub(crate) struct Record {
     pub decoy: bool,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
-    /// Why version 0.1 left out an entry that is now read.
-    pub former_fault: Option<Fault>,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
     pub may_be_cut: Option<Fault>,
     /// An oddity that leaves the entry usable.
@@ -163,7 +159,6 @@ impl Record {
         mut self,
         format: Format,
         rules: &PeptideRules,
-        book: &Rulebook,
         warn: impl FnOnce(Finding),
     ) -> Result<LibraryItem, Finding> {
         let index = self.index;
@@ -174,12 +169,9 @@ impl Record {
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
         }
-        if let Some(fault) = self.former_fault.take().filter(|_| rules.any_mass) {
-            return Err(self.finding(fault));
-        }
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
-        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed, book);
+        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
         let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;
         let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
         if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {

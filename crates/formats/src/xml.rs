@@ -10,7 +10,6 @@ use quick_xml::{Error, Reader, XmlVersion};
 use crate::input::Input;
 use crate::lines::Lines;
 use crate::problem::Fault;
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::transcoding::Transcoded;
 
@@ -41,8 +40,8 @@ pub(crate) struct Closing<'a>(BytesEnd<'a>);
 
 impl<'a> Elements<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        let (book, input) = (lines.book, lines.into_input());
-        let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false, book };
+        let input = lines.into_input();
+        let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false };
         // The parser insists on UTF-8, but many files are Latin-1.
         let text = Tracked { text: Transcoded::new(rationed), offset: 0, last_end_tag: 0 };
         let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, text));
@@ -89,7 +88,7 @@ impl<'a> Elements<'a> {
 fn is_cut_off(reader: &Reader<BufReader<Tracked<'_>>>) -> bool {
     let Tracked { text, last_end_tag, .. } = reader.get_ref().get_ref();
     let has_run_away = *last_end_tag > reader.error_position();
-    text.input.ended && !(has_run_away && text.input.book.refuses_runaway_markup)
+    text.input.ended && !has_run_away
 }
 
 impl Element<'_> {
@@ -168,7 +167,6 @@ struct Rationed<'a> {
     input: Input<'a>,
     allowance: usize,
     ended: bool,
-    book: &'static Rulebook,
 }
 
 impl Read for Rationed<'_> {
@@ -179,14 +177,8 @@ impl Read for Rationed<'_> {
             let excess = format!("there is an XML element of over {} MiB", MAX_EVENT_BYTES >> 20);
             io::Error::other(Fault::Excess(excess))
         })?;
-        if self.book.refuses_zero_bytes && buffer[..count].contains(&0) {
+        if buffer[..count].contains(&0) {
             return Err(io::Error::other(Fault::ZeroBytes));
-        }
-        if !self.book.reads_beyond_ascii && !buffer[..count].is_ascii() {
-            buffer[..count]
-                .iter_mut()
-                .filter(|byte| !byte.is_ascii())
-                .for_each(|byte| *byte = b'?');
         }
         Ok(count)
     }

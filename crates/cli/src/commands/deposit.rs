@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::ensure;
 use serde_json::json;
 
 use crate::depositor::{LabChoice, Selection, blames_the_file, describe};
@@ -20,13 +19,6 @@ pub struct Arguments {
     identifications: Option<PathBuf>,
     #[command(flatten)]
     selection: Selection,
-    /// Deposit this release's reading of FILEs that an earlier release read differently, although
-    /// that deposit was withdrawn or retired.
-    // It lets a curator correct an old reading, which is nothing to measure. It is off because a
-    // repeated command would publish withdrawn data again. Turn it on if the deposit was withdrawn
-    // in order to replace it. See journal/bugs/F310-withdrawn-old-deposit-returns.md.
-    #[arg(long)]
-    replace_withdrawn: bool,
     /// End with one JSON object.
     #[arg(long)]
     json: bool,
@@ -40,17 +32,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
-        let readings = arguments.selection.prepare(file, arguments.identifications.as_deref());
-        let sending = async {
-            let choice = readings?.choose(&lab).await?;
-            // The lab would refuse the same bytes, but cannot know that these hold the same spectra.
-            ensure!(
-                arguments.replace_withdrawn || !choice.follows_withdrawal,
-                "{name} was deposited by an earlier release, and that deposit was withdrawn or \
-                 retired. This release reads it differently. To publish that, add --replace-withdrawn"
-            );
-            choice.prepared.send(&lab).await
-        };
+        let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
+        let sending = async { prepared?.send(&lab).await };
         match runtime.block_on(sending) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));

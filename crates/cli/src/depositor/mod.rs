@@ -1,7 +1,5 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
-mod readings;
-
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
@@ -15,12 +13,10 @@ use formats::{
     FileError, FixedModification, Format, Identifications, LibraryItem, PeptideRules, Problem,
     Summary, open,
 };
-use spectra::ReadingRules;
 use tokio::runtime::Runtime;
 
-pub use self::readings::{Choice, Readings};
 use crate::connection::Connection;
-use crate::output::warn;
+use crate::output::{say, warn};
 
 #[derive(clap::Args)]
 pub struct LabChoice {
@@ -85,7 +81,7 @@ impl Selection {
     }
 
     /// `path` is a library, or a run if there are `identifications`.
-    pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Readings> {
+    pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Prepared> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
         let name = name.to_string_lossy().into_owned();
         // A vendor's file has gigabytes, and need not be sent to be refused. A pipe is read only once.
@@ -100,28 +96,27 @@ impl Selection {
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
-            return Ok(Readings::only(Prepared { file, name, skip_invalid, left_out, account }));
+            return Ok(Prepared { file, name, skip_invalid, left_out, account });
         }
         let table = identifications.map(Input::open).transpose()?;
         let spectra = Input::open(path)?;
-        Readings::by_each_rule(|rules| self.rewrite(&spectra, &name, table.as_ref(), rules))
+        self.rewrite(&spectra, &name, table.as_ref())
     }
 
     /// A deposit is its bytes, so whatever changes its content is done before they are sent.
-    /// The same files, flags and rules give the same bytes, so that depositing them again adds nothing.
+    /// The same files and flags give the same bytes, so that depositing them again adds nothing.
     fn rewrite(
         &self,
         spectra: &Input<'_>,
         name: &str,
         table: Option<&Input<'_>>,
-        rules: ReadingRules,
     ) -> anyhow::Result<Prepared> {
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
         match table {
-            Some(table) => self.join(spectra, name, table, rules, &mut rewritten)?,
-            None => self.modify(spectra, name, rules, &mut rewritten)?,
+            Some(table) => self.join(spectra, name, table, &mut rewritten)?,
+            None => self.modify(spectra, name, &mut rewritten)?,
         }
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
@@ -140,11 +135,10 @@ impl Selection {
         run: &Input<'_>,
         name: &str,
         table: &Input<'_>,
-        rules: ReadingRules,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
         let (max_q, table_name) = (self.max_q()?, table.path.to_string_lossy());
-        let passing = Identifications::read_by(table.rewound()?, &table_name, max_q, rules)?;
+        let passing = Identifications::read(table.rewound()?, &table_name, max_q)?;
         let summary = passing.summary().clone();
         let path = std::path::absolute(run.path)?;
         let items = passing.annotate(run.rewound()?, path)?;
@@ -170,11 +164,10 @@ impl Selection {
         &self,
         library: &Input<'_>,
         name: &str,
-        rules: ReadingRules,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
         let mut next_index = 0;
-        let items = formats::read_library_by(library.rewound()?, name, rules)?;
+        let items = formats::read_library(library.rewound()?, name)?;
         let mut items = items.with_rules(self.fixed.rules());
         for item in &mut items {
             if let Ok(LibraryItem::Entry(entry)) = &item {
@@ -194,7 +187,7 @@ impl Selection {
 /// A deposit that is ready to be sent.
 pub struct Prepared {
     /// The very bytes that the lab will get, with the cursor at their start.
-    file: File,
+    pub file: File,
     name: String,
     skip_invalid: bool,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
@@ -213,7 +206,8 @@ impl Prepared {
     }
 
     pub async fn send(self, lab: &Lab) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, left_out, .. } = self;
+        let Self { file, name, skip_invalid, left_out, account } = self;
+        account.iter().for_each(say);
         let saved = lab.deposit(Upload { file: &file, name: &name, skip_invalid }).await?;
         let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out else {
             return Ok(saved);

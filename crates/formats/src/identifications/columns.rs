@@ -2,7 +2,6 @@
 
 use super::confidence::ScoreKind;
 use super::reference::Numbers;
-use crate::rulebook::Rulebook;
 
 /// Names are folded, and come in order of preference.
 const SPECTRUM: [(&str, Numbers); 12] = [
@@ -105,11 +104,7 @@ pub(super) fn is_match_q_value(folded: &str) -> bool {
 
 impl Columns {
     /// `q_value_score` is the column that an mzTab's metadata declares to be a q-value.
-    pub fn find(
-        header: &[&str],
-        q_value_score: Option<&str>,
-        book: &Rulebook,
-    ) -> Result<Self, &'static str> {
+    pub fn find(header: &[&str], q_value_score: Option<&str>) -> Result<Self, &'static str> {
         let names: Vec<String> = header.iter().map(|name| fold(name)).collect();
         let one = |wanted: &str| names.iter().position(|name| name == wanted);
         let any = |wanted: &[&str]| wanted.iter().find_map(|name| one(name));
@@ -147,10 +142,10 @@ impl Columns {
             spectrum: spectrum.ok_or("no column names the spectrum; call it scan or title")?,
             spare_spectrum: one("specid"),
             peptide: peptide.ok_or("no column has the peptide; call it peptide")?,
-            plain_peptide: any(&PEPTIDE).filter(|_| book.falls_back_on_plain_peptide),
+            plain_peptide: any(&PEPTIDE),
             sites,
-            further_list: any(&FURTHER_LISTS).filter(|_| book.reads_further_lists && !has_features),
-            lists: lists.filter(|_| book.reads_further_lists).collect(),
+            further_list: any(&FURTHER_LISTS).filter(|_| !has_features),
+            lists: lists.collect(),
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),

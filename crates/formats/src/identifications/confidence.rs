@@ -6,7 +6,6 @@ use std::fmt;
 use super::locate::MAX_PRECURSOR_DISAGREEMENT;
 use super::table::Match;
 use super::titled_runs::titled_run;
-use crate::rulebook::Rulebook;
 
 /// Where the q-values come from, the most trusted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,11 +109,11 @@ impl ScoreKind {
 }
 
 /// Gives q-values to first-ranked matches that have none, over all of the file's runs together.
-pub(super) fn estimate(matches: &mut [Match], book: &Rulebook) -> Confidence {
+pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
     let Some(kind) = matches.iter().filter_map(|row| Some(row.score?.kind)).min() else {
         return Confidence::Unknown;
     };
-    let spectrum_at = number_spectra(matches, book);
+    let spectrum_at = number_spectra(matches);
     let ranked = winners(matches, &spectrum_at, kind);
     let confidence = match SCORES[kind.0].1 {
         Scale::Probability => Confidence::Probabilities,
@@ -154,11 +153,10 @@ pub(super) fn estimate(matches: &mut [Match], book: &Rulebook) -> Confidence {
 
 /// A number for each match's spectrum. A merged file has one scan number several times, and only
 /// the run in a title or the precursor tells those spectra apart.
-fn number_spectra(matches: &[Match], book: &Rulebook) -> Vec<usize> {
-    let parts = book.parts_spectra_of_one_name;
+fn number_spectra(matches: &[Match]) -> Vec<usize> {
     let mut rows = Vec::from_iter(matches.iter().enumerate().map(|(place, row)| {
-        let name = (&row.run, &row.spectrum, titled_run(row, book).filter(|_| parts));
-        (name, row.precursor_mz.filter(|_| parts).unwrap_or(f64::NAN), place)
+        let name = (&row.run, &row.spectrum, titled_run(row));
+        (name, row.precursor_mz.unwrap_or(f64::NAN), place)
     }));
     rows.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
     // An unstated precursor is distant from none.

@@ -9,7 +9,6 @@ use super::locate::{DISTANT_MZ, Location, MAX_PRECURSOR_DISAGREEMENT};
 use super::table::Match;
 use crate::peptide::{FixedModification, PROTON};
 use crate::record::Record;
-use crate::rulebook::Rulebook;
 
 /// Fewer may be slips in the run's own table.
 const STRAYS_OF_ANOTHER_RUN: usize = 3;
@@ -66,19 +65,13 @@ impl Testimony {
 
     /// Without a stated precursor, a distant peptide may only lack a modification. It is a stray
     /// if the spectrum is also named by a peptide of its own m/z.
-    pub fn add_rivals(
-        &mut self,
-        record: &Record,
-        rows: &[Match],
-        fixed: &[FixedModification],
-        book: &Rulebook,
-    ) {
+    pub fn add_rivals(&mut self, record: &Record, rows: &[Match], fixed: &[FixedModification]) {
         let Some(own_mz) = record.precursor_mz.filter(|_| rows.len() > 1) else { return };
         let distance = |row: &Match| {
             if let Some(stated) = row.precursor_mz {
                 return Some((stated - own_mz).abs());
             }
-            let peptide = row.peptide.clone().ok()?.with_fixed(fixed, book).ok()?;
+            let peptide = row.peptide.clone().ok()?.with_fixed(fixed).ok()?;
             let mass = (!peptide.has_hidden_mass()).then_some(peptide.known_mass())?;
             let charges = row.charge.known().map_or(1..=MAX_USUAL_CHARGE, |known| known..=known);
             let at_charge = |charge| (mass / f64::from(charge) + PROTON - own_mz).abs();

@@ -14,7 +14,6 @@ use super::titled_runs::{TitledRuns, run_in, titled_run};
 use crate::fields::Charge;
 use crate::peptide::PROTON;
 use crate::record::Record;
-use crate::rulebook::Rulebook;
 
 /// Leaves room for an engine's correction by three isotopes.
 pub(super) const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
@@ -83,13 +82,12 @@ pub(super) fn locate(
     file: &Path,
     survey: &NameSurvey,
     exact_precursors: bool,
-    book: &Rulebook,
 ) -> Result<Vec<Location>, String> {
     let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
     for (place, row) in rows.iter().enumerate() {
         row.references.iter().for_each(|name| places.entry(name).or_default().push(place));
     }
-    let mut runs = TitledRuns::of(rows, book);
+    let mut runs = TitledRuns::of(rows);
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     let mut merged = MergedScans::default();
     let mut scans_mislead = false;
@@ -99,21 +97,17 @@ pub(super) fn locate(
     let mut contradictions: Vec<Option<Contradiction>> = vec![None; rows.len()];
     for record in records {
         let name = record.numbered_name();
-        let scan = record.stated_scan().or_else(|| match book.guess_scan {
-            Some(guess) => guess(record.title.as_deref()?),
-            None => survey.scan(name?),
-        });
+        let scan = record.stated_scan().or_else(|| survey.scan(name?));
         if let Some(scan) = scan.filter(|&scan| places.contains_key(&Reference::Scan(scan))) {
             merged.add(scan, record.precursor_mz);
         }
-        let doubtful = name.filter(|_| scan.is_none() && book.guess_scan.is_none());
+        let doubtful = name.filter(|_| scan.is_none());
         if let Some(name) = doubtful
             && let Some((&doubted, naming)) = places.get_key_value(&Reference::Scan(name.scan))
         {
             doubted_scans.insert(doubted);
             for &place in naming.iter().filter(|_| name.scan != record.position_in_file() + 1) {
-                let fit =
-                    fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors, book);
+                let fit = fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors);
                 is_torn[place] |= fit.is_some_and(|fit| fit.precursor);
             }
         }
@@ -123,7 +117,7 @@ pub(super) fn locate(
         let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
         record.title.iter().for_each(|title| runs.add_title_of_file(title));
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
-            let fit = fit(&rows[place], &record, &names, exact_precursors, book);
+            let fit = fit(&rows[place], &record, &names, exact_precursors);
             if fit.is_none_or(|fit| !fit.plausible) {
                 let contradiction = Contradiction {
                     has_title: fit.is_some_and(|fit| fit.title),
@@ -146,7 +140,6 @@ pub(super) fn locate(
         }
     }
 
-    scans_mislead &= book.doubts_scan_column;
     runs.choose(file)?;
     for (place, (row, found)) in rows.iter().zip(&mut best).enumerate() {
         let (needs_own_run, is_torn) = (runs.needs_own_run(row), is_torn[place]);
@@ -230,7 +223,6 @@ fn fit(
     record: &Record,
     names: &[Reference],
     exact_precursors: bool,
-    book: &Rulebook,
 ) -> Option<SpectrumAgreement> {
     let charges_differ = row.charge.known().is_some()
         && record.charge.known().is_some()
@@ -255,11 +247,11 @@ fn fit(
             Reference::PerhapsScan(_) => {}
         }
     }
-    let run = record.title.as_deref().and_then(|title| run_in(title, book));
+    let run = record.title.as_deref().and_then(|title| run_in(title));
     (title || scan || ordinal || position).then(|| SpectrumAgreement {
         title,
         plausible: is_near,
-        run: run.is_some() && run == titled_run(row, book),
+        run: run.is_some() && run == titled_run(row),
         run_in_any_form: false,
         scan,
         ordinal,

@@ -19,15 +19,13 @@ use std::collections::HashMap;
 use std::io::{Read, Seek};
 use std::path::Path;
 
-use spectra::ReadingRules;
-
 pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
 use self::foreign::{Testimony, unchecked_mass};
 use self::locate::{Location, locate};
 use self::numbered_names::NameSurvey;
 pub(crate) use self::numbered_names::NumberedName;
 pub use self::pin_id::PinId;
-pub(crate) use self::reference::{SCAN_LABELS, labelled_scan};
+pub(crate) use self::reference::labelled_scan;
 pub use self::runs::{path_as_text, run_stem};
 pub use self::table::Summary;
 use self::table::{Match, RunRows, Table};
@@ -38,7 +36,6 @@ use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, PeptideRules, Record};
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::xml::Elements;
 
@@ -86,18 +83,7 @@ impl Identifications {
         file_name: &str,
         max_q: Option<f64>,
     ) -> Result<Self, FileError> {
-        Self::read_by(source, file_name, max_q, ReadingRules::Corrected)
-    }
-
-    /// The same for files that may have been deposited by earlier rules. Those then read the run too.
-    pub fn read_by(
-        source: impl Read + Send,
-        file_name: &str,
-        max_q: Option<f64>,
-        rules: ReadingRules,
-    ) -> Result<Self, FileError> {
-        let (file, mut lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
-        lines.book = Rulebook::of(rules);
+        let (file, lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
         match read_table(lines, file_name, max_q) {
             Ok(table) => Ok(Self { file, table }),
             Err(Stop::Faulty(reason)) => Err(FileError::Identifications { file, reason }),
@@ -116,16 +102,16 @@ impl Identifications {
         mut run: impl Read + Seek + Send + 'a,
         run_path: impl AsRef<Path>,
     ) -> Result<AnnotatedRun<'a>, FileError> {
-        let (book, run_path) = (self.table.book, run_path.as_ref());
+        let run_path = run_path.as_ref();
         let refuse = |reason| FileError::Identifications { file: self.file.clone(), reason };
         let RunRows { matches, is_declared_twice } =
             self.table.into_run(run_path).map_err(refuse)?;
         let run_name = run_path.to_string_lossy();
         let run_name = run_name.rsplit('/').next().unwrap_or(&run_name);
-        let survey = pass_over(&mut run, run_name, book, |format, records| {
+        let survey = pass_over(&mut run, run_name, |format, records| {
             let mut survey = NameSurvey::default();
             // These have native ids, so a pass over gigabytes is spared.
-            if book.guess_scan.is_none() && !matches!(format, Format::MzMl | Format::MzXml) {
+            if !matches!(format, Format::MzMl | Format::MzXml) {
                 for record in records {
                     record.title.iter().for_each(|title| survey.add_title(title));
                     if let Some(name) = record.numbered_name() {
@@ -135,8 +121,8 @@ impl Identifications {
             }
             survey
         })?;
-        let locations = pass_over(&mut run, run_name, book, |_, records| {
-            locate(&matches, records, run_path, &survey, is_declared_twice, book)
+        let locations = pass_over(&mut run, run_name, |_, records| {
+            locate(&matches, records, run_path, &survey, is_declared_twice)
         })?
         .map_err(refuse)?;
 
@@ -149,10 +135,9 @@ impl Identifications {
         }
         unlocated.reverse();
         let testimony = Testimony::of(&unlocated, &located);
-        let records = Records::open_in(None, run, run_name, book)?;
+        let records = Records::open(run, run_name)?;
         Ok(AnnotatedRun {
             records,
-            book,
             table_file: self.file,
             located,
             unlocated,
@@ -166,12 +151,11 @@ impl Identifications {
 fn pass_over<T>(
     mut run: impl Read + Seek + Send,
     name: &str,
-    book: &'static Rulebook,
     read: impl FnOnce(Format, &mut dyn Iterator<Item = Record>) -> T,
 ) -> Result<T, FileError> {
     // The last pass meets every fault of the file again, but not one of the disk.
     let mut of_disk = None;
-    let records = Records::open_in(None, &mut run, name, book)?;
+    let records = Records::open(&mut run, name)?;
     let format = records.format;
     let mut whole = records.filter_map(|record| {
         record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()
@@ -190,7 +174,7 @@ fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Ta
     if let Some(fault) = lines.failure().filter(|fault| fault.is_of_disk()) {
         return Err(fault.clone().into());
     }
-    let mut table = Table::new("tsv", max_q, lines.book);
+    let mut table = Table::new("tsv", max_q);
     let head = first_text(lines.peek());
     let has_root = |root| head.starts_with(b"<") && contains(head, root);
     if has_root("msms_pipeline_analysis") {
@@ -212,7 +196,6 @@ fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Ta
 /// The identified spectra in the run's order, and then a problem for each row that found no spectrum.
 pub struct AnnotatedRun<'a> {
     records: Records<'a>,
-    book: &'static Rulebook,
     table_file: String,
     /// By the index of their spectrum.
     located: HashMap<u32, Vec<Match>>,
@@ -241,10 +224,10 @@ impl AnnotatedRun<'_> {
     /// For after the last item. A few matches of any other run fit by chance, and look sound.
     pub fn check_table_is_of_run(&self) -> Result<(), FileError> {
         match self.testimony.objection(&self.records.file) {
-            Some(reason) if self.book.refuses_table_of_other_run => {
+            Some(reason) => {
                 Err(FileError::Identifications { file: self.table_file.clone(), reason })
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 
@@ -270,12 +253,7 @@ impl Iterator for AnnotatedRun<'_> {
                 None => return self.next_orphan().map(Err),
                 Some(Ok(mut record)) => {
                     if let Some(rows) = self.located.remove(&record.index) {
-                        self.testimony.add_rivals(
-                            &record,
-                            &rows,
-                            &self.records.rules.fixed,
-                            self.book,
-                        );
+                        self.testimony.add_rivals(&record, &rows, &self.records.rules.fixed);
                         let lacks_precursor = rows.iter().any(|row| row.precursor_mz.is_none());
                         identify(&mut record, rows);
                         unchecked = unchecked_mass(&record).filter(|_| lacks_precursor);

@@ -10,7 +10,6 @@ use crate::fields::Charge;
 use crate::peptide::{self, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::is_decoy_protein;
-use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
 
@@ -50,7 +49,7 @@ impl File {
             return Ok(peptide.open_element(element)?);
         }
         match (element.name(), &mut self.item) {
-            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?, table.book) => {
+            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?) => {
                 remember(&mut self.decoy_proteins, element, table)?;
             }
             ("Peptide", _) => {
@@ -71,7 +70,7 @@ impl File {
             ("PeptideEvidenceRef", Some(item)) => item
                 .add_evidence(self.decoy_evidence.contains(&*element.text("peptideEvidence_ref")?)),
             ("SpectraData", _) => {
-                let run = run_at_uri(&element.text("location")?, table.book);
+                let run = run_at_uri(&element.text("location")?);
                 let id = element.text("id")?;
                 table.declare_run(&run)?;
                 table.reserve(size_of::<(String, String)>() + id.len() + run.len())?;
@@ -84,7 +83,7 @@ impl File {
                 self.result = Some(SpectrumResult {
                     run: run.cloned().unwrap_or_default(),
                     spectrum: id.to_owned(),
-                    references: references(id, Numbers::Either, table.book),
+                    references: references(id, Numbers::Either),
                     items: Vec::new(),
                 });
             }
@@ -94,7 +93,7 @@ impl File {
             }
             ("cvParam", None) if let Some(result) = &mut self.result => {
                 let (accession, value) = element.parameter()?;
-                result.add_parameter(&accession, &value, table.book);
+                result.add_parameter(&accession, &value);
             }
             _ => {}
         }
@@ -127,7 +126,7 @@ impl File {
     fn close_element(&mut self, name: &str, table: &mut Table) -> Result<(), Stop> {
         match name {
             "Peptide" if let Some(open) = self.peptide.take() => {
-                let (id, sequence, peptide) = open.finish(table.book);
+                let (id, sequence, peptide) = open.finish();
                 let proforma = peptide.as_ref().map_or(0, |peptide| peptide.proforma().len());
                 table.reserve(128 + id.len() + sequence.len() + proforma)?;
                 self.peptides.insert(id, (sequence, peptide));
@@ -179,10 +178,10 @@ impl SpectrumResult {
         }
     }
 
-    fn add_parameter(&mut self, accession: &str, value: &str, book: &Rulebook) {
+    fn add_parameter(&mut self, accession: &str, value: &str) {
         if self.references.len() > 16 || value.len() > Self::MAX_LENGTH {
         } else if accession == SPECTRUM_TITLE {
-            self.references.extend(references(value.trim(), Numbers::Titles, book));
+            self.references.extend(references(value.trim(), Numbers::Titles));
         } else if SCAN_NUMBERS.contains(&accession) {
             self.references.extend(leading_integer(value).map(Reference::Scan));
         }
@@ -266,9 +265,9 @@ impl OpenPeptide {
         self.in_modification &= name != "Modification";
     }
 
-    fn finish(self, book: &Rulebook) -> (String, String, Result<Peptide, PeptideError>) {
+    fn finish(self) -> (String, String, Result<Peptide, PeptideError>) {
         let sequence = String::from_utf8_lossy(&self.residues).into_owned();
-        let parse = || Peptide::by_book(&sequence, SiteList::Placed(&self.modifications), book);
+        let parse = || Peptide::with_list(&sequence, SiteList::Placed(&self.modifications));
         let peptide = self.fault.map_or_else(parse, Err);
         (self.id, sequence, peptide)
     }

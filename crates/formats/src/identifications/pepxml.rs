@@ -8,7 +8,6 @@ use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::is_decoy_protein;
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
 
@@ -19,7 +18,7 @@ const N_TERMINUS: u8 = b'n';
 const C_TERMINUS: u8 = b'c';
 
 pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), Stop> {
-    let mut search = Search::new(String::new(), table.book);
+    let mut search = Search::new(String::new());
     let mut query = Match::default();
     let mut hit: Option<Hit> = None;
     loop {
@@ -29,7 +28,7 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
                 ("msms_run_summary", _) => {
                     let run = run_path(&element.text("base_name")?);
                     table.declare_run(&run)?;
-                    search = Search::new(run, table.book);
+                    search = Search::new(run);
                 }
                 ("spectrum_query", _) => query = read_query(&element, &search)?,
                 ("search_hit", _) if element.number("hit_rank")?.unwrap_or(1) <= 1 => {
@@ -52,14 +51,14 @@ fn read_query(element: &Element<'_>, search: &Search) -> Result<Match, Fault> {
     let scan = element.number::<u64>("start_scan")?.filter(|&scan| scan > 0);
     // For an MGF the native id is its title, or merely the scan's number again.
     let native_id = Some(&*native_id).filter(|id| !id.bytes().all(|byte| byte.is_ascii_digit()));
-    let mut found = native_id.map_or(Vec::new(), |id| references(id, Numbers::Titles, search.book));
+    let mut found = native_id.map_or(Vec::new(), |id| references(id, Numbers::Titles));
     match scan {
         _ if found.iter().any(|reference| reference.scan().is_some()) => {}
         Some(scan) => {
             let title = Reference::Title(name.to_string());
             found.extend([title, Reference::Scan(scan), Reference::Ordinal(scan)]);
         }
-        None => found.extend(references(&name, Numbers::Titles, search.book)),
+        None => found.extend(references(&name, Numbers::Titles)),
     }
     let spectrum = native_id.map(String::from).or(scan.map(|scan| format!("scan={scan}")));
 
@@ -77,7 +76,6 @@ fn read_query(element: &Element<'_>, search: &Search) -> Result<Match, Fault> {
 
 /// What a `<search_summary>` declares for the hits after it.
 struct Search {
-    book: &'static Rulebook,
     run: String,
     decoy_prefix: Option<String>,
     modifications: Vec<Declared>,
@@ -94,8 +92,8 @@ struct Declared {
 }
 
 impl Search {
-    fn new(run: String, book: &'static Rulebook) -> Self {
-        Self { book, run, decoy_prefix: None, modifications: Vec::new() }
+    fn new(run: String) -> Self {
+        Self { run, decoy_prefix: None, modifications: Vec::new() }
     }
 
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
@@ -119,10 +117,7 @@ impl Search {
             // On top of a fixed modification, the difference is not the whole shift.
             let base = mass - shift.value;
             if (base - unmodified_mass(site)).abs() < 0.2 || base.abs() < 0.2 {
-                let named = match self.book.reads_descriptions {
-                    true => peptide::other_isomer(&element.text("description")?, shift.value, site),
-                    false => None,
-                };
+                let named = peptide::other_isomer(&element.text("description")?, shift.value, site);
                 let shift = named.unwrap_or_else(|| peptide::shift(shift.value, shift.decimals));
                 self.modifications.push(Declared { site, mass, shift, everywhere });
             }
@@ -142,7 +137,7 @@ impl Search {
     fn is_decoy(&self, element: &Element<'_>) -> Result<bool, Fault> {
         let protein = element.text("protein")?;
         let has_prefix = self.decoy_prefix.as_ref().is_some_and(|it| protein.starts_with(it));
-        Ok(has_prefix || is_decoy_protein(&protein, self.book))
+        Ok(has_prefix || is_decoy_protein(&protein))
     }
 }
 
@@ -241,8 +236,7 @@ impl Hit {
 
     /// Some writers leave the fixed modifications to the declaration. The hit's own mass tells.
     fn peptide(&self, search: &Search) -> Result<Peptide, PeptideError> {
-        let with =
-            |listed| Peptide::by_book(&self.row.notation, SiteList::Placed(listed), search.book);
+        let with = |listed| Peptide::with_list(&self.row.notation, SiteList::Placed(listed));
         let as_listed = with(&self.modifications)?;
         let mut completed = self.modifications.clone();
         for position in 0..=self.row.notation.len() as i64 + 1 {

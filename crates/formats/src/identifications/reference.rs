@@ -2,10 +2,9 @@
 
 use super::numbered_names::{Form, NumberedName};
 use crate::fields::Charge;
-use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
 
-pub(crate) const SCAN_LABELS: [&str; 3] = ["scan=", "scanId=", ":scan:"];
+pub(super) const SCAN_LABELS: [&str; 3] = ["scan=", "scanId=", ":scan:"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Reference {
@@ -39,16 +38,16 @@ pub(super) enum Numbers {
     Either,
 }
 
-pub(super) fn references(text: &str, numbers: Numbers, book: &Rulebook) -> Vec<Reference> {
-    references_of(text, numbers, Form::Doubtful, book)
+pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
+    references_of(text, numbers, Form::Doubtful)
 }
 
 /// For a column of Percolator's ids, in which `run_17_2_1` is no date.
-pub(super) fn id_references(id: &str, numbers: Numbers, book: &Rulebook) -> Vec<Reference> {
-    references_of(id, numbers, Form::Sure, book)
+pub(super) fn id_references(id: &str, numbers: Numbers) -> Vec<Reference> {
+    references_of(id, numbers, Form::Sure)
 }
 
-fn references_of(text: &str, numbers: Numbers, ids: Form, book: &Rulebook) -> Vec<Reference> {
+fn references_of(text: &str, numbers: Numbers, ids: Form) -> Vec<Reference> {
     let title = Reference::Title(text.to_owned());
     match (text.parse(), numbers) {
         (Ok(scan), Numbers::Scans) => vec![Reference::Scan(scan)],
@@ -59,16 +58,13 @@ fn references_of(text: &str, numbers: Numbers, ids: Form, book: &Rulebook) -> Ve
                 text.strip_prefix("index=").and_then(leading_integer).map(Reference::Position);
             // Waters and Bruker count the scans anew in each function or frame.
             let is_unique = !text.contains("function=") && !text.contains("frame=");
-            let scan = scan_of_row(text, ids, book).filter(|_| is_unique);
+            let scan = scan_of_row(text, ids).filter(|_| is_unique);
             [title].into_iter().chain(scan).chain(position).collect()
         }
     }
 }
 
-fn scan_of_row(text: &str, ids: Form, book: &Rulebook) -> Option<Reference> {
-    if let Some(guess) = book.guess_scan {
-        return guess(text).or_else(|| Some(PercolatorId::parse(text)?.scan)).map(Reference::Scan);
-    }
+fn scan_of_row(text: &str, ids: Form) -> Option<Reference> {
     if let Some(scan) = labelled_scan(text) {
         return Some(Reference::Scan(scan));
     }

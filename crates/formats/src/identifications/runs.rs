@@ -7,7 +7,6 @@ use std::path::Path;
 
 use percent_encoding::percent_decode_str;
 
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::transcoding::decode;
 
@@ -39,13 +38,11 @@ pub(super) fn run_path(path: &str) -> String {
 
 /// Many tools write a plain path for a URI, so `50%25min` may be just that. Only escapes of
 /// blanks, and of letters beyond ASCII, are too unlikely for a name.
-pub(super) fn run_at_uri(uri: &str, book: &Rulebook) -> String {
+pub(super) fn run_at_uri(uri: &str) -> String {
     let path = uri.replace("%20", " ");
     let decoded = percent_decode_str(&path).decode_utf8().ok();
     let has_letters = |it: &str| path.is_ascii() && !it.is_ascii();
-    run_path(
-        decoded.as_deref().filter(|it| book.reads_beyond_ascii && has_letters(it)).unwrap_or(&path),
-    )
+    run_path(decoded.as_deref().filter(|it| has_letters(it)).unwrap_or(&path))
 }
 
 /// The last part of a [`run_path`].
@@ -54,17 +51,10 @@ pub(super) fn stem_of(run: &str) -> &str {
 }
 
 /// The one of `runs` whose path ends most like the file's.
-pub(super) fn choose<'a>(
-    runs: &'a BTreeSet<String>,
-    file: &Path,
-    book: &Rulebook,
-) -> Result<&'a str, String> {
+pub(super) fn choose<'a>(runs: &'a BTreeSet<String>, file: &Path) -> Result<&'a str, String> {
     // Some tools write the sign for an unknown letter in place of each byte that is not UTF-8.
     let lossy = || choose_by_text(runs, &file.to_string_lossy());
-    match book.reads_beyond_ascii {
-        true => choose_by_text(runs, &path_as_text(file)).or_else(|why| lossy().or(Err(why))),
-        false => lossy(),
-    }
+    choose_by_text(runs, &path_as_text(file)).or_else(|why| lossy().or(Err(why)))
 }
 
 fn choose_by_text<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str, String> {

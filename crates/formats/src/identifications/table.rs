@@ -10,7 +10,6 @@ use super::reference::Reference;
 use super::runs;
 use crate::fields::Charge;
 use crate::peptide::{Peptide, PeptideError};
-use crate::rulebook::Rulebook;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
@@ -93,7 +92,6 @@ pub struct Summary {
 #[derive(Clone)]
 pub(super) struct Table {
     pub summary: Summary,
-    pub book: &'static Rulebook,
     max_q: Option<f64>,
     run_paths: BTreeSet<String>,
     /// Declared more than once: as two searches of one run, or as two runs that share a name.
@@ -111,7 +109,7 @@ pub(super) struct RunRows {
 }
 
 impl Table {
-    pub fn new(format: &'static str, max_q: Option<f64>, book: &'static Rulebook) -> Self {
+    pub fn new(format: &'static str, max_q: Option<f64>) -> Self {
         let (runs, confidence) = (BTreeSet::new(), Confidence::Unknown);
         let summary = Summary {
             format,
@@ -123,7 +121,7 @@ impl Table {
             lowest_q: None,
         };
         let (run_paths, repeated_runs, names, matches) = Default::default();
-        Self { summary, book, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
+        Self { summary, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
     }
 
     pub fn needs_q_values(&self) -> bool {
@@ -182,7 +180,7 @@ impl Table {
     pub fn finish(mut self) -> Result<Self, String> {
         if let Some(max_q) = self.max_q {
             if self.summary.confidence == Confidence::Unknown && !self.matches.is_empty() {
-                self.summary.confidence = confidence::estimate(&mut self.matches, self.book);
+                self.summary.confidence = confidence::estimate(&mut self.matches);
                 if self.summary.confidence == Confidence::Unknown {
                     return Err("there are no q-values, and no probabilities or scored decoys \
                         to estimate them from; search again with decoys, or pass --prefiltered if \
@@ -208,7 +206,7 @@ impl Table {
     /// A table of a single run fits a file of any name.
     pub fn into_run(mut self, file: &Path) -> Result<RunRows, String> {
         if self.run_paths.len() > 1 {
-            let run = runs::choose(&self.run_paths, file, self.book)?;
+            let run = runs::choose(&self.run_paths, file)?;
             self.matches.retain(|row| row.run == run);
             self.repeated_runs.retain(|repeated| repeated == run);
         }

@@ -7,19 +7,15 @@ use std::path::Path;
 use super::reference::{PercolatorId, Reference, SCAN_LABELS};
 use super::runs::{choose, run_path, stem_of};
 use super::table::Match;
-use crate::rulebook::Rulebook;
 
 /// No run's name has more, and it bounds the work for a long title.
 const MAX_WORDS: usize = 32;
 
 /// What stands before the scan in `run 7.17.17.2`, `run7 scan=17` or `mzspec:PXD1:run7:scan:17`.
-pub(super) fn run_in<'a>(title: &'a str, book: &Rulebook) -> Option<&'a str> {
+pub(super) fn run_in(title: &str) -> Option<&str> {
     let word_ends = title.match_indices(' ').map(|(end, _)| end).chain([title.len()]);
-    let mut dotted = word_ends.map(|end| before_dotted_scan(&title[..end]));
-    match book.tells_titled_runs_apart {
-        true => dotted.take(MAX_WORDS).flatten().next().or_else(|| beside_labelled_scan(title)),
-        false => dotted.next()?,
-    }
+    let dotted = word_ends.map(|end| before_dotted_scan(&title[..end]));
+    dotted.take(MAX_WORDS).flatten().next().or_else(|| beside_labelled_scan(title))
 }
 
 fn before_dotted_scan(name: &str) -> Option<&str> {
@@ -48,12 +44,12 @@ fn beside_labelled_scan(title: &str) -> Option<&str> {
     Some(at_end.filter(|_| is_mz_and_time).unwrap_or(before)).filter(|run| !run.is_empty())
 }
 
-pub(super) fn titled_run<'a>(row: &'a Match, book: &Rulebook) -> Option<&'a str> {
+pub(super) fn titled_run(row: &Match) -> Option<&str> {
     // Beside a run that the table states, `run_17_2_1` names the searched file, which may merge several runs.
-    let reads_ids = book.tells_titled_runs_apart && row.run.is_empty();
+    let reads_ids = row.run.is_empty();
     row.references.iter().find_map(|reference| match reference {
         Reference::Title(title) => {
-            run_in(title, book).or_else(|| PercolatorId::parse(title).filter(|_| reads_ids)?.run)
+            run_in(title).or_else(|| PercolatorId::parse(title).filter(|_| reads_ids)?.run)
         }
         _ => None,
     })
@@ -92,7 +88,6 @@ fn paths_of(runs: HashSet<&str>) -> HashMap<&str, String> {
 
 /// Compares the runs in a table's titles with those in a file's.
 pub(super) struct TitledRuns<'a> {
-    book: &'a Rulebook,
     /// As the titles write them, each with its path.
     in_table: HashMap<&'a str, String>,
     /// Those paths by their last part.
@@ -107,18 +102,18 @@ pub(super) struct TitledRuns<'a> {
 }
 
 impl<'a> TitledRuns<'a> {
-    pub fn of(rows: &'a [Match], book: &'a Rulebook) -> Self {
-        let in_table = paths_of(rows.iter().filter_map(|row| titled_run(row, book)).collect());
+    pub fn of(rows: &'a [Match]) -> Self {
+        let in_table = paths_of(rows.iter().filter_map(|row| titled_run(row)).collect());
         let mut namesakes = HashMap::<_, HashSet<_>>::new();
         for path in in_table.values() {
             namesakes.entry(stem_of(path).to_owned()).or_default().insert(path.clone());
         }
         let (in_both, in_file) = Default::default();
-        Self { book, in_table, namesakes, in_both, shares_a_run: false, in_file, chosen: None }
+        Self { in_table, namesakes, in_both, shares_a_run: false, in_file, chosen: None }
     }
 
     pub fn add_title_of_file(&mut self, title: &str) {
-        let Some(run) = run_in(title, self.book) else { return };
+        let Some(run) = run_in(title) else { return };
         self.in_both.extend(self.in_table.get_key_value(run).map(|(run, _)| *run));
         self.shares_a_run = self.shares_a_run || self.alike_in_table(run).is_some();
         if self.in_file.len() < 2 && !self.in_file.contains(run) {
@@ -137,7 +132,7 @@ impl<'a> TitledRuns<'a> {
     /// For after the last title. If none was like the table's, the file's path may tell which run
     /// it is, or else the one run that its titles write in another way.
     pub fn choose(&mut self, file: &Path) -> Result<(), String> {
-        if !self.book.tells_titled_runs_apart || !self.in_both.is_empty() {
+        if !self.in_both.is_empty() {
             return Ok(());
         }
         let runs = BTreeSet::from_iter(self.in_table.values().cloned());
@@ -146,26 +141,23 @@ impl<'a> TitledRuns<'a> {
             [run_path(&file.to_string_lossy())].into_iter().chain(only_run.map(|run| as_path(run)));
         if let Some(name) = names.find(|name| runs.iter().any(|run| stem_of(run) == stem_of(name)))
         {
-            self.chosen = Some(choose(&runs, Path::new(&name), self.book)?.to_owned());
+            self.chosen = Some(choose(&runs, Path::new(&name))?.to_owned());
         }
         Ok(())
     }
 
     /// If the file's titles have one of the table's runs, another run's scan does not stand in for this row's.
     pub fn needs_own_run(&self, row: &Match) -> bool {
-        titled_run(row, self.book).is_some_and(|run| match self.book.tells_titled_runs_apart {
-            true => !self.in_both.is_empty() || (self.shares_a_run && self.chosen.is_none()),
-            false => self.in_both.contains(run),
-        })
+        titled_run(row).is_some()
+            && (!self.in_both.is_empty() || (self.shares_a_run && self.chosen.is_none()))
     }
 
     /// Whether this title's run is the row's, and can be no other of the table's.
     pub fn is_same_run(&self, row: &Match, title: Option<&str>) -> bool {
-        let ours = titled_run(row, self.book).and_then(|run| self.in_table.get(run));
-        let theirs = title.and_then(|title| run_in(title, self.book));
+        let ours = titled_run(row).and_then(|run| self.in_table.get(run));
+        let theirs = title.and_then(|title| run_in(title));
         let (Some(ours), Some(theirs)) = (ours, theirs) else { return false };
-        self.book.tells_titled_runs_apart
-            && self.in_table.get(theirs).or_else(|| self.alike_in_table(theirs)) == Some(ours)
+        self.in_table.get(theirs).or_else(|| self.alike_in_table(theirs)) == Some(ours)
     }
 
     /// Then the file's name tells only one of its runs.
@@ -175,11 +167,11 @@ impl<'a> TitledRuns<'a> {
 
     /// Whether the file has the row's run, written just so. Its namesakes are then other runs.
     pub fn file_has_run_of(&self, row: &Match) -> bool {
-        titled_run(row, self.book).is_some_and(|run| self.in_both.contains(run))
+        titled_run(row).is_some_and(|run| self.in_both.contains(run))
     }
 
     pub fn is_of_unchosen_run(&self, row: &Match) -> bool {
         let Some(chosen) = &self.chosen else { return false };
-        titled_run(row, self.book).is_some_and(|run| self.in_table.get(run) != Some(chosen))
+        titled_run(row).is_some_and(|run| self.in_table.get(run) != Some(chosen))
     }
 }

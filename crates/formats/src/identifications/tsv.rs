@@ -15,7 +15,6 @@ use crate::lines::{Line, Lines};
 use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::{is_decoy_protein, proteins_in};
-use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
 use crate::transcoding::decode;
 
@@ -56,10 +55,7 @@ struct TableReader<'a> {
 
 impl TableReader<'_> {
     fn read(&mut self, line: &Line<'_>) -> Result<(), String> {
-        let text = match self.table.book.reads_beyond_ascii {
-            true => decode(line.untrimmed),
-            false => String::from_utf8_lossy(line.untrimmed),
-        };
+        let text = decode(line.untrimmed);
         let cells = cells_of(&text);
         match (cells[0].trim_start_matches('\u{feff}'), self.columns.is_some()) {
             ("MTD" | "COM", false) => self.read_metadata(&cells)?,
@@ -84,7 +80,7 @@ impl TableReader<'_> {
         let ["MTD", key, value, ..] = cells else { return Ok(()) };
         if let Some(run) = key.strip_suffix("-location") {
             self.table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
-            let path = run_at_uri(value, self.table.book);
+            let path = run_at_uri(value);
             self.table.declare_run(&path)?;
             self.run_locations.insert(run.to_owned(), path);
         } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {
@@ -94,7 +90,7 @@ impl TableReader<'_> {
     }
 
     fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
-        let columns = Columns::find(cells, self.q_value_score.as_deref(), self.table.book)?;
+        let columns = Columns::find(cells, self.q_value_score.as_deref())?;
         if self.table.needs_q_values() && columns.q_value.is_none() && columns.score.is_none() {
             return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
         }
@@ -111,10 +107,10 @@ impl TableReader<'_> {
             return Err(Fault::CutOff.to_string());
         }
         // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
-        if !line.terminated && self.table.book.refuses_doubtful_end {
+        if !line.terminated {
             return Err(Fault::EndMayBeCut.to_string());
         }
-        let row = Row { cells, columns, book: self.table.book };
+        let row = Row { cells, columns };
         let run = match row.pin_id() {
             Some(id) => run_path(&id.run),
             None => row.spectrum(&self.run_locations).0.unwrap_or_else(|| self.only_run.clone()),
@@ -131,7 +127,6 @@ impl TableReader<'_> {
             }
         };
         if run.is_empty()
-            && self.table.book.tells_crux_files_apart
             && let Some((file, label)) = row.crux_file()
             && let Some(other) = self.crux_file.replace(file).filter(|other| *other != file)
         {
@@ -193,7 +188,6 @@ fn cells_of(line: &str) -> Vec<&str> {
 struct Row<'a> {
     cells: &'a [&'a str],
     columns: &'a Columns,
-    book: &'a Rulebook,
 }
 
 impl<'a> Row<'a> {
@@ -232,18 +226,18 @@ impl<'a> Row<'a> {
         let numbers = self.columns.spectrum.1;
         let id = self.cell(self.columns.percolator_id);
         if id == Some(spectrum) {
-            return (spectrum, id_references(spectrum, numbers, self.book));
+            return (spectrum, id_references(spectrum, numbers));
         }
-        let mut found = references(spectrum, numbers, self.book);
-        let may_know_better = numbers == Numbers::Scans && self.book.doubts_scan_column;
+        let mut found = references(spectrum, numbers);
+        let may_know_better = numbers == Numbers::Scans;
         let Some(id) = id.filter(|_| may_know_better) else { return (spectrum, found) };
         // psm_utils counts its rows there. It is known by the empty flanks of its `.PEPK.`.
         let peptide = self.cell(Some(self.columns.peptide)).unwrap_or_default();
         let counts_rows = peptide.starts_with('.') && peptide.ends_with('.');
-        let in_id = id_references(id, Numbers::Titles, self.book).iter().find_map(Reference::scan);
+        let in_id = id_references(id, Numbers::Titles).iter().find_map(Reference::scan);
         let is_contradicted = in_id.is_some_and(|_| found.iter().all(|it| it.scan() != in_id));
         if self.columns.is_pin && (counts_rows || is_contradicted) {
-            return (id, id_references(id, Numbers::Either, self.book));
+            return (id, id_references(id, Numbers::Either));
         }
         // Other tools count their rows in the id.
         if id.parse::<u64>().is_err() {
@@ -299,8 +293,8 @@ impl<'a> Row<'a> {
         let is_plain = self.columns.plain_peptide == Some(self.columns.peptide)
             || self.cell(Some(self.columns.peptide)).is_none();
         let inline = |text| match self.columns.further_list.filter(|_| is_plain) {
-            Some(column) => Peptide::with_further_list(text, list(column), self.book),
-            None => Peptide::by_book(text, SiteList::NONE, self.book),
+            Some(column) => Peptide::with_further_list(text, list(column)),
+            None => Peptide::with_list(text, SiteList::NONE),
         };
         match self.columns.sites {
             // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
@@ -312,13 +306,13 @@ impl<'a> Row<'a> {
             },
             Sites::Inline => inline(notation),
             Sites::MzTab(column) if SiteList::is_prides(list(column)) => {
-                Peptide::by_book(notation, SiteList::Pride(list(column)), self.book)
+                Peptide::with_list(notation, SiteList::Pride(list(column)))
             }
             Sites::MzTab(column) | Sites::Other(column) => {
-                Peptide::with_any_list(notation, list(column), self.book)
+                Peptide::with_any_list(notation, list(column))
             }
             Sites::FragPipe(column) => {
-                Peptide::by_book(notation, SiteList::FragPipe(list(column)), self.book)
+                Peptide::with_list(notation, SiteList::FragPipe(list(column)))
             }
         }
     }
@@ -353,8 +347,8 @@ impl<'a> Row<'a> {
         let Some(first) = self.columns.proteins else { return false };
         let count = if first + 1 == self.columns.count { usize::MAX } else { 1 };
         let lists = self.cells.iter().skip(first).take(count);
-        let names = lists.flat_map(|list| proteins_in(list, &[',', ';'], self.book)).map(str::trim);
+        let names = lists.flat_map(|list| proteins_in(list, &[',', ';'])).map(str::trim);
         let mut names = names.filter(|name| !name.is_empty()).peekable();
-        names.peek().is_some() && names.all(|name| is_decoy_protein(name, self.book))
+        names.peek().is_some() && names.all(is_decoy_protein)
     }
 }

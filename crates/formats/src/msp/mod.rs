@@ -11,7 +11,6 @@ use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
 use crate::proteins::are_decoy_proteins;
 use crate::record::Record;
-use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 
 const NAME: &str = "Name:";
@@ -54,7 +53,6 @@ impl Entries<'_> {
         let Some(mut record) = self.seek_entry(index)? else { return Ok(None) };
         let writer = self.is_spectrasts.then_some(Origin::Zero);
         let mut header = Header { writer, ..Header::default() };
-        let book = self.lines.book;
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
                 let (peaks, announced) = (&record.peaks, header.announced_peaks);
@@ -62,8 +60,7 @@ impl Entries<'_> {
                 if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
                     return Err(record.finding(Fault::CutOff));
                 }
-                let is_refused = breaks_off && book.refuses_doubtful_end;
-                record.may_be_cut = is_refused.then_some(Fault::MayBeCut);
+                record.may_be_cut = breaks_off.then_some(Fault::MayBeCut);
                 break;
             };
             let (text, number) = (line.text, line.number);
@@ -77,16 +74,16 @@ impl Entries<'_> {
                 self.lines.put_back();
                 break;
             } else if let Some((key, value)) = split_at(text, b':') {
-                header.read(&mut record, key, value, book)
+                header.read(&mut record, key, value)
             } else if header.announced_peaks.is_some() || !record.peaks.is_empty() {
                 record.peaks.push(&line)
             } else {
                 // A comment that runs over several lines.
-                header.read_comment(&mut record, text, book)
+                header.read_comment(&mut record, text)
             };
             record.note(outcome, Some(number));
         }
-        let counting = header.finish(&mut record, book);
+        let counting = header.finish(&mut record);
         Ok(Some((record, counting)))
     }
 }
@@ -109,16 +106,10 @@ struct Header {
 
 impl Header {
     /// Takes a `Key: value` line or a comment's `Key=value`: tools put the same facts in either.
-    fn read(
-        &mut self,
-        record: &mut Record,
-        key: &[u8],
-        value: &[u8],
-        book: &Rulebook,
-    ) -> Result<(), Fault> {
+    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         let is_any = |names: &[&str]| names.iter().any(|name| is(key, name));
         if is_any(&["Comment", "Comments"]) {
-            return self.read_comment(record, value, book);
+            return self.read_comment(record, value);
         } else if is_any(&["Num peaks", "NumPeaks", "Num_peaks"]) {
             self.announced_peaks = Some(fields::count("the number of peaks", value)?);
         } else if is_any(&["PrecursorMZ", "Precursor_MZ", "PEPMASS"]) {
@@ -144,45 +135,33 @@ impl Header {
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "Protein") {
-            record.decoy |= are_decoy_proteins(value, book);
+            record.decoy |= are_decoy_proteins(value);
         }
         Ok(())
     }
 
-    fn read_comment(
-        &mut self,
-        record: &mut Record,
-        comment: &[u8],
-        book: &Rulebook,
-    ) -> Result<(), Fault> {
+    fn read_comment(&mut self, record: &mut Record, comment: &[u8]) -> Result<(), Fault> {
         let mut outcome = Ok(());
         for word in words(comment) {
             match split_at(unquote(word), b'=') {
                 Some((key, _)) if starts_with(key, "Comment") || starts_with(key, "Num") => {}
-                Some((key, value)) => {
-                    outcome = outcome.and(self.read(record, key, unquote(value), book))
-                }
+                Some((key, value)) => outcome = outcome.and(self.read(record, key, unquote(value))),
                 None => record.decoy |= word == b"DECOY",
             }
         }
         outcome
     }
 
-    fn add_peptide(&self, record: &mut Record, book: &Rulebook) -> Counting {
+    fn add_peptide(&self, record: &mut Record) -> Counting {
         let Some(name) = record.title.clone() else { return Counting::Nothing };
         let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
         record.decoy |= notation.len() < name.len();
         let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
         let listed = listed.unwrap_or_default();
-        let read = |list| Peptide::by_book(notation, list, book);
+        let read = |list| Peptide::with_list(notation, list);
         let counted_from = |origin| read(SiteList::Nist(listed, origin));
-        let (from_zero, from_one) = match book.counts_by_file {
-            true => (
-                counted_from(Origin::Zero),
-                listed.contains(',').then(|| counted_from(Origin::One)),
-            ),
-            false => (read(SiteList::NistFirstFit(listed)), None),
-        };
+        let from_zero = counted_from(Origin::Zero);
+        let from_one = listed.contains(',').then(|| counted_from(Origin::One));
         let (mut peptide, counting) = match (from_zero, from_one) {
             (Ok(zero), Some(Ok(from_one))) if zero != from_one => {
                 let writer = self.writer.or(is_nists(notation, listed).then_some(Origin::Zero));
@@ -193,12 +172,10 @@ impl Header {
             (Err(_), Some(Ok(one))) => (Ok(one), Counting::Only(Origin::One)),
             (alike, _) => (alike, Counting::Nothing),
         };
-        if let Err(error) = &peptide
+        if peptide.is_err()
             && let Ok(by_place) = read(SiteList::MisspeltNist(listed))
             && !by_place.has_hidden_mass()
         {
-            let (text, error) = (excerpt(notation), error.clone());
-            record.former_fault = Some(Fault::Peptide { text, error });
             record.warning = Some(Fault::MisspeltResidue(excerpt(listed)));
             peptide = Ok(by_place);
         }
@@ -206,8 +183,8 @@ impl Header {
         counting
     }
 
-    fn finish(self, record: &mut Record, book: &Rulebook) -> Counting {
-        let counting = self.add_peptide(record, book);
+    fn finish(self, record: &mut Record) -> Counting {
+        let counting = self.add_peptide(record);
         record.charge = record.charge.or(record.peptide_charge());
         record.precursor_mz = record.precursor_mz.or(self.parent);
         if record.precursor_mz.is_none() {

@@ -2,7 +2,6 @@
 
 use super::modification::Modification;
 use super::{PeptideError, Site, notation, residue_mass};
-use crate::rulebook::CORRECTED;
 
 /// ```
 /// let parts = spectramesh_formats::Composition::of("[Acetyl]-PEM[Oxidation]K").unwrap();
@@ -37,7 +36,7 @@ impl Composition {
     /// Like [`Composition::of`], but quickly refuses a peptide with more modifications than this.
     /// One that is spelt in several ways counts once for each.
     pub fn within(peptide: &str, max_modifications: usize) -> Result<Self, PeptideError> {
-        let mut draft = notation::parse_within(peptide, max_modifications, &CORRECTED)?;
+        let mut draft = notation::parse_within(peptide, max_modifications)?;
         draft.modifications.sort_by_key(|(site, _)| *site);
         let describe = |(site, modification): &(Site, Modification)| PlacedModification {
             position: match site {

@@ -5,13 +5,10 @@ use std::str::FromStr;
 
 use super::modification::{Modification, Termini, resolve};
 use super::{Draft, Site};
-use crate::rulebook::{CORRECTED, Rulebook};
 
 /// A name or a signed mass, and its sites: `Carbamidomethyl@C`, `+229.1629@K,N-term`.
 #[derive(Clone, Debug)]
 pub struct FixedModification {
-    /// As it was given.
-    spelling: String,
     modification: Modification,
     targets: Vec<Target>,
 }
@@ -39,8 +36,8 @@ impl FromStr for FixedModification {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (name, sites) = text.rsplit_once('@').ok_or(FixedModificationError::Form)?;
         let targets: Vec<Target> = sites.split(',').map(Target::parse).collect::<Result<_, _>>()?;
-        match targets[0].resolve(name, &CORRECTED) {
-            Some(modification) => Ok(Self { spelling: name.to_owned(), modification, targets }),
+        match targets[0].resolve(name) {
+            Some(modification) => Ok(Self { modification, targets }),
             None => Err(FixedModificationError::Name(name.to_owned())),
         }
     }
@@ -69,24 +66,18 @@ impl Target {
     }
 
     /// A mass gets its name from the site, so it is read on a peptide that has this one.
-    fn resolve(self, spelling: &str, book: &Rulebook) -> Option<Modification> {
+    fn resolve(self, spelling: &str) -> Option<Modification> {
         let (site, residue) = match self {
             Self::NTerminus => (Site::NTerminus, b'X'),
             Self::Residue(residue) => (Site::Residue(1), residue),
             Self::CTerminus => (Site::CTerminus, b'X'),
         };
-        let placed = resolve(spelling, site, &[b'X', residue, b'X'], Termini::Distinct, book);
+        let placed = resolve(spelling, site, &[b'X', residue, b'X'], Termini::Distinct);
         placed.ok().map(|(_, modification)| modification).filter(|it| it.mass().is_some())
     }
 }
 
 impl FixedModification {
-    /// Books differ in the names that they give to masses.
-    pub(crate) fn by_book(self, book: &Rulebook) -> Self {
-        let named = self.targets[0].resolve(&self.spelling, book);
-        Self { modification: named.unwrap_or(self.modification), ..self }
-    }
-
     /// Its sites that carry nothing yet. So a file that does state it is not given it twice.
     fn free_sites(&self, draft: &Draft) -> Vec<Site> {
         let residues = draft.residues.iter().enumerate();

@@ -25,7 +25,6 @@ pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::{Origin, SiteList};
-use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
@@ -45,7 +44,7 @@ pub enum PeptideError {
     TooLong,
     #[error(
         "its fixed modifications take over {} bytes when they are written at every site",
-        CORRECTED.max_spread_bytes
+        notation::MAX_SPREAD_BYTES
     )]
     RulesTooLong,
     #[error("it is several peptides")]
@@ -80,51 +79,39 @@ pub struct Peptide {
 
 impl Peptide {
     pub fn parse(text: &str) -> Result<Self, PeptideError> {
-        notation::parse(text)?.finish(&CORRECTED)
+        notation::parse(text)?.finish()
     }
 
     /// For formats that list the modifications apart from the sequence.
-    pub(crate) fn by_book(
-        text: &str,
-        list: SiteList<'_>,
-        book: &Rulebook,
-    ) -> Result<Self, PeptideError> {
+    pub(crate) fn with_list(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
         if matches!(list, SiteList::Placed(listed) if listed.len() > MAX_LISTED) {
             return Err(PeptideError::TooLong);
         }
-        let mut draft = notation::parse_within(text, usize::MAX, book)?;
-        draft.add_listed(list.parse(&draft.residues, book)?, book);
-        draft.finish(book)
+        let mut draft = notation::parse_within(text, usize::MAX)?;
+        draft.add_listed(list.parse(&draft.residues)?);
+        draft.finish()
     }
 
     /// For a table's column of modifications, in whatever notation. Words that give no sites, such as
     /// MaxQuant's `Oxidation (M)`, are passed over only if the sequence shows as many modifications.
-    pub(crate) fn with_any_list(
-        text: &str,
-        list: &str,
-        book: &Rulebook,
-    ) -> Result<Self, PeptideError> {
-        let mut draft = notation::parse_within(text, usize::MAX, book)?;
+    pub(crate) fn with_any_list(text: &str, list: &str) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse_within(text, usize::MAX)?;
         match SiteList::recognise(list, draft.modifications.is_empty()) {
-            Some(sites) => draft.add_listed(sites.parse(&draft.residues, book)?, book),
+            Some(sites) => draft.add_listed(sites.parse(&draft.residues)?),
             None if site_list::count_words(list) <= draft.modifications.len() => {}
             None => return Err(PeptideError::UnknownList(excerpt(list))),
         }
-        draft.finish(book)
+        draft.finish()
     }
 
     /// For a column that may only remark on the sequence. A list that cannot be read is passed
     /// over if the sequence shows as many modifications.
-    pub(crate) fn with_further_list(
-        text: &str,
-        list: &str,
-        book: &Rulebook,
-    ) -> Result<Self, PeptideError> {
-        Self::with_any_list(text, list, book).or_else(|error| {
-            let draft = notation::parse_within(text, usize::MAX, book)?;
+    pub(crate) fn with_further_list(text: &str, list: &str) -> Result<Self, PeptideError> {
+        Self::with_any_list(text, list).or_else(|error| {
+            let draft = notation::parse_within(text, usize::MAX)?;
             let shown = draft.modifications.len();
             let is_complete = site_list::count_remarked(list, shown == 0) <= shown;
-            if is_complete { draft.finish(book) } else { Err(error) }
+            if is_complete { draft.finish() } else { Err(error) }
         })
     }
 
@@ -149,17 +136,13 @@ impl Peptide {
     }
 
     /// With these on every site of theirs that carries nothing yet.
-    pub(crate) fn with_fixed(
-        self,
-        fixed: &[FixedModification],
-        book: &Rulebook,
-    ) -> Result<Self, PeptideError> {
+    pub(crate) fn with_fixed(self, fixed: &[FixedModification]) -> Result<Self, PeptideError> {
         if fixed.is_empty() {
             return Ok(self);
         }
         let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
         fixed.iter().for_each(|fixed| fixed.apply(&mut draft));
-        draft.finish(book)
+        draft.finish()
     }
 
     /// Without the charge.
@@ -267,11 +250,9 @@ struct Draft {
 
 impl Draft {
     /// SpectraST and NIST say each modification twice: roughly in the name, and exactly in the list.
-    fn add_listed(&mut self, mut listed: Vec<Placed>, book: &Rulebook) {
+    fn add_listed(&mut self, mut listed: Vec<Placed>) {
         let inline = &mut self.modifications;
-        if book.keeps_listed_masses {
-            inline.iter_mut().for_each(|rough| take_back_guess(rough, &listed));
-        }
+        inline.iter_mut().for_each(|rough| take_back_guess(rough, &listed));
         let is_taken = |site, by: &[Placed]| by.iter().any(|(other, _)| *other == site);
         if listed.len() < inline.len() {
             listed.retain(|(site, _)| !is_taken(*site, inline));
@@ -280,7 +261,7 @@ impl Draft {
         }
         for (site, modification) in listed.iter_mut().filter(|(_, listed)| !listed.is_known()) {
             let is_meant = |(at, inline): &&Placed| {
-                let is_ruled_out = book.keeps_listed_masses && modification.rules_out(inline);
+                let is_ruled_out = modification.rules_out(inline);
                 at == site && inline.is_known() && !is_ruled_out
             };
             if let Some((_, known)) = inline.iter().find(is_meant) {
@@ -298,7 +279,7 @@ impl Draft {
         inline.append(&mut listed);
     }
 
-    fn finish(mut self, book: &Rulebook) -> Result<Peptide, PeptideError> {
+    fn finish(mut self) -> Result<Peptide, PeptideError> {
         self.modifications.sort_by(|a, b| (a.0, a.1.name()).cmp(&(b.0, b.1.name())));
         let mut proforma =
             String::with_capacity(self.residues.len() + 20 * self.modifications.len());
@@ -319,9 +300,7 @@ impl Draft {
             write_site(&mut proforma, Site::Residue(index), "", "");
         }
         write_site(&mut proforma, Site::CTerminus, "-", "");
-        if book.merges_names {
-            proforma = merged::merge(proforma);
-        }
+        proforma = merged::merge(proforma);
         if proforma.len() > Entry::MAX_PEPTIDE_BYTES {
             return Err(PeptideError::TooLong);
         }

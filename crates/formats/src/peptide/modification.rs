@@ -2,7 +2,6 @@
 
 use super::unimod::{self, Known};
 use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
-use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
 
 const HYDROGEN: f64 = 1.007_825_032;
@@ -80,13 +79,11 @@ pub(super) fn resolve(
     site: Site,
     residues: &[u8],
     termini: Termini,
-    book: &Rulebook,
 ) -> Result<Placed, PeptideError> {
     let text = text.trim();
     let place = site.within(residues);
     // ProForma allows several spellings at once: `[+15.995|Oxidation]`.
-    let mut readings =
-        text.split('|').map(|spelling| (spelling, identify(spelling.trim(), place, book)));
+    let mut readings = text.split('|').map(|spelling| (spelling, identify(spelling.trim(), place)));
     let is_alone = !text.contains('|');
     match readings.find(|(_, reading)| reading.as_ref().is_some_and(|it| it.is_known() || is_alone))
     {
@@ -121,17 +118,16 @@ pub(crate) fn mass_of(name: &str) -> Option<f64> {
 /// The Unimod name that a file gives beside a mass, if the mass alone would get another one.
 pub(crate) fn other_isomer(name: &str, mass: f64, residue: u8) -> Option<String> {
     let inside = Place { site: Site::Residue(1), residue, at_start: false, at_end: false };
-    let (named, guessed) =
-        (from_name(name.trim(), inside)?, unimod::by_mass(mass, 3, inside, &CORRECTED)?);
+    let (named, guessed) = (from_name(name.trim(), inside)?, unimod::by_mass(mass, 3, inside)?);
     let is_other = named.mass == guessed.mass && named.name != guessed.name;
     (is_other && named.fits(inside)).then(|| named.name.to_owned())
 }
 
-fn identify(text: &str, place: Place, book: &Rulebook) -> Option<Modification> {
+fn identify(text: &str, place: Place) -> Option<Modification> {
     let bare =
         ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);
     match decimals(bare) {
-        Some(decimals) => from_mass(bare, decimals, place, book),
+        Some(decimals) => from_mass(bare, decimals, place),
         None => from_name(bare, place).map(Modification::Known),
     }
 }
@@ -149,15 +145,15 @@ fn decimals(text: &str) -> Option<usize> {
 }
 
 /// A signed number is a shift. An unsigned one is a shift to Comet, but to SpectraST the residue's whole mass.
-fn from_mass(text: &str, decimals: usize, place: Place, book: &Rulebook) -> Option<Modification> {
+fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> {
     let mass: f64 = text.parse().ok()?;
     // Printing doubles turns 57.02 into 57.020000, and 16 into 16.0.
     let significant = if decimals > 0 { text.trim_end_matches('0') } else { text };
     let significant = significant.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let known = |shift| {
         let fewer = Some(significant.max(1)).filter(|&fewer| fewer < decimals);
-        let exact = unimod::by_mass(shift, decimals, place, book);
-        exact.or_else(|| unimod::by_mass(shift, fewer?, place, book)).map(Modification::Known)
+        let exact = unimod::by_mass(shift, decimals, place);
+        exact.or_else(|| unimod::by_mass(shift, fewer?, place)).map(Modification::Known)
     };
     if text.starts_with(['+', '-']) {
         return known(mass).or_else(|| Some(Modification::Shift(text.to_owned())));
@@ -174,18 +170,17 @@ fn from_mass(text: &str, decimals: usize, place: Place, book: &Rulebook) -> Opti
         let is_likely =
             |it: &Modification| is_usual(it) || unimod::ROUTINE_SHIFTS.contains(&it.name());
         let (as_shift, as_whole) = (known(mass), known(shift));
-        let is_whole = book.prefers_usual_whole_mass
-            && as_whole.as_ref().is_some_and(is_usual)
-            && !as_shift.as_ref().is_some_and(is_likely);
+        let is_whole =
+            as_whole.as_ref().is_some_and(is_usual) && !as_shift.as_ref().is_some_and(is_likely);
         return as_shift
             .filter(|_| !is_whole)
             .or(as_whole)
-            .or_else(|| from_mass(&format!("+{text}"), decimals, place, book));
+            .or_else(|| from_mass(&format!("+{text}"), decimals, place));
     }
     // No modification takes more than a side chain away.
     let is_whole_mass = mass > unmodified - 50.0;
     let fallback = format!("{:+.0}", if is_whole_mass { shift } else { mass });
-    known(shift).or_else(|| known(mass)).or_else(|| from_mass(&fallback, 0, place, book))
+    known(shift).or_else(|| known(mass)).or_else(|| from_mass(&fallback, 0, place))
 }
 
 fn from_name(text: &str, place: Place) -> Option<&'static Known> {

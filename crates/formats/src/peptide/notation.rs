@@ -3,11 +3,14 @@
 use super::modification::Termini;
 use super::placing::Placing;
 use super::{Draft, PeptideError, Site};
-use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
 
 /// Wordy spellings shrink when they become canonical, so the input may be longer than the result.
 const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;
+/// No more fit in a canonical peptide, where each takes a letter and two brackets.
+const MAX_TAGS: usize = spectra::Entry::MAX_PEPTIDE_BYTES / 3;
+/// The most text that fixed modifications may stand for, so that the work stays within that of the longest notation.
+pub(super) const MAX_SPREAD_BYTES: usize = MAX_TEXT_BYTES;
 
 /// Splits `PEPK,PEM[a,b]K` at the commas and semicolons outside brackets.
 pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
@@ -31,15 +34,11 @@ pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
 }
 
 pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
-    parse_within(text, usize::MAX, &CORRECTED)
+    parse_within(text, usize::MAX)
 }
 
 /// Nearly all the work is looking up the spellings of tags, so it gives up before that if they are many.
-pub(super) fn parse_within(
-    text: &str,
-    max_spellings: usize,
-    book: &Rulebook,
-) -> Result<Draft, PeptideError> {
+pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, PeptideError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(PeptideError::TooLong);
     }
@@ -56,13 +55,13 @@ pub(super) fn parse_within(
         });
     }
     let charge = scanner.read_back()?;
-    scanner.spread_fixed(book.max_spread_bytes)?;
+    scanner.spread_fixed(MAX_SPREAD_BYTES)?;
     let spellings = scanner.tags.iter().flat_map(|(_, tag)| tag.split('|'));
-    if scanner.tags.len() > book.max_tags || spellings.count() > max_spellings {
+    if scanner.tags.len() > MAX_TAGS || spellings.count() > max_spellings {
         return Err(PeptideError::TooLong);
     }
     let Scanner { residues, tags, .. } = scanner;
-    let mut placing = Placing::on(&residues, book);
+    let mut placing = Placing::on(&residues);
     tags.into_iter().try_for_each(|(site, tag)| placing.add(tag, site, Termini::Distinct))?;
     let modifications = placing.finish();
     Ok(Draft { residues, modifications, charge })

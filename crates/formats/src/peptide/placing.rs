@@ -2,25 +2,23 @@
 
 use super::modification::{Modification, Termini, is_mass, resolve};
 use super::{PeptideError, Placed, Site};
-use crate::rulebook::Rulebook;
 
 const FIRST: Site = Site::Residue(0);
 
 pub(super) struct Placing<'a> {
     pub residues: &'a [u8],
-    pub book: &'a Rulebook,
     placed: Vec<Placed>,
     /// Places in `placed` of those that, as they were written, may be the first residue's or the N-terminus's.
     either: Vec<usize>,
 }
 
 impl<'a> Placing<'a> {
-    pub fn on(residues: &'a [u8], book: &'a Rulebook) -> Self {
-        Self { residues, book, placed: Vec::new(), either: Vec::new() }
+    pub fn on(residues: &'a [u8]) -> Self {
+        Self { residues, placed: Vec::new(), either: Vec::new() }
     }
 
     pub fn add(&mut self, text: &str, site: Site, termini: Termini) -> Result<(), PeptideError> {
-        let placed = resolve(text, site, self.residues, termini, self.book)?;
+        let placed = resolve(text, site, self.residues, termini)?;
         if let (FIRST, Modification::Known(known)) = (site, &placed.1)
             && (termini == Termini::Conflated || text.split('|').any(is_mass))
             && known.is_side_chain_of(self.residues[0], true)
@@ -45,9 +43,7 @@ impl<'a> Placing<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Placed> {
-        if self.book.shares_front {
-            self.share_front();
-        }
+        self.share_front();
         self.placed
     }
 

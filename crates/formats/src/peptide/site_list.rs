@@ -5,7 +5,6 @@ use super::notation::bracketed;
 use super::placing::Placing;
 use super::unimod::Known;
 use super::{PeptideError, Place, Placed, Site};
-use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
@@ -21,8 +20,6 @@ pub(crate) enum Origin {
 pub(crate) enum SiteList<'a> {
     /// `Mods=2/3,T,Phospho/7,C,CAM` or `Mods=2(3,T,Phospho)(7,C,CAM)`.
     Nist(&'a str, Origin),
-    /// The same, counting from 0 if that fits, and else from 1.
-    NistFirstFit(&'a str),
     /// The same, where a wrong letter is forgiven if Unimod allows the modification at its position.
     MisspeltNist(&'a str),
     /// `0-UNIMOD:1,13-MOD:00425` in mzTab and PRIDE's MGF. 0 is the N-terminus.
@@ -42,12 +39,8 @@ impl<'a> SiteList<'a> {
     pub(crate) const UNLOCALISED: i64 = i64::MIN;
     pub(crate) const NONE: Self = Self::Placed(&[]);
 
-    pub(super) fn parse(
-        self,
-        residues: &[u8],
-        book: &Rulebook,
-    ) -> Result<Vec<Placed>, PeptideError> {
-        let mut placing = Placing::on(residues, book);
+    pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
+        let mut placing = Placing::on(residues);
         self.add_to(&mut placing)?;
         Ok(placing.finish())
     }
@@ -56,7 +49,6 @@ impl<'a> SiteList<'a> {
         let list = match self {
             Self::Placed(list) => return placed(list, placing),
             Self::Nist(list, _)
-            | Self::NistFirstFit(list)
             | Self::MisspeltNist(list)
             | Self::Pride(list)
             | Self::FragPipe(list)
@@ -67,7 +59,6 @@ impl<'a> SiteList<'a> {
             (_, "" | "0" | "null") => Ok(()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
             (Self::Nist(_, origin), list) => nist(list, &[origin], placing),
-            (Self::NistFirstFit(_), list) => nist(list, &[Origin::Zero, Origin::One], placing),
             (Self::MisspeltNist(_), list) => nist(list, &[], placing),
             // `USER03` is free for any use.
             (Self::Pride(_), list) if !Self::is_prides(list) => Ok(()),
@@ -144,7 +135,7 @@ fn misfit(item: &str) -> PeptideError {
 
 /// The first of the `origins` that fits is taken. Without any, the letters may be misspelt.
 fn nist(list: &str, origins: &[Origin], placing: &mut Placing<'_>) -> Result<(), PeptideError> {
-    let Placing { residues, book, .. } = *placing;
+    let Placing { residues, .. } = *placing;
     let mut rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
     let announced = &list[..list.len() - rest.len()];
     let mut items = Vec::new();
@@ -181,7 +172,7 @@ fn nist(list: &str, origins: &[Origin], placing: &mut Placing<'_>) -> Result<(),
                     || !matches!(site, Site::Residue(_)) && !is_residue(letter)
             };
             let is_allowed = |name: &str, site| match (
-                resolve(name, site, residues, Termini::Conflated, book),
+                resolve(name, site, residues, Termini::Conflated),
                 forgiven,
             ) {
                 (Ok((site, Modification::Known(known))), Some(allows)) => {
@@ -316,7 +307,7 @@ fn shift_at(mass: &str, site: Site, placing: &mut Placing<'_>) -> Result<(), Pep
 }
 
 fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), PeptideError> {
-    let Placing { residues, book, .. } = *placing;
+    let Placing { residues, .. } = *placing;
     let terminus_is_free = list.iter().all(|(position, _)| *position != 0);
     for (position, name) in list {
         let site = match *position {
@@ -325,7 +316,7 @@ fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), Pepti
         };
         let mass = name.parse::<f64>().ok();
         let summed = mass.filter(|_| site == Site::Residue(0) && terminus_is_free);
-        match summed.and_then(|mass| split_sum(mass, residues[0], book)) {
+        match summed.and_then(|mass| split_sum(mass, residues[0])) {
             Some((terminal, side_chain)) => {
                 shift_at(&shift(terminal, 4), Site::NTerminus, placing)?;
                 shift_at(&shift(side_chain, 4), site, placing)?;
@@ -340,7 +331,7 @@ fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), Pepti
 
 /// BiblioSpec and X!Tandem add the N-terminus's modification to the first residue's own. Acetyl
 /// with Oxidation would otherwise be read as Carboxymethyl, which has the same atoms.
-fn split_sum(mass: f64, residue: u8, book: &Rulebook) -> Option<(f64, f64)> {
+fn split_sum(mass: f64, residue: u8) -> Option<(f64, f64)> {
     const ACETYL: f64 = 42.010_565;
     // TMT6plex, TMTpro, iTRAQ4plex, iTRAQ8plex and Dimethyl.
     const LABELS: [f64; 5] = [229.162_932, 304.207_146, 144.102_063, 304.205_36, 28.031_3];
@@ -352,7 +343,7 @@ fn split_sum(mass: f64, residue: u8, book: &Rulebook) -> Option<(f64, f64)> {
         _ => None,
     });
     // The two TMTs also label these side chains.
-    let is_labelled = book.shares_front && b"HSTY".contains(&residue);
+    let is_labelled = b"HSTY".contains(&residue);
     let pairs = pairs.chain(LABELS[..2].iter().filter(|_| is_labelled).map(|&tmt| (tmt, tmt)));
     let miss = |(terminal, side_chain): &(f64, f64)| (terminal + side_chain - mass).abs();
     // A mass of one decimal may be off by half of that.

@@ -6,7 +6,10 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use super::{Place, Site};
-use crate::rulebook::Rulebook;
+
+/// Each has the very atoms of an artefact or a reagent that Unimod lists earlier, and is far
+/// more often what a search for that mass was after.
+const LIKELIER_ISOMERS: [&str; 5] = ["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"];
 
 const TABLE: &str = include_str!("../../data/modifications.tsv");
 
@@ -167,12 +170,7 @@ pub(super) fn tolerance(decimals: usize) -> f64 {
 }
 
 /// The modification that a mass shift at a place means, given how many decimals were written.
-pub(super) fn by_mass(
-    shift: f64,
-    decimals: usize,
-    place: Place,
-    book: &Rulebook,
-) -> Option<&'static Known> {
+pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'static Known> {
     let tolerance = tolerance(decimals);
     let miss = |known: &Known| (known.mass - shift).abs();
     let usual = UNIMOD.usual.iter().map(|&(index, sites)| (&UNIMOD.all[index], sites));
@@ -186,7 +184,7 @@ pub(super) fn by_mass(
     let first = UNIMOD.masses.partition_point(|(mass, _)| mass - shift < -tolerance);
     let close = UNIMOD.masses[first..].iter().take_while(|(mass, _)| mass - shift <= tolerance);
     let fitting = close.map(|&(_, index)| &UNIMOD.all[index]).filter(|known| known.fits(place));
-    let rank = |known: &Known| (!book.likelier_isomers.contains(&known.name), known.accession);
+    let rank = |known: &Known| (!LIKELIER_ISOMERS.contains(&known.name), known.accession);
     fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(rank(a).cmp(&rank(b))))
 }
 

@@ -1,7 +1,6 @@
 use std::fs;
 use std::process::Command;
 
-use spectra::ReadingRules;
 use spectramesh_formats::{read_library, read_library_in};
 
 use crate::more_samples::blib;
@@ -92,8 +91,7 @@ fn none_of_the_files_own_sql_is_run() {
 fn a_library_with_a_write_ahead_log_is_read_from_one_copy_in_the_callers_folder() {
     let (file, scratch) = (blib("PRAGMA journal_mode = WAL"), tempfile::tempdir().unwrap());
     let copies = || fs::read_dir(&scratch).unwrap().count();
-    let reader =
-        read_library_in(scratch.path(), &file[..], "file", ReadingRules::Corrected).unwrap();
+    let reader = read_library_in(scratch.path(), &file[..], "file").unwrap();
     assert_eq!(copies(), 1);
     assert_eq!(reader.map(as_entry).count(), 2);
     assert_eq!(copies(), 0);

@@ -1,28 +1,25 @@
 //! Decoys that are known only by their proteins.
 
-use spectra::ReadingRules::{self, Corrected, Original};
-use spectramesh_formats::{Identifications, LibraryItem, read_library_by};
+use spectramesh_formats::{Identifications, LibraryItem, read_library};
 
 use crate::any_mass;
 
-/// By the original rules and by the corrected ones. A table and each kind of library must agree.
+/// A table and each kind of library must agree.
 #[track_caller]
-fn is_decoy(proteins: &str) -> [bool; 2] {
-    [Original, Corrected].map(|rules| {
-        let table = format!("scan\tpeptide\tprotein\tq\n1\tPEPK\t{proteins}\t0\n");
-        let in_libraries = is_decoy_in_libraries(proteins, rules);
-        assert_eq!(is_decoy_in_table(&table, rules), in_libraries, "{proteins}");
-        in_libraries
-    })
+fn is_decoy(proteins: &str) -> bool {
+    let table = format!("scan\tpeptide\tprotein\tq\n1\tPEPK\t{proteins}\t0\n");
+    let in_libraries = is_decoy_in_libraries(proteins);
+    assert_eq!(is_decoy_in_table(&table), in_libraries, "{proteins}");
+    in_libraries
 }
 
-fn is_decoy_in_table(table: &str, rules: ReadingRules) -> bool {
-    let table = Identifications::read_by(table.as_bytes(), "table", None, rules).unwrap();
+fn is_decoy_in_table(table: &str) -> bool {
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
     assert_eq!(table.summary().matches, 1);
     table.summary().passing == 0
 }
 
-fn is_decoy_in_libraries(proteins: &str, rules: ReadingRules) -> bool {
+fn is_decoy_in_libraries(proteins: &str) -> bool {
     let verdicts = [
         format!("BEGIN IONS\nPEPMASS=500\nCHARGE=2\nSEQ=PEPK\nPROTEIN={proteins}\n200 5\nEND IONS\n"),
         format!("Name: PEPK/2\nComment: Parent=500 Protein=\"{proteins}\"\nNum peaks: 1\n200 5\n\n"),
@@ -32,7 +29,7 @@ fn is_decoy_in_libraries(proteins: &str, rules: ReadingRules) -> bool {
         ),
     ]
     .map(|file| {
-        let reader = read_library_by(std::io::Cursor::new(file), "file", rules).unwrap();
+        let reader = read_library(std::io::Cursor::new(file), "file").unwrap();
         matches!(reader.with_rules(any_mass()).next().unwrap().unwrap(), LibraryItem::Decoy { .. })
     });
     assert_eq!(verdicts, [verdicts[0]; 3], "{proteins}");
@@ -48,12 +45,12 @@ fn a_remark_on_a_decoy_is_no_second_protein() {
         "rev_P1 antigen, DRB1 beta chain;rev_P2 1,4-alpha-glucan enzyme",
         "rev_P1 N2,N2-dimethylguanosine transferase (strain K12; DH10B)",
     ] {
-        assert_eq!(is_decoy(proteins), [false, true], "{proteins}");
+        assert!(is_decoy(proteins), "{proteins}");
     }
     let slashed = "1/DECOY_P1 Serine/threonine kinase MEK1/MEK2";
-    assert_eq!([Original, Corrected].map(|it| is_decoy_in_libraries(slashed, it)), [false, true]);
+    assert!(is_decoy_in_libraries(slashed));
     let suffixed = "scan\tpeptide\tprotein\n1\tPEPK\tP1_REVERSED(pre=K,post=A)\n";
-    assert_eq!([Original, Corrected].map(|it| is_decoy_in_table(suffixed, it)), [false, true]);
+    assert!(is_decoy_in_table(suffixed));
 }
 
 #[test]
@@ -67,17 +64,17 @@ fn a_target_after_a_remark_still_shares_the_peptide() {
         "rev_P1 kinase (cut of;sp|P02769|ALBU_BOVIN",
         "P1 kinase, putative;rev_P2",
     ] {
-        assert_eq!(is_decoy(proteins), [false; 2], "{proteins}");
+        assert!(!is_decoy(proteins), "{proteins}");
     }
 }
 
 #[test]
 fn the_rev_protein_of_a_virus_is_no_decoy() {
     for proteins in ["REV_HV1H2", "REV_SIVM1 Protein Rev", "rev_P1;REV_VILV"] {
-        assert_eq!(is_decoy(proteins), [true, false], "{proteins}");
+        assert!(!is_decoy(proteins), "{proteins}");
     }
     for proteins in ["REV_REV_HV1H2", "REV_HV102_HUMAN", "REV_P04618", "REV_17", "rev_HV1H2"] {
-        assert_eq!(is_decoy(proteins), [true; 2], "{proteins}");
+        assert!(is_decoy(proteins), "{proteins}");
     }
 }
 
@@ -93,34 +90,26 @@ fn a_decoys_name_outweighs_an_engine_that_denies_it() {
             <PeptideEvidenceRef peptideEvidence_ref="E"/></SpectrumIdentificationItem>
             </SpectrumIdentificationResult></MzIdentML>"#
         );
-        [Original, Corrected].map(|rules| is_decoy_in_table(&file, rules))
+        is_decoy_in_table(&file)
     };
-    assert_eq!(verdicts("DECOY_P1"), [true; 2]);
-    assert_eq!(verdicts("REV_HV1H2"), [true, false]);
+    assert!(verdicts("DECOY_P1"));
+    assert!(!verdicts("REV_HV1H2"));
 }
 
 #[test]
 fn a_targets_accession_may_have_small_letters_or_follow_a_blank() {
     for target in [";b0001", ";Rv0001", "; FBpp0070000", ",Cre01.g000050.t1.1", ", P02769"] {
-        assert_eq!(is_decoy(&format!("rev_P1 kinase{target} albumin")), [false; 2], "{target}");
+        assert!(!is_decoy(&format!("rev_P1 kinase{target} albumin")), "{target}");
     }
     for remark in [";p120 catenin", ", KIAA1234", ", CYP102", "; 1000 kDa"] {
-        assert_eq!(is_decoy(&format!("rev_P1 kinase{remark}")), [false, true], "{remark}");
+        assert!(is_decoy(&format!("rev_P1 kinase{remark}")), "{remark}");
     }
-}
-
-/// Builds up to 270cb5cb recorded these rules for deposits that had this entry.
-#[test]
-#[should_panic(expected = "F607")]
-fn the_corrected_rules_read_a_library_as_they_first_did() {
-    let is_left_out = is_decoy_in_libraries("rev_P1 heat shock, mitochondrial", Corrected);
-    assert!(!is_left_out, "F607: a deposit with this entry cannot be restored");
 }
 
 #[test]
 fn a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is() {
-    assert_eq!(is_decoy("rev_P05109 calgranulin A, S100A8"), [false, true]);
+    assert!(is_decoy("rev_P05109 calgranulin A, S100A8"));
     for target in ["P02769-2", "A2BC19", "A0A024R161"] {
-        assert_eq!(is_decoy(&format!("rev_P1 kinase, {target} albumin")), [false; 2], "{target}");
+        assert!(!is_decoy(&format!("rev_P1 kinase, {target} albumin")), "{target}");
     }
 }

@@ -44,11 +44,12 @@ fn listed_modifications_find_their_sites() {
         entries(msp("ACK/2_1(1,C,CAM)_46eV", "PrecursorMZ: 300"))[0].peptide,
         "AC[Carbamidomethyl]K"
     );
-    for list in ["1/7,C,CAM", "1/1,M,Oxidation", "2/1,C,CAM"] {
-        assert_problem(
-            &library(msp("ACK/2", &format!("Comment: Parent=300 Mods={list}")))[0],
-            "does not fit",
-        );
+    for (list, misfit) in
+        [("1/7,C,CAM", "sequence"), ("1/1,M,Oxidation", "precursor"), ("2/1,C,CAM", "sequence")]
+    {
+        let file = msp("ACK/2", &format!("Comment: Parent=300 Mods={list}"));
+        let mut reader = spectramesh_formats::read_library(file.as_bytes(), "file").unwrap();
+        assert_problem(&reader.next().unwrap(), &format!("does not fit its {misfit}"));
     }
 }
 
@@ -139,6 +140,4 @@ fn a_misspelt_residue_is_forgiven_where_its_place_and_the_precursor_agree() {
         &read("ASSK/1", "Mods=1/2,C,Phospho Parent=472.18").0,
         "does not fit its sequence",
     );
-    // Version 0.1 left it out, and a deposit of that time must be restored as it was.
-    assert!(library(msp("ACK/1", "Comment: Mods=1/1,M,CAM Parent=378.18"))[0].is_err());
 }

@@ -5,15 +5,14 @@ use std::io::Cursor;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use spectra::ReadingRules::{self, Corrected, Original};
 use spectramesh_formats::Identifications;
 
 use crate::{any_mass, as_entry, merged_runs};
 
 /// The peptides that the table gives a run whose only spectrum is scan 5, or why it is refused.
-fn peptides(table: impl AsRef<[u8]>, run_name: impl AsRef<Path>, rules: ReadingRules) -> String {
+fn peptides(table: impl AsRef<[u8]>, run_name: impl AsRef<Path>) -> String {
     let run = Cursor::new("BEGIN IONS\nSCANS=5\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
-    let table = Identifications::read_by(table.as_ref(), "table", None, rules);
+    let table = Identifications::read(table.as_ref(), "table", None);
     match table.and_then(|table| table.annotate(run, run_name)) {
         Ok(items) => {
             let sound = items.with_rules(any_mass()).filter(Result::is_ok);
@@ -35,9 +34,8 @@ fn xml_may_name_its_runs_beyond_ascii() {
     let utf_8 = format!("<msms_pipeline_analysis>{runs}</msms_pipeline_analysis>");
     let latin_1 = Vec::from_iter(utf_8.chars().map(|letter| letter as u8));
     for table in [utf_8.as_bytes(), &latin_1] {
-        let found = ["Öl.mgf", "Äl.mgf", "1µg.mgf"].map(|run| peptides(table, run, Corrected));
+        let found = ["Öl.mgf", "Äl.mgf", "1µg.mgf"].map(|run| peptides(table, run));
         assert_eq!(found, ["AAK", "DDK", "EEK"]);
-        assert!(peptides(table, "1µg.mgf", Original).contains("none of its runs"));
     }
 }
 
@@ -46,34 +44,31 @@ fn a_uri_may_escape_such_a_name() {
     let mztab = "MTD,ms_run[1]-location,file:///1%C2%B5g.mgf\nMTD,ms_run[2]-location,5%25min.mgf
 PSH,sequence,spectra_ref\nPSM,AAK,ms_run[1]:scan=5\nPSM,EEK,ms_run[2]:scan=5\n"
         .replace(',', "\t");
-    let found = ["1µg.mgf", "5%25min.mgf"].map(|run| peptides(&mztab, run, Corrected));
+    let found = ["1µg.mgf", "5%25min.mgf"].map(|run| peptides(&mztab, run));
     assert_eq!(found, ["AAK", "EEK"]);
 }
 
 #[test]
 fn runs_that_crux_only_numbers_are_not_taken_for_one() {
     let table = "PSMId\tpeptide\ntarget_0_4_2_1\tAAK\ntarget_1_5_2_1\tEEK\n";
-    assert!(peptides(table, "first.mgf", Corrected).contains("only target_0 and target_1"));
-    assert_eq!(peptides(table, "first.mgf", Original), "EEK");
-    assert_eq!(peptides(table.replace("t_0", "t_1"), "second.mgf", Corrected), "EEK");
+    assert!(peptides(table, "first.mgf").contains("only target_0 and target_1"));
+    assert_eq!(peptides(table.replace("t_0", "t_1"), "second.mgf"), "EEK");
 
     let named = "file\tPSMId\tpeptide\na\ttarget_0_5_2_1\tAAK\nb\ttarget_1_5_2_1\tEEK\n";
-    assert_eq!(peptides(named, "b.mgf", Corrected), "EEK");
+    assert_eq!(peptides(named, "b.mgf"), "EEK");
 }
 
 #[test]
 fn crux_may_number_its_runs_in_a_column() {
     let table = "file_idx\tscan\tsequence\n0\t4\tAAK\n1\t5\tEEK\n";
-    assert!(peptides(table, "first.mgf", Corrected).contains("only file_idx 0 and file_idx 1"));
-    assert_eq!(peptides(table, "first.mgf", Original), "EEK");
-    assert_eq!(peptides(table.replace("\n0", "\n1"), "second.mgf", Corrected), "EEK");
+    assert!(peptides(table, "first.mgf").contains("only file_idx 0 and file_idx 1"));
+    assert_eq!(peptides(table.replace("\n0", "\n1"), "second.mgf"), "EEK");
 }
 
 #[test]
 fn a_latin_1_table_keeps_its_runs_apart_and_still_finds_its_titles() {
     let table = b"file\tscan\tpeptide\n\xc4l.raw\t4\tAAK\n\xd6l.raw\t5\tEEK\n";
-    assert_eq!(["Äl.mgf", "Öl.mgf"].map(|run| peptides(table, run, Corrected)), ["", "EEK"]);
-    assert_eq!(peptides(table, "Äl.mgf", Original), "EEK");
+    assert_eq!(["Äl.mgf", "Öl.mgf"].map(|run| peptides(table, run)), ["", "EEK"]);
 
     let run = Cursor::new(b"BEGIN IONS\nTITLE=\xd6l\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
     let table = Identifications::read(&b"title\tpeptide\n\xd6l\tEEK\n"[..], "table", None);
@@ -85,37 +80,33 @@ fn a_latin_1_table_keeps_its_runs_apart_and_still_finds_its_titles() {
 fn a_latin_1_file_name_picks_its_run() {
     let file = OsStr::from_bytes(b"2\xb5g.mgf");
     let latin_1 = b"file\tscan\tpeptide\n1\xb5g.raw\t5\tAAK\n2\xb5g.raw\t5\tEEK\n";
-    for rules in [Corrected, Original] {
-        assert_eq!(peptides(latin_1, file, rules), "EEK");
-        assert_eq!(peptides(&*String::from_utf8_lossy(latin_1), file, rules), "EEK");
-    }
+    assert_eq!(peptides(latin_1, file), "EEK");
+    assert_eq!(peptides(&*String::from_utf8_lossy(latin_1), file), "EEK");
 }
 
 #[test]
 fn runs_that_only_titles_name_are_not_taken_for_one() {
-    let identified = |own: &str, rules| {
+    let identified = |own: &str| {
         let spectrum = |scan| {
             format!(
                 "BEGIN IONS\nTITLE={own}.{scan}.{scan}.2\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n"
             )
         };
         let table = "title\tpeptide\na.1.1.2\tAAK\nb.2.2.2\tEEK\n";
-        let table = Identifications::read_by(table.as_bytes(), "table", None, rules).unwrap();
+        let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
         let items = table.annotate(Cursor::new(spectrum(1) + &spectrum(2)), "run.mgf").unwrap();
         let sound = items.with_rules(any_mass()).filter(Result::is_ok);
         String::from_iter(sound.map(|item| as_entry(item).peptide))
     };
-    assert_eq!(["a", "b"].map(|own| identified(own, Corrected)), ["AAK", "EEK"]);
-    assert_eq!(identified("a", Original), "AAKEEK");
+    assert_eq!(["a", "b"].map(identified), ["AAK", "EEK"]);
 
     let table = "title\tpeptide\na.4.4.2\tAAK\nb.5.5.2\tEEK\n";
-    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(table, run, Corrected)), ["", "EEK"]);
-    assert_eq!(peptides(table, "a.mgf", Original), "EEK");
+    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(table, run)), ["", "EEK"]);
 }
 
 /// What a run of two spectra gets from a table with the first scan of `own`, and the second of `other`.
 /// In the forms of a title, `R` stands for the run and `#` for the scan.
-fn two_runs(forms: [&str; 2], [own, other]: [&str; 2], path: &str, rules: ReadingRules) -> String {
+fn two_runs(forms: [&str; 2], [own, other]: [&str; 2], path: &str) -> String {
     let [in_file, in_table] = forms;
     let title = |form: &str, run, scan| form.replace('R', run).replace('#', scan);
     let spectrum = |scan| {
@@ -126,7 +117,7 @@ fn two_runs(forms: [&str; 2], [own, other]: [&str; 2], path: &str, rules: Readin
     };
     let (first, second) = (title(in_table, own, "101"), title(in_table, other, "102"));
     let table = format!("title\tpeptide\n{first}\tAAK\n{second}\tEEK\n");
-    let table = Identifications::read_by(table.as_bytes(), "table", None, rules).unwrap();
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
     match table.annotate(Cursor::new(spectrum("101") + &spectrum("102")), path) {
         Ok(items) => {
             let sound = items.with_rules(any_mass()).filter(Result::is_ok);
@@ -146,22 +137,21 @@ fn a_titled_run_may_have_a_blank_or_stand_before_a_labelled_scan() {
     ] {
         // The file shows its run by the same titles, by other titles, or by its name.
         for (in_file, path) in [(form, "x.mgf"), ("R.#.#.2", "x.mgf"), ("scan=#", "HeLa 1.mgf")] {
-            let found = |other, rules| two_runs([in_file, form], ["HeLa 1", other], path, rules);
-            assert_eq!(found("HeLa 2", Corrected), "AAK", "{form} for {in_file}");
-            assert_eq!(found("HeLa 1", Corrected), "AAKEEK", "{form} for {in_file}");
-            assert_eq!(found("HeLa 2", Original), "AAKEEK", "{form} for {in_file}");
+            let found = |other| two_runs([in_file, form], ["HeLa 1", other], path);
+            assert_eq!(found("HeLa 2"), "AAK", "{form} for {in_file}");
+            assert_eq!(found("HeLa 1"), "AAKEEK", "{form} for {in_file}");
         }
     }
 }
 
 #[test]
 fn titled_runs_of_one_name_are_told_apart_by_their_folders() {
-    let found = |path| two_runs(["scan=#", "R.#.#.2"], ["p1/run", "p2/run"], path, Corrected);
+    let found = |path| two_runs(["scan=#", "R.#.#.2"], ["p1/run", "p2/run"], path);
     assert_eq!(["/data/p1/run.mgf", "p2/run.mgf"].map(found), ["AAK", "EEK"]);
     assert!(found("/data/run.mgf").contains("several runs called \"run\""));
 
     let usi = "mzspec:R:run:scan:#";
-    assert_eq!(two_runs([usi, usi], ["PXD000001", "PXD000002"], "run.mgf", Corrected), "AAK");
+    assert_eq!(two_runs([usi, usi], ["PXD000001", "PXD000002"], "run.mgf"), "AAK");
 }
 
 #[test]
@@ -169,7 +159,7 @@ fn an_id_of_percolators_names_its_run_in_a_column_of_titles_too() {
     let rows = |run, peptide| (1..=13).map(move |scan| format!("{run}_{scan}_2_1\t{peptide}\n"));
     let table =
         format!("title\tpeptide\n{}", String::from_iter(rows("a", "AAK").chain(rows("b", "EEK"))));
-    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(&table, run, Corrected)), ["AAK", "EEK"]);
+    assert_eq!(["a.mgf", "b.mgf"].map(|run| peptides(&table, run)), ["AAK", "EEK"]);
 }
 
 #[test]
@@ -180,10 +170,9 @@ fn a_run_may_be_quoted_or_follow_the_scan() {
         r#"File:"R.raw", NativeID:"scan=#""#,
     ] {
         for (in_file, path) in [(form, "x.mgf"), ("R.#.#.2", "x.mgf"), ("scan=#", "a.mgf")] {
-            let found = |other, rules| two_runs([in_file, form], ["a", other], path, rules);
-            assert_eq!(found("b", Corrected), "AAK", "{form} for {in_file}");
-            assert_eq!(found("a", Corrected), "AAKEEK", "{form} for {in_file}");
-            assert_eq!(found("b", Original), "AAKEEK", "{form} for {in_file}");
+            let found = |other| two_runs([in_file, form], ["a", other], path);
+            assert_eq!(found("b"), "AAK", "{form} for {in_file}");
+            assert_eq!(found("a"), "AAKEEK", "{form} for {in_file}");
         }
     }
 }

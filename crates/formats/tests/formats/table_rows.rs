@@ -1,27 +1,24 @@
-//! Matches and modifications that the original rules dropped without a word.
+//! Matches and modifications that are easily dropped without a word.
 
 use std::io::Cursor;
 
-use spectra::ReadingRules;
 use spectramesh_formats::{Identifications, LibraryItem};
 
 use crate::any_mass;
 
-/// The peptides by the original rules and by the corrected ones. Each spectrum is a title and an m/z.
-fn peptides(table: &str, max_q: Option<f64>, spectra: &[(&str, u32)]) -> [String; 2] {
+/// Each spectrum is a title and an m/z.
+fn peptides(table: &str, max_q: Option<f64>, spectra: &[(&str, u32)]) -> String {
     let run = String::from_iter(spectra.iter().map(|(title, mz)| {
         format!("BEGIN IONS\nTITLE={title}\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
     }));
-    [ReadingRules::Original, ReadingRules::Corrected].map(|rules| {
-        let table = table.replace('|', "\t");
-        let table = Identifications::read_by(table.as_bytes(), "table", max_q, rules).unwrap();
-        let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap().with_rules(any_mass());
-        let peptides = items.map(|item| match item {
-            Ok(LibraryItem::Entry(entry)) => entry.peptide,
-            _ => "faulty".to_owned(),
-        });
-        Vec::from_iter(peptides).join(" ")
-    })
+    let table = table.replace('|', "\t");
+    let table = Identifications::read(table.as_bytes(), "table", max_q).unwrap();
+    let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap().with_rules(any_mass());
+    let peptides = items.map(|item| match item {
+        Ok(LibraryItem::Entry(entry)) => entry.peptide,
+        _ => "faulty".to_owned(),
+    });
+    Vec::from_iter(peptides).join(" ")
 }
 
 #[test]
@@ -29,7 +26,7 @@ fn the_plain_peptide_stands_in_for_a_blank_modified_one() {
     let table = "scan|Peptide|Modified Peptide\n1|AMK|AM[147]K\n2|PEPK|\n3||\n";
     assert_eq!(
         peptides(table, None, &[("scan=1", 500), ("scan=2", 500), ("scan=3", 500)]),
-        ["AM[Oxidation]K", "AM[Oxidation]K PEPK"]
+        "AM[Oxidation]K PEPK"
     );
 }
 
@@ -37,12 +34,12 @@ fn the_plain_peptide_stands_in_for_a_blank_modified_one() {
 fn further_lists_of_modifications_are_read_or_named() {
     let read = |table: &str| peptides(table, None, &[("scan=1", 500)]);
     let listed = |column, list| read(&format!("scannum|peptide|{column}\n1|ANGK|{list}\n"));
-    assert_eq!(listed("modification_info", "2N(0.984016)"), ["ANGK", "AN[Deamidated]GK"]);
-    assert_eq!(listed("modification_info", ""), ["ANGK"; 2]);
-    assert_eq!(listed("Variable Modifications", "Deamidation of N (2)"), ["ANGK", "faulty"]);
+    assert_eq!(listed("modification_info", "2N(0.984016)"), "AN[Deamidated]GK");
+    assert_eq!(listed("modification_info", ""), "ANGK");
+    assert_eq!(listed("Variable Modifications", "Deamidation of N (2)"), "faulty");
     let shown = "scan|peptide|PTM\n1|AN(+0.98)GK|Deamidation (NQ)\n";
-    assert_eq!(read(shown), ["AN[Deamidated]GK"; 2]);
-    assert_eq!(read("SpecId|Label|ScanNr|ptm|Peptide\nx|1|1|0.0|K.ANGK.A\n"), ["ANGK"; 2]);
+    assert_eq!(read(shown), "AN[Deamidated]GK");
+    assert_eq!(read("SpecId|Label|ScanNr|ptm|Peptide\nx|1|1|0.0|K.ANGK.A\n"), "ANGK");
 }
 
 #[test]
@@ -58,18 +55,16 @@ fn the_spectra_of_one_scan_number_each_get_an_estimate() {
     let queries = queries.map(query).concat();
     let pepxml = format!("<msms_pipeline_analysis>{queries}</msms_pipeline_analysis>");
     let spectra = [("a.117.117.2", 500), ("b.117.117.2", 600)];
-    assert_eq!(peptides(&pepxml, Some(0.01), &spectra), ["AAK", "AAK EEK"]);
+    assert_eq!(peptides(&pepxml, Some(0.01), &spectra), "AAK EEK");
 
     // The third row loses to the decoy of its own spectrum.
     let table = "scan|peptide|mz|xcorr|decoy\n117|AAK|500|5|0\n117|EEK|600|4|0\n\
                  117|DDK|700|2|0\n117|KDD|700.5|3|1\n118|KEE|800|1|1\n";
-    assert_eq!(peptides(table, Some(0.7), &spectra), ["", "AAK EEK"]);
+    assert_eq!(peptides(table, Some(0.7), &spectra), "AAK EEK");
 }
 
-/// By the corrected rules.
 fn peptide_in(table: &str) -> String {
-    let [_, corrected] = peptides(table, None, &[("scan=1", 500)]);
-    corrected
+    peptides(table, None, &[("scan=1", 500)])
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! From an uploaded file to a staged deposit. All of this blocks.
 
 use directory::RecordedDeposit;
-use formats::{FileError, LibraryItem, LibraryReader, PeptideRules};
+use formats::{FileError, LibraryItem, LibraryReader};
 use library::{Library, Manifest};
 use spectra::{Entry, ReadingRules};
 
@@ -37,42 +37,17 @@ pub fn stage(
         Err(library::Error::Damaged(_)) => None,
         secured => Some(secured?),
     };
-    let read = |rules, any_mass| {
-        stage_by_rules(library, &request, recorded.clone(), held.clone(), rules, any_mass)
-    };
-    let known = recorded.as_ref().map(|record| record.reading.rules());
-    let rules = known.or(held.as_ref().map(|manifest| manifest.rules)).unwrap_or_default();
-    let mut staged = read(rules, false);
-    // An old record does not say which build made it, so its count must tell. Version 0.1 took a
-    // peptide whatever its precursor, and a few builds had the corrected rules and did not record that.
-    for (rules, any_mass) in [(ReadingRules::Original, true), (ReadingRules::Corrected, false)] {
-        if let Err(DepositError::ReadDifferently { .. }) = staged
-            && known == Some(ReadingRules::Original)
-        {
-            staged = read(rules, any_mass);
-        }
-    }
-    staged
-}
-
-fn stage_by_rules(
-    library: &Library,
-    request: &DepositRequest,
-    recorded: Option<RecordedDeposit>,
-    held: Option<Manifest>,
-    rules: ReadingRules,
-    any_mass: bool,
-) -> Result<(Manifest, ParseReport), DepositError> {
-    let DepositRequest { name, skip_invalid, upload } = request;
-    let noted_rules = recorded.as_ref().map_or(rules, |record| record.reading.rules());
+    let DepositRequest { name, skip_invalid, upload } = &request;
+    let noted_rules =
+        recorded.as_ref().map_or(ReadingRules::default(), |record| record.reading.rules());
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
-        reader: formats::read_library_in(upload.file.folder(), file, name, rules)
-            .map_err(|error| match error {
+        reader: formats::read_library_in(upload.file.folder(), file, name).map_err(|error| {
+            match error {
                 FileError::Disk { reason, .. } => DepositError::Disk(reason),
                 faulty => DepositError::Unreadable(faulty.to_string()),
-            })?
-            .with_rules(PeptideRules { any_mass, ..PeptideRules::default() }),
+            }
+        })?,
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.
         skip_invalid: *skip_invalid || recorded.is_some() || held.is_some(),
         recorded,

@@ -10,7 +10,7 @@ use super::fingerprint::Fingerprint;
 use super::pairing::Candidate;
 use super::source::{Digest, Source};
 use super::state::{Earlier, State};
-use crate::depositor::{Choice, Prepared, Readings, Selection, blames_the_file, is_of_disk};
+use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk};
 
 pub enum Outcome {
     Saved(DepositReceipt),
@@ -48,8 +48,7 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (run, fingerprint, readings) = read?;
-    let Choice { prepared, follows_withdrawal } = readings.choose(lab).await?;
+    let (run, fingerprint, prepared) = read?;
     let digest = prepared.digest()?;
     state.reload().map_err(Failure::Passing)?;
     state.note_fingerprint(&run, &fingerprint);
@@ -65,7 +64,7 @@ pub async fn deposit(
     }
     state.note_sending(&run, &digest).map_err(Failure::Passing)?;
     Ok(match earlier {
-        _ if follows_withdrawal || state.is_withdrawn(&run) => Outcome::Withdrawn,
+        _ if state.is_withdrawn(&run) => Outcome::Withdrawn,
         Some(earlier) => Outcome::Repeated(earlier),
         None if is_forgotten => Outcome::Forgotten,
         None => Outcome::Saved(send(prepared, &digest, lab, state).await?),
@@ -119,11 +118,12 @@ async fn send(
 fn read(
     candidate: &Candidate,
     selection: &Selection,
-) -> anyhow::Result<(Source, Fingerprint, Readings)> {
+) -> anyhow::Result<(Source, Fingerprint, Prepared)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
-    let mut readings = selection.prepare(spectra, table)?;
+    let mut prepared = selection.prepare(spectra, table)?;
     // A run with a table has been rewritten into a temporary file already.
-    if let Some(file) = readings.file_mut().filter(|_| table.is_none()) {
+    if table.is_none() {
+        let file = &mut prepared.file;
         let mut copy = || {
             let mut copy = tempfile::tempfile()?;
             io::copy(file, &mut copy)?;
@@ -133,7 +133,7 @@ fn read(
             format!("cannot copy {} to the folder that TMPDIR names", spectra.display())
         })?;
     }
-    Ok((Source::of(spectra, table)?, Fingerprint::of(spectra)?, readings))
+    Ok((Source::of(spectra, table)?, Fingerprint::of(spectra)?, prepared))
 }
 
 #[cfg(test)]
