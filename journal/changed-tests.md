@@ -116,3 +116,11 @@ These were checked later, by reading:
 | The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
 | Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |
 | `probes/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |
+
+## Names that only 0.1 had
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not` | Those settings are gone. `a_setting_loads_and_an_unknown_one_is_named` replaces it | Not yet checked |
+| `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | Not yet checked |
+| `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | Not yet checked |

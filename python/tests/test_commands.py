@@ -85,18 +85,18 @@ def test_a_run_is_deposited_with_its_confident_identifications_and_only_once(mes
     first = mesh.json(*deposit)
     assert first["spectra"] == 1 and mesh.json(*deposit)["deposit"] == first["deposit"]
     assert mesh.json(*deposit, "--max-q", 0.05)["spectra"] == 2
-    listed = mesh.json("deposits", "--lab", "lab-0002")["deposits"]
+    listed = mesh.json("lab", "deposits", "--lab", "lab-0002")["deposits"]
     assert [(each["name"], each["spectra"]) for each in listed[-2:]] == [("run.mgf", 1), ("run.mgf", 2)]
 
 
 def test_a_watched_folder_is_deposited_despite_a_faulty_file(mesh, tmp_path):
-    watch = subprocess.Popen(mesh.command("watch", tmp_path, "--lab", "lab-0003", "--settle", 1))
+    watch = subprocess.Popen(mesh.command("lab", "watch", tmp_path, "--lab", "lab-0003", "--settle", 1))
     try:
         (tmp_path / "faulty.mgf").write_text("BEGIN IONS\n")
         write_run(tmp_path, "night")
 
         def names():
-            return [each["name"] for each in mesh.json("deposits", "--lab", "lab-0003")["deposits"]]
+            return [each["name"] for each in mesh.json("lab", "deposits", "--lab", "lab-0003")["deposits"]]
 
         eventually(lambda: "night.mgf" in names(), "the run is deposited")
         assert "faulty.mgf" not in names()

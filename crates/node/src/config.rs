@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use net::NetConfig;
 use net::http::TlsFiles;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 pub use lab::LabConfig;
 pub use search::Tuning;
@@ -14,10 +13,6 @@ pub use search::Tuning;
 const MAX_THREADS: usize = 1024;
 /// An aggregator or a leaf that waited longer would make every batch miss its deadline.
 const MAX_PAUSE_MS: u64 = 1000;
-
-/// The keys under `[tuning]` that earlier releases had. They are accepted, and have no effect.
-pub const RETIRED_TUNING: [&str; 6] =
-    ["busy_ms", "hold_ms", "labs_per_first_wave_lab", "lanes", "stripes", "two_copies_from_ms"];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,21 +25,8 @@ pub struct NodeConfig {
     pub registrar: Option<String>,
     pub net: NetConfig,
     pub role: RoleConfig,
-    #[serde(default, deserialize_with = "tuning_without_retired_keys")]
+    #[serde(default)]
     pub tuning: Tuning,
-}
-
-fn tuning_without_retired_keys<'de, D: Deserializer<'de>>(section: D) -> Result<Tuning, D::Error> {
-    let mut table = toml::Table::deserialize(section)?;
-    let retired: Vec<_> =
-        RETIRED_TUNING.into_iter().filter(|&key| table.remove(key).is_some()).collect();
-    if !retired.is_empty() {
-        tracing::warn!(
-            ?retired,
-            "these settings have no effect any more; remove them from [tuning]"
-        );
-    }
-    table.try_into().map_err(D::Error::custom)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,23 +132,12 @@ mod tests {
     }
 
     #[test]
-    fn every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not() {
-        let in_both = "tick_ms=5 first_wave=6 labs_per_first_wave_lab=2 two_copies_from_ms=1 \
-                       busy_ms=1 hold_ms=1 stalled_ms=10 ceilings_from=11";
-        let expected = Tuning {
-            tick_ms: 5,
-            first_wave: 6,
-            wake_interval_ms: 7,
-            hedge_after_ms: 9,
-            stalled_ms: 10,
-            ceilings_from: 11,
-            ..Tuning::default()
-        };
-        for renamed in
-            ["nap_ms=7 lanes=3 quiet_ms=9", "wake_interval_ms=7 stripes=3 hedge_after_ms=9"]
-        {
-            assert_eq!(read(&format!("{in_both} {renamed}")).unwrap(), expected);
+    fn a_setting_loads_and_an_unknown_one_is_named() {
+        let expected = Tuning { tick_ms: 5, hedge_after_ms: 9, ..Tuning::default() };
+        assert_eq!(read("tick_ms=5 hedge_after_ms=9").unwrap(), expected);
+        for unknown in ["tik_ms", "nap_ms", "labs_per_first_wave_lab"] {
+            let error = read(&format!("{unknown}=5")).unwrap_err().to_string();
+            assert!(error.contains(&format!("unknown field `{unknown}`")), "{error}");
         }
-        assert!(read("tik_ms=5").unwrap_err().to_string().contains("tik_ms"));
     }
 }

@@ -10,7 +10,6 @@ pub struct Tuning {
     /// The shortest time between two frames to a lab, first waves aside.
     pub tick_ms: u64,
     /// The shortest time between two wake-ups of an aggregator.
-    #[serde(alias = "nap_ms")]
     pub wake_interval_ms: u64,
     /// The most labs in a batch's first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
@@ -19,24 +18,12 @@ pub struct Tuning {
     #[serde(skip)]
     pub labs_per_first_wave_lab: usize,
     /// A child that is this much overdue is hedged.
-    #[serde(alias = "quiet_ms")]
     pub hedge_after_ms: u64,
     /// A child that is this much overdue is put on probation, and no batch waits for it.
     pub stalled_ms: u64,
     /// A leaf checks a lab's ceiling before asking it only if the threshold, in millionths, is at
     /// least this: lower ones rarely rule anything out.
     pub ceilings_from: u32,
-}
-
-impl Tuning {
-    /// What the setting is called now, if `key` is its name in release 0.1. Otherwise `key` itself.
-    pub fn current_name(key: &str) -> &str {
-        match key {
-            "nap_ms" => "wake_interval_ms",
-            "quiet_ms" => "hedge_after_ms",
-            _ => key,
-        }
-    }
 }
 
 impl Default for Tuning {

@@ -87,17 +87,6 @@ pub enum Command {
     Chaos(chaos::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),
-
-    // Earlier names, which scripts may still use.
-    /// The same as `lab deposits`.
-    #[command(hide = true)]
-    Deposits(lab::deposits::Arguments),
-    /// The same as `lab log`.
-    #[command(hide = true)]
-    Searches(lab::log::Arguments),
-    /// The same as `lab watch`.
-    #[command(hide = true)]
-    Watch(lab::watch::Arguments),
 }
 
 impl Command {
@@ -117,12 +106,9 @@ impl Command {
             Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Lab(command) => command.run(),
-            Self::Watch(arguments) => lab::watch::run(arguments),
-            Self::Deposits(arguments) => lab::deposits::run(arguments),
             Self::Policy(arguments) => policy::run(*arguments),
             Self::Withdraw(arguments) => withdraw::run(arguments),
             Self::Leave(arguments) => leave::run(arguments),
-            Self::Searches(arguments) => lab::log::run(arguments),
             #[cfg(feature = "testbed")]
             Self::Demo(arguments) => demo::run(arguments),
             #[cfg(feature = "testbed")]

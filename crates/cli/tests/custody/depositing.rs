@@ -93,7 +93,7 @@ async fn a_curator_sees_who_searched() {
     lab.curator(LAB).deposit(1).await;
     lab.await_covered(&[1]).await;
     let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
-    command.args(["searches", "--json", "--lab", LAB, "--mesh"]).arg(lab.mesh.folder.path());
+    command.args(["lab", "log", "--json", "--lab", LAB, "--mesh"]).arg(lab.mesh.folder.path());
     let log: SearchLog = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
     assert_eq!(log.searchers[0].researcher, lab.mesh.file.researchers[0].name);
     assert!(log.searchers.iter().map(|row| row.spectra).sum::<u64>() >= 3);

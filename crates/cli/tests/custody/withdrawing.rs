@@ -294,9 +294,10 @@ async fn a_gateway_that_remembers_an_old_withdrawal_retires_no_new_deposit_of_th
 
     // Each roll call finds the lab short of a retirement, and is followed by a hint.
     lab.mesh.resume(GATEWAY);
-    let roll_calls = async || lab.mesh.metrics(GATEWAY).await.map(|all| all["roll_calls_total"]);
-    let before = eventually(async || roll_calls().await.ok_or("no metrics".into())).await;
-    eventually(async || match roll_calls().await {
+    let lease_refreshes =
+        async || lab.mesh.metrics(GATEWAY).await.map(|all| all["lease_refreshes_total"]);
+    let before = eventually(async || lease_refreshes().await.ok_or("no metrics".into())).await;
+    eventually(async || match lease_refreshes().await {
         Some(calls) if calls >= before + 10.0 => Ok(()),
         calls => Err(format!("{calls:?} roll calls")),
     })

@@ -121,17 +121,12 @@ async fn up_renews_certificates_that_have_expired() {
 
 #[tokio::test]
 async fn a_setting_that_cannot_work_is_refused_at_the_start() {
-    for setting in [
-        "gateway.threads=0",
-        "gateway.aggregators=[]",
-        "leaf.wake_interval_ms=60000",
-        "leaf.nap_ms=60000",
-    ] {
+    for setting in ["gateway.threads=0", "gateway.aggregators=[]", "leaf.wake_interval_ms=60000"] {
         let dir = tempfile::tempdir().unwrap();
         let mut up = spectramesh(&format!("up --labs 1 --set {setting} --dir"));
         let output = tokio::time::timeout(TIMEOUT, up.arg(dir.path()).output()).await;
         let complaint = String::from_utf8(output.expect("it started").unwrap().stderr).unwrap();
-        let key = search::Tuning::current_name(setting.split(['.', '=']).nth(1).unwrap());
+        let key = setting.split(['.', '=']).nth(1).unwrap();
         assert!(complaint.contains(&format!("`{key}` must")), "{complaint}");
     }
 }

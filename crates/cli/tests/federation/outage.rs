@@ -19,7 +19,7 @@ async fn the_first_search_without_a_directory_covers_a_deposit_that_the_view_lac
     // They are a second apart, so by then the view has expired.
     eventually("ten roll calls", async || {
         let metrics = federation.mesh.metrics(gateway).await.ok_or("no metrics")?;
-        let calls = metrics["roll_calls_total"];
+        let calls = metrics["lease_refreshes_total"];
         if calls >= 10.0 { Ok(()) } else { Err(format!("{calls} so far")) }
     })
     .await;

@@ -61,7 +61,7 @@ async fn watch_pairs_a_run_with_sages_table_and_names_what_it_leaves() {
     fs::write(operator.path("new/X.mgf"), LIBRARY.replace("SEQ=", "NOTE=")).unwrap();
     fs::write(operator.path("new/Z.mzML"), "<mzML></mzML>").unwrap();
     fs::write(operator.path("new/results.sage.tsv"), table).unwrap();
-    let _watch = operator.start("watch", "watch new --settle 0 --mesh mesh --lab lab-0000");
+    let _watch = operator.start("watch", "lab watch new --settle 0 --mesh mesh --lab lab-0000");
     let said = operator.await_text("watch.out", "Z.mzML is left: no identifications").await;
     assert!(said.contains("X.mgf: saved at lab-0000") && said.contains("Agilent"), "{said}");
     assert!(operator.fail("search new/Y.d --mesh mesh").contains("Agilent"));
@@ -132,7 +132,8 @@ async fn a_command_ends_quietly_when_nobody_reads_its_output() {
     let operator = Operator::of_labs(1).await;
     operator.write_run();
     let closed_pipe = || pipe().unwrap().1;
-    for line in ["status", "openapi", "inspect run.mgf", "deposits --mesh mesh --lab lab-0000"] {
+    for line in ["status", "openapi", "inspect run.mgf", "lab deposits --mesh mesh --lab lab-0000"]
+    {
         let output = operator.command(line).stdout(closed_pipe()).output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert_eq!((output.status.code(), &*complaint), (Some(141), ""), "{line}");

@@ -191,9 +191,6 @@ impl Monitored for Gateway {
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
         let help = "Times that all labs were asked for their counts, for want of a directory.";
-        // The second is the name that release 0.1 used.
-        for name in ["lease_refreshes", "roll_calls"] {
-            metrics.counter(name, help, self.lease_refreshes.load(Relaxed));
-        }
+        metrics.counter("lease_refreshes", help, self.lease_refreshes.load(Relaxed));
     }
 }

@@ -1,6 +1,6 @@
 //! `--set WHO.KEY=VALUE`: any setting of any node, without a flag for each.
 
-use node::config::{NodeConfig, RETIRED_TUNING, Tuning};
+use node::config::NodeConfig;
 use toml::{Table, Value};
 
 use super::{LaunchError, Plan, PlannedNode};
@@ -15,7 +15,6 @@ impl Override<'_> {
     fn parse(setting: &str) -> Result<Override<'_>, LaunchError> {
         let parts = setting.split_once('=').and_then(|(name, value)| {
             let (who, key) = name.split_once('.')?;
-            let key = Tuning::current_name(key);
             Some(Override { who, key, value: value.parse().unwrap_or_else(|_| value.into()) })
         });
         parts.ok_or_else(|| LaunchError::Options(format!("--set {setting} is not WHO.KEY=VALUE")))
@@ -52,9 +51,7 @@ pub(super) fn apply(
         if !change.concerns(node) {
             continue;
         }
-        let is_tuning =
-            file["tuning"].get(change.key).is_some() || RETIRED_TUNING.contains(&change.key);
-        let section = match is_tuning {
+        let section = match file["tuning"].get(change.key).is_some() {
             true => file["tuning"].as_table_mut(),
             false => (file["role"].as_table_mut())
                 .and_then(|roles| roles.iter_mut().next()?.1.as_table_mut()),
