@@ -124,3 +124,4 @@ These were checked later, by reading:
 | `every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not` | Those settings are gone. `a_setting_loads_and_an_unknown_one_is_named` replaces it | Not yet checked |
 | `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | Not yet checked |
 | `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | Not yet checked |
+| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | Not yet checked |

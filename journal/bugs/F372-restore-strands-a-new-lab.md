@@ -21,4 +21,4 @@ The certificate is proof enough, as it always was for the directory. The ledger 
 ## Cost
 
 When `up` runs on several machines, a lab that starts before the first machine has added it adds itself, which is one more write.
-A lab that has left, and whose node was emptied, can add itself to a restored directory while no gateway or aggregator runs to give its departure back. It is shut out again when one starts. That is [F561](F561-departed-lab-rejoins.md).
+A lab that has left, and whose node was emptied, can add itself to a restored directory while no gateway or aggregator runs to give its departure back. It is shut out again when one starts. That was [F561](F561-departed-lab-rejoins.md).

@@ -33,7 +33,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
-| F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
@@ -318,3 +317,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F601 | [`up` erased a log that had been restored without its ledger](F601-up-erases-a-restored-log.md) |
 | F602 | [A restart ended the wait of a replica that had dropped its log](F602-restart-forgets-a-dropped-log.md) |
 | F627 | [A woken gateway searched by its old groups and suspensions](F627-woken-gateway-uses-old-groups.md) |
+| F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |

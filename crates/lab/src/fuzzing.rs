@@ -29,7 +29,8 @@ fn start_and_handle(boot: Boot, event: Event) {
 
 /// The folder holds a ledger, the days of a search log, and `budgets`.
 pub fn lab_files(folder: &Path) {
-    let (facts, is_ledger_whole) = LedgerFile::in_folder(folder).read().unwrap_or_default();
+    let ledger = LedgerFile::of(spectra::LabId(0), folder, &folder.join("policy.toml"));
+    let (facts, is_ledger_whole) = ledger.read().unwrap_or_default();
     start_and_handle(Boot { facts, is_ledger_whole, ..Boot::default() }, Event::Timer);
     let _ = SearchLog::in_folder(folder.to_owned()).read(1);
     let mut budgets = Budgets::new(10, 0, 0);

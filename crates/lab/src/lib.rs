@@ -30,6 +30,7 @@ use library::Library;
 use net::http::HttpListener;
 use net::{Endpoint, redial_and_report};
 use search::Route;
+use spectra::LabId;
 use tokio::task::spawn_blocking;
 
 use crate::access::AccessStore;
@@ -64,7 +65,7 @@ pub async fn run(
     let revocations = HeldRevocations::open(data_dir, &endpoint, directory)?;
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
-    let (storage, boot) = open_disk(config, data_dir, library, &endpoint, &name).await?;
+    let (storage, boot) = open_disk(config, data_dir, library, &endpoint, (id, &name)).await?;
     let peer_listener = match &config.peer_listen {
         Some(address) => Some(endpoint.listen(address).await?),
         None => None,
@@ -126,12 +127,12 @@ async fn open_disk(
     data_dir: &Path,
     library: Option<Library>,
     endpoint: &Endpoint,
-    lab: &str,
+    (id, lab): (LabId, &str),
 ) -> anyhow::Result<(Arc<Storage>, Boot)> {
     let (config, data_dir) = (config.clone(), data_dir.to_owned());
     let (endpoint, lab) = (endpoint.clone(), lab.to_owned());
     let opening = spawn_blocking(move || {
-        let storage = Storage::open(&config, &data_dir, library, &endpoint, &lab)?;
+        let storage = Storage::open(&config, &data_dir, library, &endpoint, (id, &lab))?;
         chores::log_scrub::check_at_start(&storage.library);
         let (facts, is_ledger_whole) = storage.ledger_file.read()?;
         let boot = Boot {

@@ -2,6 +2,8 @@
 //!
 //! It is needed only when the directory loses records. Each line is one fact and its checksum, so a
 //! damaged or old file knows less, and nothing false. It holds no file name.
+//!
+//! The lab's departure is also kept outside `data_dir`, which its operator may well empty then.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -10,18 +12,23 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use directory::{Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex};
-use spectra::ReadingRules;
+use spectra::{LabId, ReadingRules};
 
 use crate::machine::Fact;
 use crate::synced_file;
 
 pub struct LedgerFile {
     path: PathBuf,
+    /// An empty file, which exists once the lab has left.
+    departure: PathBuf,
 }
 
 impl LedgerFile {
-    pub fn in_folder(data_dir: &Path) -> LedgerFile {
-        LedgerFile { path: data_dir.join("ledger") }
+    /// The departure goes beside the `policy_file`, in a place that outlasts `data_dir`. It is named
+    /// for the `lab`, since another may be set up in the same folder.
+    pub fn of(lab: LabId, data_dir: &Path, policy_file: &Path) -> LedgerFile {
+        let departure = policy_file.with_file_name(format!("lab-{}-has-left", lab.0));
+        LedgerFile { path: data_dir.join("ledger"), departure }
     }
 
     /// Says too whether the file is whole and durable, and so can be appended to.
@@ -34,24 +41,38 @@ impl LedgerFile {
             )
         })?;
         let text = String::from_utf8_lossy(bytes.as_deref().unwrap_or_default());
-        let facts: Vec<_> = text.lines().filter_map(parse).collect();
+        let mut facts: Vec<_> = text.lines().filter_map(parse).collect();
         // A process that was killed may have left lines, or a new file, that are not yet synced.
         let sync = |path| File::open(path).and_then(|file| file.sync_all()).is_ok();
         let is_synced = self.path.ancestors().take(2).all(sync);
         let is_whole = is_synced && text.ends_with('\n') && facts.len() == text.lines().count();
-        Ok((facts, is_whole))
+        let is_marked = self.departure.try_exists().with_context(|| {
+            format!("cannot tell from {} whether the lab has left", self.departure.display())
+        })?;
+        let has_line = facts.contains(&Fact::Left);
+        facts.extend((is_marked && !has_line).then_some(Fact::Left));
+        Ok((facts, is_whole && is_marked == has_line))
     }
 
     /// Durable when it returns.
     pub fn append(&self, facts: &[Fact]) -> io::Result<()> {
         let mut file = File::options().append(true).open(&self.path)?;
         file.write_all(lines(facts).as_bytes())?;
-        file.sync_data()
+        file.sync_data()?;
+        self.mark_departure(facts)
     }
 
     /// Durable when it returns.
     pub fn replace(&self, facts: &[Fact]) -> io::Result<()> {
-        net::replace_file(&self.path, &lines(facts), 0o644).map_err(io::Error::other)
+        net::replace_file(&self.path, &lines(facts), 0o644).map_err(io::Error::other)?;
+        self.mark_departure(facts)
+    }
+
+    fn mark_departure(&self, facts: &[Fact]) -> io::Result<()> {
+        match facts.contains(&Fact::Left) {
+            true => net::replace_file(&self.departure, "", 0o644).map_err(io::Error::other),
+            false => Ok(()),
+        }
     }
 }
 
@@ -110,10 +131,35 @@ mod tests {
 
     use super::*;
 
+    fn file_of(lab: u32, folder: &Path) -> LedgerFile {
+        LedgerFile::of(LabId(lab), folder, &folder.join("keys/policy.toml"))
+    }
+
+    #[test]
+    fn a_departure_outlasts_the_ledger_and_binds_no_other_lab() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = file_of(1, folder.path());
+        file.replace(&[Fact::Joined]).unwrap();
+        file.append(&[Fact::Left]).unwrap();
+        fs::remove_file(&file.path).unwrap();
+        assert_eq!(file.read().unwrap(), (vec![Fact::Left], false));
+        assert_eq!(file_of(2, folder.path()).read().unwrap().0, []);
+    }
+
+    #[test]
+    fn a_departure_that_only_the_ledger_has_is_saved_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = file_of(1, folder.path());
+        fs::write(&file.path, lines(&[Fact::Left])).unwrap();
+        assert_eq!(file.read().unwrap(), (vec![Fact::Left], false));
+        file.replace(&[Fact::Left]).unwrap();
+        assert_eq!(file.read().unwrap(), (vec![Fact::Left], true));
+    }
+
     #[test]
     fn only_a_file_that_is_not_found_is_empty() {
         let folder = tempfile::tempdir().unwrap();
-        let file = LedgerFile::in_folder(folder.path());
+        let file = file_of(1, folder.path());
         assert_eq!(file.read().unwrap(), (Vec::new(), false));
         // A link to itself gives an error even to root.
         std::os::unix::fs::symlink(&file.path, &file.path).unwrap();
@@ -140,12 +186,13 @@ mod tests {
             reading: Reading::of(9),
         });
         let facts = [Fact::Joined, record, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
-        let file = LedgerFile::in_folder(folder.path());
+        let file = file_of(1, folder.path());
         file.replace(&facts[..2]).unwrap();
         file.append(&facts[2..]).unwrap();
         assert_eq!(file.read().unwrap(), (facts.to_vec(), true));
 
         let whole = fs::read(&file.path).unwrap();
+        fs::remove_file(&file.departure).unwrap();
         for at in 0..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 1;

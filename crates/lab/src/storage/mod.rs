@@ -14,6 +14,7 @@ use anyhow::Context;
 use directory::{NewDeposit, Reading};
 use library::{Digest, Library, Manifest};
 use net::Endpoint;
+use spectra::LabId;
 use tokio::task::spawn_blocking;
 
 use self::disk_watch::{DiskHangs, DiskWatch};
@@ -41,7 +42,7 @@ impl Storage {
         data_dir: &Path,
         library: Option<Library>,
         endpoint: &Endpoint,
-        lab: &str,
+        (id, lab): (LabId, &str),
     ) -> anyhow::Result<Storage> {
         let open_library = || {
             owner::claim_folder(data_dir, lab)?;
@@ -56,8 +57,10 @@ impl Storage {
         let key = &endpoint.config().key;
         let key =
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
-        let policy_file = PolicyFile::of(config, &endpoint.config().certificate, data_dir);
-        let (names, ledger_file) = (EncryptedNames::of_node(&key), LedgerFile::in_folder(data_dir));
+        let certificate = &endpoint.config().certificate;
+        let policy_file = PolicyFile::of(config, certificate, data_dir);
+        let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
+        let names = EncryptedNames::of_node(&key);
         Ok(Storage { library, names, ledger_file, policy_file, watch: DiskWatch::default() })
     }
 
