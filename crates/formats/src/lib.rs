@@ -40,6 +40,8 @@ mod problem;
 mod proteins;
 mod reader;
 mod record;
+#[allow(dead_code)]
+mod sheet;
 mod text;
 mod transcoding;
 mod xml;

@@ -1,0 +1,214 @@
+//! A table as a program, a spreadsheet or R saves it: with tabs, commas or semicolons.
+
+use std::borrow::Cow;
+use std::io::{self, BufRead, Cursor, Read};
+
+use csv::{ByteRecord, ReaderBuilder};
+
+use crate::lines::{BYTE_ORDER_MARK, Lines};
+use crate::problem::{Fault, Finding};
+use crate::text::excerpt;
+use crate::transcoding::decode;
+
+/// Room for a title and remarks.
+const MAX_LINES_ABOVE_HEADER: usize = 100;
+const MAX_ROW_BYTES: usize = 8 << 20;
+const BLANKS: [&str; 7] = ["", "null", "NULL", "NA", "nan", "NaN", "#N/A"];
+
+/// `Q-Value`, `q_value` and `QValue` are one name. R writes `X.SpecFile` for `#SpecFile`.
+pub(crate) fn fold(name: &str) -> String {
+    let letters = name.strip_prefix("X.").unwrap_or(name).chars().filter(|it| it.is_alphanumeric());
+    letters.map(|letter| letter.to_ascii_lowercase()).collect()
+}
+
+/// The names of a table's columns.
+pub(crate) struct Header {
+    pub written: Vec<String>,
+    pub folded: Vec<String>,
+}
+
+impl Header {
+    fn of(line: &[u8], delimiter: u8) -> Self {
+        let cells = builder(delimiter).from_reader(line).into_byte_records().next();
+        let cells = cells.and_then(Result::ok).unwrap_or_default();
+        let written = Vec::from_iter(cells.iter().map(|cell| decode(cell).trim().to_owned()));
+        Self { folded: written.iter().map(|name| fold(name)).collect(), written }
+    }
+
+    /// The column of the first of these folded names that the table has. Blanks part the names.
+    pub fn column(&self, names: &str) -> Option<usize> {
+        let column = |wanted| self.folded.iter().position(|name| name == wanted);
+        names.split_whitespace().find_map(column)
+    }
+}
+
+pub(crate) enum Opened<'a> {
+    Sheet(Box<Sheet<'a>>),
+    /// With the line near the top that has the most cells, for a message to quote.
+    NoHeader(String),
+}
+
+/// The rows below a header.
+pub(crate) struct Sheet<'a> {
+    pub header: Header,
+    /// The line just above the header, or nothing.
+    pub title: String,
+    reader: csv::Reader<Feed<'a>>,
+    record: ByteRecord,
+    delimiter: u8,
+    /// R gives each row a first cell that the header does not name. The first row tells.
+    has_row_names: Option<bool>,
+}
+
+impl<'a> Sheet<'a> {
+    /// The header is the first line that `is_header` knows, and its delimiter is the table's.
+    pub fn open(
+        mut lines: Lines<'a>,
+        is_header: impl Fn(&Header) -> bool,
+    ) -> Result<Opened<'a>, Finding> {
+        let (mut title, mut widest) = (String::new(), (0, String::new()));
+        for _ in 0..MAX_LINES_ABOVE_HEADER {
+            let Some(line) = lines.next()? else { break };
+            let text = line.untrimmed.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line.untrimmed);
+            for delimiter in *b"\t,;" {
+                let header = Header::of(text, delimiter);
+                if is_header(&header) {
+                    // Percolator's list of proteins runs on past the last column.
+                    let last = header.folded.last();
+                    let runs_on = last.is_some_and(|it| it.starts_with("protein"));
+                    let has_row_names = (runs_on && !text.starts_with(b"\"")).then_some(false);
+                    let feed = Feed { lines, line: Cursor::default(), row_bytes: 0, is_cut: false };
+                    let (reader, record) =
+                        (builder(delimiter).from_reader(feed), ByteRecord::new());
+                    let sheet = Self { header, title, reader, record, delimiter, has_row_names };
+                    return Ok(Opened::Sheet(Box::new(sheet)));
+                }
+                let width = header.folded.iter().filter(|name| !name.is_empty()).count();
+                if width > widest.0 {
+                    widest = (width, excerpt(line.text));
+                }
+            }
+            title = decode(text).into_owned();
+        }
+        Ok(Opened::NoHeader(widest.1))
+    }
+
+    /// The next row that is neither empty nor the header again, as in tables that were joined.
+    pub fn next(&mut self) -> Result<Option<Row<'_>>, Finding> {
+        loop {
+            self.reader.get_mut().row_bytes = 0;
+            let outcome = self.reader.read_byte_record(&mut self.record);
+            let line = self.reader.get_ref().lines.number();
+            let stop = |fault| Finding::between_entries(fault, Some(line));
+            match outcome.map_err(csv::Error::into_kind) {
+                Ok(true) => {}
+                Ok(false) => return Ok(None),
+                Err(csv::ErrorKind::Io(error)) => return Err(stop(Fault::from_io(&error))),
+                Err(other) => return Err(stop(Fault::Io(format!("{other:?}")))),
+            }
+            let cells = || self.record.iter().map(<[u8]>::trim_ascii);
+            let is_header = cells().zip(&self.header.written).all(|(cell, name)| {
+                cell.strip_prefix(BYTE_ORDER_MARK).unwrap_or(cell) == name.as_bytes()
+            });
+            if !is_header && !cells().all(<[u8]>::is_empty) {
+                let first = self.check_shape().map_err(stop)?;
+                return Ok(Some(Row { header: &self.header, record: &self.record, first, line }));
+            }
+        }
+    }
+
+    /// Gives the place of the cell that lies under the header's first.
+    fn check_shape(&mut self) -> Result<usize, Fault> {
+        let (width, record) = (self.header.folded.len(), &self.record);
+        // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
+        if self.reader.get_ref().is_cut {
+            return Err(if record.len() < width { Fault::CutOff } else { Fault::EndMayBeCut });
+        }
+        let delimiters = |cell| memchr::memchr_iter(self.delimiter, cell).count();
+        if record.iter().any(|cell| cell.contains(&b'\n') && delimiters(cell) + 1 >= width) {
+            return Err(Fault::Io(UNCLOSED_QUOTE.into()));
+        }
+        let has_more = |from| record.iter().skip(from).any(|cell| !cell.trim_ascii().is_empty());
+        let first = usize::from(*self.has_row_names.get_or_insert_with(|| {
+            record.len() == width + 1 && has_more(width) && record[0].iter().all(u8::is_ascii_digit)
+        }));
+        if self.delimiter != b'\t' && has_more(first + width) {
+            return Err(Fault::Io(format!(
+                "the row has more cells than the header; put quotes around a cell that holds \"{}\"",
+                char::from(self.delimiter)
+            )));
+        }
+        Ok(first)
+    }
+}
+
+const UNCLOSED_QUOTE: &str = "a cell above this line begins with a quote that is not closed";
+
+fn builder(delimiter: u8) -> ReaderBuilder {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    builder
+}
+
+/// Hands over one line at a time, so that a row's line is known and its length bounded.
+struct Feed<'a> {
+    lines: Lines<'a>,
+    line: Cursor<Vec<u8>>,
+    row_bytes: usize,
+    is_cut: bool,
+}
+
+impl Read for Feed<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.line.fill_buf()?.is_empty() {
+            let line = self.lines.next().map_err(|stop| io::Error::other(stop.fault))?;
+            let Some(line) = line else { return Ok(0) };
+            self.row_bytes += line.untrimmed.len();
+            if self.row_bytes > MAX_ROW_BYTES {
+                return Err(io::Error::other(Fault::Io(UNCLOSED_QUOTE.into())));
+            }
+            self.is_cut = !line.terminated;
+            self.line = Cursor::new([line.untrimmed, b"\n"].concat());
+        }
+        self.line.read(buffer)
+    }
+}
+
+/// Each method takes the column as [`Header::column`] gives it, and a missing one is blank.
+pub(crate) struct Row<'a> {
+    header: &'a Header,
+    record: &'a ByteRecord,
+    first: usize,
+    pub line: u64,
+}
+
+impl<'a> Row<'a> {
+    /// `None` for a blank cell, which R writes as `NA`.
+    pub fn bytes(&self, column: Option<usize>) -> Option<&'a [u8]> {
+        let cell = self.record.get(self.first + column?)?.trim_ascii();
+        BLANKS.iter().all(|blank| blank.as_bytes() != cell).then_some(cell)
+    }
+
+    pub fn text(&self, column: Option<usize>) -> Option<Cow<'a, str>> {
+        self.bytes(column).map(decode)
+    }
+
+    /// The cells past the header's last.
+    pub fn overflow(&self) -> impl Iterator<Item = Cow<'a, str>> {
+        self.record.iter().skip(self.first + self.header.folded.len()).map(decode)
+    }
+
+    /// It may have a decimal comma.
+    pub fn number(&self, column: Option<usize>) -> Result<Option<f64>, String> {
+        let Some(text) = self.text(column) else { return Ok(None) };
+        let number = text.parse().or_else(|_| text.replacen(',', ".", 1).parse());
+        number.map(Some).map_err(|_| self.complaint(column, "is not a number"))
+    }
+
+    /// Names a cell's value and its column, and says what is wrong.
+    pub fn complaint(&self, column: Option<usize>, what: &str) -> String {
+        let name = column.and_then(|it| self.header.written.get(it)).map_or("", String::as_str);
+        let value = excerpt(self.text(column).unwrap_or_default().as_bytes());
+        format!("\"{value}\" in the column \"{}\" {what}", excerpt(name))
+    }
+}
