@@ -27,9 +27,9 @@ def holds(removal, is_alone):
 
 
 class Control(Upkeep):
-    def curator(self, lab, method, path, body=b"", node=0):
+    def curator(self, lab, method, path, body=b"", node=0, headers=None):
         urls = self.mesh.deposit_urls(lab)
-        request = wire.message(method, path, self.mesh.labs[lab]["token"], body)
+        request = wire.message(method, path, self.mesh.labs[lab]["token"], body, headers)
         return wire.exchange(urls[node % len(urls)], request, 15, self.record.now)
 
     def set_policy(self, lab, *key, value, node=0):

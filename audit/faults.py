@@ -196,9 +196,10 @@ class Faults:
             lost = [deposit for deposit in listed or [] if deposit.get("restore")]
             rng.shuffle(lost)
             if lost and may_retire:
-                may_retire, number = False, lost.pop()["deposit"]
+                may_retire, retired = False, lost.pop()
+                number = retired["deposit"]
                 self.record.note("retirement", lab=lab, deposit=number)
-                self.mesh.command("admin", "retire", lab, str(number), "--yes")
+                self.mesh.command("admin", "retire", lab, str(number), "--digest", retired["digest"], "--yes")
             for deposit in lost:
                 self.load.deposit(lab, deposit["name"])
             clean = clean + 1 if listed is not None and not lost else 0

@@ -125,3 +125,10 @@ These were checked later, by reading:
 | `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | Not yet checked |
 | `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | Not yet checked |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | Not yet checked |
+## The watcher asks, and removals by digest
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Not yet checked |
+| `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Not yet checked |
+| The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Not yet checked |

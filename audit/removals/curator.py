@@ -215,7 +215,7 @@ def number_given_again_behind_a_blind_gateway(stage):
             stage.expect("F1", f"{gateway} covers the lab without the new deposit: {answer['coverage']}",
                          LAB in answer["coverage"]["covered"] and LAB not in hits, False)
     stage.served(name)
-    stage.expect("R7", "the first can be withdrawn", stage.try_to_withdraw(1), True)
+    stage.expect("R7", "the first can be withdrawn", stage.try_to_withdraw(1, digest=stage.load.listing(LAB)[0]["digest"]), True)
     stage.removed("R1", secret=stage.secret)
     stage.watch()
     stage.served(name)

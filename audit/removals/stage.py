@@ -126,9 +126,9 @@ class Stage(Control):
         self.step(f"policy {change} at node {node}: {status}"[-200:])
         return status
 
-    def try_to_withdraw(self, number, node=0, is_alone=False):
+    def try_to_withdraw(self, number, node=0, is_alone=False, digest=None):
         self.record.note("retirement", lab=LAB, deposit=number)
-        outcome = self.curator(LAB, "DELETE", f"/v1/deposits/{number}", node=node)
+        outcome = self.curator(LAB, "DELETE", f"/v1/deposits/{number}", node=node, headers={"If-Match": digest})
         is_done = holds(outcome, is_alone)
         self.record.note("withdrawal", lab=LAB, deposit=number, holds=is_done, **outcome)
         self.step(f"withdrawing {number} at node {node}: {outcome['status']}")

@@ -64,6 +64,12 @@ pub struct DepositList {
     /// The digests of withdrawn files that are not among the deposits, as after a restore.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn_files: Vec<String>,
+    /// It changes whenever the directory restarts, and so may have been restored from a backup.
+    #[serde(default)]
+    pub era: String,
+    /// The lab's numbers were given anew after a restore, so a withdrawal must give the digest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub renumbered: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -147,12 +147,13 @@ fn list_deposits() {}
 /// Its hits stop within 10 s, and every node of the lab erases it. It is safe to retry.
 #[utoipa::path(delete, path = "/v1/deposits/{number}", tag = "lab",
     params(("number" = u32, Path, description = "The deposit's number."),
-        ("If-Match" = Option<String>, Header, description = "The deposit's digest, in quotes. After a restore, a number alone may mean another deposit.")),
+        ("If-Match" = Option<String>, Header, description = "The deposit's digest, in quotes. It is required once the lab's numbers have been given anew after a restore.")),
     responses(
         (status = 200, description = "The withdrawal is recorded.", body = Withdrawal),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
         (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
         (status = 412, description = "The deposit has another digest. Nothing was withdrawn.", body = Problem, content_type = "application/problem+json"),
+        (status = 428, description = "The lab's numbers were given anew, so send If-Match. Nothing was withdrawn.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]

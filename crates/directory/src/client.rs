@@ -166,6 +166,17 @@ impl DirectoryClient {
         self.call(Request::ReportLoss).await.map(drop)
     }
 
+    /// Says how many deposits the labs had before the directory went back, once they are confirmed.
+    pub async fn report_counts(
+        &self,
+        counts: &[(spectra::LabId, u32)],
+    ) -> Result<(), DirectoryError> {
+        for some in counts.chunks(crate::state::MAX_MEMBERS_AT_ONCE) {
+            self.call(Request::ReportCounts(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
     /// The first page of what [`ledger`](Self::ledger) gives.
     pub async fn ledger_page(&self, after: u32) -> Result<DepositPage, DirectoryError> {
         match self.call(Request::DepositPage { after }).await? {

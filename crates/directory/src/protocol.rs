@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use net::Revoked;
 use serde::{Deserialize, Serialize};
+use spectra::LabId;
 
 use crate::glance::{Agreement, Census, Glance};
 use crate::state::{Amendment, Command, LabChange};
@@ -46,6 +47,8 @@ pub enum Request {
     HasNoLabsBeyond(Census),
     Amend { read: Cursor, amendment: Amendment },
     HasNoLabsOrRemovalsBeyond(Census),
+    RetireByDigest { lab: String, number: u32, digits: String },
+    ReportCounts(Vec<(LabId, u32)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

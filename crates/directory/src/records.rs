@@ -107,6 +107,8 @@ pub struct DepositPage {
     pub era: Era,
     /// One of the lab's nodes has said in this era that nothing is missing here.
     pub is_confirmed: bool,
+    /// See [`Revocation::Renumbered`](crate::Revocation::Renumbered).
+    pub is_renumbered: bool,
 }
 
 /// The running hash after one more deposit. It starts as all zeros.

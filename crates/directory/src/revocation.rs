@@ -32,6 +32,9 @@ pub enum Revocation {
     Name(String, u32),
     /// The invitation of this serial number has been used, for the request of this hash.
     Invitation(u64, [u8; 32]),
+    /// The lab has lost numbers that gateways had counted, and gives them to other files. From then
+    /// on, no deposit of it is removed by its number alone.
+    Renumbered(LabId),
 }
 
 /// A removal that the administrator can undo.

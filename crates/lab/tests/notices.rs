@@ -58,6 +58,7 @@ impl Node {
             withdrawn: Vec::new(),
             era: Era::numbered(ERA),
             is_confirmed: true,
+            is_renumbered: false,
         })));
     }
 

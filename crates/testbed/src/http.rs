@@ -95,9 +95,30 @@ impl Http {
         body: Bytes,
         limit: Duration,
     ) -> Result<Reply, NoReply> {
-        let exchange =
-            async { Reply::read(self.0.request(request(method, url, token, body)?).await?).await };
-        within(limit, exchange).await
+        self.exchange(request(method, url, token, body), limit).await
+    }
+
+    /// With `If-Match`.
+    pub async fn delete_matching(
+        &self,
+        url: &str,
+        token: &str,
+        digest: &str,
+        limit: Duration,
+    ) -> Result<Reply, NoReply> {
+        let request = request(Method::DELETE, url, token, Bytes::new()).and_then(|mut request| {
+            request.headers_mut().insert(header::IF_MATCH, format!("\"{digest}\"").try_into()?);
+            Ok(request)
+        });
+        self.exchange(request, limit).await
+    }
+
+    async fn exchange(
+        &self,
+        request: hyper::http::Result<Request<Full<Bytes>>>,
+        limit: Duration,
+    ) -> Result<Reply, NoReply> {
+        within(limit, async { Reply::read(self.0.request(request?).await?).await }).await
     }
 }
 

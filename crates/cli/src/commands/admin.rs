@@ -93,6 +93,10 @@ enum Task {
     Retire {
         lab: String,
         deposit: u32,
+        /// At least 12 digits of the deposit's digest, as the lab's `lab deposits` shows it. It is
+        /// required once the lab's numbers have been given anew after a restore.
+        #[arg(long)]
+        digest: Option<String>,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -244,10 +248,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                  the keys that the node gets from now on."
             );
         }
-        Task::Retire { lab, deposit, confirmation } => {
+        Task::Retire { lab, deposit, digest, confirmation } => {
             confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
             let directory = directory().await?;
-            directory.retire_deposit(&lab, deposit).await?;
+            match digest {
+                Some(digits) => directory.retire_by_digest(&lab, deposit, &digits).await?,
+                None => directory.retire_deposit(&lab, deposit).await?,
+            }
             directory.wait_until_heard(&lab, TIME_TO_CHECK_IN).await.context(
                 "the retirement is recorded, but other nodes may not have heard of it, and could \
                  still give its hits; repeat this command when the directory answers again",

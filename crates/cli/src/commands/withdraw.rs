@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{DepositList, DepositRecord};
 use client::Lab;
 use client::report::printable;
@@ -19,8 +19,8 @@ use crate::depositor::LabChoice;
 pub struct Arguments {
     /// The deposits' numbers or digests, as `spectramesh lab deposits` lists them.
     ///
-    /// To repeat a withdrawal after a restore, give the whole digest: the number may be another's by
-    /// then. If the lab has forgotten the deposit, it refuses that file from then on.
+    /// Once a restore has given the lab's numbers anew, only digests are taken. To repeat a withdrawal
+    /// after a restore, give the whole digest. If the lab has forgotten the deposit, it refuses that file from then on.
     #[arg(value_name = "DEPOSIT", required = true)]
     deposits: Vec<Deposit>,
     #[command(flatten)]
@@ -69,6 +69,10 @@ impl Deposit {
     fn find_in<'a>(&self, list: &'a DepositList) -> anyhow::Result<Option<&'a DepositRecord>> {
         let (lab, mut records) = (printable(&list.lab), list.deposits.iter());
         match self {
+            Deposit::Number(_) if list.renumbered => bail!(
+                "the numbers of {lab} were given anew after a restore, so nothing was withdrawn. \
+                 Name the deposit by its digest, from its receipt or from `spectramesh lab deposits`"
+            ),
             Deposit::Number(number) => (records.find(|record| record.deposit == *number).map(Some))
                 .with_context(|| {
                     format!("{lab} has no deposit {number}; see `spectramesh lab deposits`")
@@ -79,6 +83,12 @@ impl Deposit {
                 ensure!(
                     found.next().is_none(),
                     "several digests start with {start}; give more digits"
+                );
+                ensure!(
+                    first.is_some() || list.unsettled || start.len() == WHOLE_DIGEST,
+                    "{lab} has no deposit whose digest starts with {start}, so nothing was \
+                     withdrawn. If a restore has made the lab forget the deposit, give all \
+                     {WHOLE_DIGEST} digits, as its receipt and the first `withdraw` showed them"
                 );
                 Ok(first)
             }
@@ -194,12 +204,8 @@ fn confirm<'a>(
                 && !list.unsettled
             {
                 eprintln!("warning: {lab} has no deposit with the digest {digest} to withdraw.");
-                if digest.len() == WHOLE_DIGEST {
-                    eprintln!("That file will be refused if it is sent again.");
-                    forgotten.push(digest.as_str());
-                } else {
-                    eprintln!("To have that file refused, give all {WHOLE_DIGEST} digits.");
-                }
+                eprintln!("That file will be refused if it is sent again.");
+                forgotten.push(digest.as_str());
             }
             continue;
         };

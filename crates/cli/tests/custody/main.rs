@@ -10,6 +10,7 @@ mod lab;
 mod naming;
 mod old_deposits;
 mod removals;
+mod renumbering;
 mod replicas;
 mod rewritten;
 mod withdrawing;

@@ -343,7 +343,7 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
     lab.restore_directory(backup);
     lab.reboot(LAB, wipe);
     assert_eq!(curator.deposit(2).await, 1);
-    assert!(succeeds(&lab, &withdraw));
+    assert!(!succeeds(&lab, &withdraw), "a short digest that names nothing records nothing");
     let refusal = curator.client().withdraw(1, Some(&digest)).await;
     assert!(
         matches!(&refusal, Err(client::Error::Rejected(it)) if it.status == 412),

@@ -34,6 +34,17 @@ impl DirectoryClient {
         self.administer(Command::RetireDeposit { lab: lab.to_owned(), number }).await
     }
 
+    /// Likewise, if the deposit's digest begins with these hexadecimal `digits`.
+    pub async fn retire_by_digest(
+        &self,
+        lab: &str,
+        number: u32,
+        digits: &str,
+    ) -> Result<(), DirectoryError> {
+        let (lab, digits) = (lab.to_owned(), digits.to_owned());
+        self.call(Request::RetireByDigest { lab, number, digits }).await.map(drop)
+    }
+
     pub async fn revoke_lab(&self, name: &str) -> Result<(), DirectoryError> {
         self.administer(Command::RevokeLab(name.to_owned())).await
     }

@@ -77,12 +77,43 @@ impl Core {
         command.validate()?;
         match command {
             Command::RetireDeposit { lab, number } => {
-                let lab = self.machine.read().state.id_of(&lab)?;
-                self.change_records(lab, RecordsChange::Retire(number)).await
+                self.catch_up().await?;
+                let id = self.machine.read().state.id_of(&lab)?;
+                if self.machine.read().state.is_renumbered(id) {
+                    return Err(DirectoryError::Invalid(format!(
+                        "the numbers of {lab} were given anew after a restore, so nothing was \
+                         retired. Add --digest with the deposit's digest, which the lab's curator \
+                         gets from `spectramesh lab deposits`"
+                    )));
+                }
+                self.change_records(id, RecordsChange::Retire(number)).await
             }
             Command::RevokeAgain(all) => self.revoke_again(all).await,
             _ => self.write(command).await,
         }
+    }
+
+    pub async fn retire_by_digest(
+        self: &Arc<Core>,
+        lab: &str,
+        number: u32,
+        digits: String,
+    ) -> Outcome {
+        if !(12..=64).contains(&digits.len()) || !digits.bytes().all(|it| it.is_ascii_hexdigit()) {
+            return Err(DirectoryError::Invalid("give 12 to 64 digits of the digest".into()));
+        }
+        self.ensure_seal_key().await?;
+        let lab = self.machine.read().state.id_of(lab)?;
+        let change = RecordsChange::RetireByDigest(number, digits.to_ascii_lowercase());
+        self.change_records(lab, change).await
+    }
+
+    /// Takes the `counts` that a gateway had before the directory went back.
+    pub async fn compare_counts(self: &Arc<Core>, counts: &[(LabId, u32)]) -> Outcome {
+        self.ensure_seal_key().await?;
+        self.catch_up().await?;
+        let renumbered = self.machine.read().state.renumbered_among(counts);
+        self.revoke_again(renumbered).await
     }
 
     pub async fn revoke_again(self: &Arc<Core>, all: Vec<Revocation>) -> Outcome {

@@ -90,6 +90,16 @@ impl Core {
                 require_admin(caller, "administer the mesh")?;
                 self.amend(caller, read, amendment).await.map(|()| Reply::Done)
             }
+            Request::RetireByDigest { lab, number, digits } => {
+                require_admin(caller, "administer the mesh")?;
+                self.retire_by_digest(&lab, number, digits).await?;
+                tracing::info!(by = %caller.name, "done: retire {number} of {lab}");
+                Ok(Reply::Done)
+            }
+            Request::ReportCounts(counts) => {
+                require_reader(caller)?;
+                self.compare_counts(&counts).await.map(|_| Reply::Done)
+            }
             Request::Roster => {
                 require_admin(caller, "list the members")?;
                 self.require_ready()?;

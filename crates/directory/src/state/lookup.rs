@@ -18,13 +18,15 @@ pub enum RecordsChange {
     Retire(u32),
     /// Retirements that a node has given back, by digest.
     RetireAgain(Vec<[u8; 32]>),
+    /// By the administrator, if the deposit's digest begins with these hexadecimal digits.
+    RetireByDigest(u32, String),
 }
 
 impl RecordsChange {
     pub(super) fn weight(&self) -> usize {
         match self {
             RecordsChange::ByLab(_, change) => change.weight(),
-            RecordsChange::Retire(_) => 0,
+            RecordsChange::Retire(_) | RecordsChange::RetireByDigest(..) => 0,
             RecordsChange::RetireAgain(digests) => size_of_val(&digests[..]),
         }
     }
@@ -96,7 +98,9 @@ impl State {
         let deposits = self.labs.get(&id).map_or(&none, |lab| &lab.deposits);
         let (mut numbers, mut digests, mut first_unchecked) = (Vec::new(), Vec::new(), 0);
         match change {
-            RecordsChange::Retire(number) => numbers.push(*number),
+            RecordsChange::Retire(number) | RecordsChange::RetireByDigest(number, _) => {
+                numbers.push(*number)
+            }
             // Nobody searches a former lab, and nobody could give back a file that it has lost.
             RecordsChange::RetireAgain(_) if self.member(id).is_err() => {}
             RecordsChange::RetireAgain(all) => digests.extend(all),
@@ -162,6 +166,9 @@ impl State {
         let outcome = match change {
             RecordsChange::ByLab(era, change) => self.apply_for_lab(id, era, change),
             RecordsChange::Retire(number) => self.retire_for_good(id, number).map(|()| 0),
+            RecordsChange::RetireByDigest(number, digits) => {
+                self.retire_by_digest(id, number, &digits).map(|()| 0)
+            }
             RecordsChange::RetireAgain(all) => {
                 all.into_iter().for_each(|one| self.revoke(Revocation::Retirement(id, one)));
                 Ok(0)

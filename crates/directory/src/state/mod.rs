@@ -10,6 +10,7 @@ mod lab;
 mod lab_change;
 mod lookup;
 mod notices;
+mod renumbering;
 mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
@@ -198,7 +199,8 @@ impl State {
 
     /// A page that would begin among the sealed records has none; see [`State::ledger_from`].
     pub fn ledger(&self, id: LabId, after: u32) -> Result<DepositPage, DirectoryError> {
-        Ok(self.member(id)?.ledger_page(after, self.eras.current))
+        let page = self.member(id)?.ledger_page(after, self.eras.current);
+        Ok(DepositPage { is_renumbered: self.is_renumbered(id), ..page })
     }
 
     pub fn roster(&self) -> Roster {

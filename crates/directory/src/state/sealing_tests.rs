@@ -117,6 +117,7 @@ fn plain(change: RecordsChange) -> Command {
         RecordsChange::RetireAgain(all) => Command::RevokeAgain(
             all.into_iter().map(|digest| Revocation::Retirement(LAB, digest)).collect(),
         ),
+        RecordsChange::RetireByDigest(..) => unreachable!("no step of these tests makes one"),
     }
 }
 

@@ -201,7 +201,9 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let mut listing = api.driver.query(|machine| machine.begin_list())?;
     let files = api.driver.query(|machine| machine.list_withdrawn_files(&listing));
     let withdrawn_files = files.iter().map(library::hex).collect();
-    let mut list = DepositList { lab: api.lab.clone(), withdrawn_files, ..DepositList::default() };
+    let (era, renumbered) = api.driver.query(|machine| machine.numbering());
+    let (lab, era) = (api.lab.clone(), format!("{:x}", era.number()));
+    let mut list = DepositList { lab, era, renumbered, withdrawn_files, ..DepositList::default() };
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {

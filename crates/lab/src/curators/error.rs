@@ -75,6 +75,7 @@ impl From<Refusal> for Problem {
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
+            Refusal::DigestNeeded => StatusCode::PRECONDITION_REQUIRED,
             Refusal::Left => StatusCode::FORBIDDEN,
             Refusal::Directory(error)
             | Refusal::NotRecorded(error)

@@ -86,6 +86,8 @@ pub struct DirectoryReconciler {
     to_publish: u32,
     /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
     recorded: (u32, usize),
+    /// The era of the latest read, and whether it said that the lab's numbers were given anew.
+    numbering: (Era, bool),
 }
 
 impl DirectoryReconciler {
@@ -111,6 +113,10 @@ impl DirectoryReconciler {
     /// one, or else a backup could give out a number that the lab has had already.
     pub fn era(&self) -> Option<Era> {
         self.era
+    }
+
+    pub fn numbering(&self) -> (Era, bool) {
+        self.numbering
     }
 
     pub fn recorded_count(&self) -> u32 {
@@ -196,6 +202,7 @@ impl DirectoryReconciler {
             Ok(page) => page,
             Err(error) => return self.on_error(error, inventory, turn),
         };
+        self.numbering = (page.era, page.is_renumbered);
         if self.standing.numbered_in != Some(page.era) {
             (self.standing.numbered_in, self.era) = (None, None);
         }

@@ -65,6 +65,11 @@ impl LabMachine {
         ledger.withdrawn().iter().filter(has_no_row).copied().collect()
     }
 
+    /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.
+    pub fn numbering(&self) -> (directory::Era, bool) {
+        self.services.reconciler.numbering()
+    }
+
     /// The whole list at once.
     pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
         let (mut listing, mut rows) = (self.begin_list()?, Vec::new());

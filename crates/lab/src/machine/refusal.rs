@@ -27,6 +27,12 @@ pub enum Refusal {
     )]
     OtherDeposit(u32),
     #[error(
+        "this lab's numbers were given anew after a restore, so nothing was withdrawn. Send the \
+         digest of the deposit's receipt too, in the header If-Match: \"DIGEST\", or run \
+         `spectramesh withdraw DIGEST`"
+    )]
+    DigestNeeded,
+    #[error(
         "the removal is recorded, but no other node of the lab has saved it, and one that is cut \
          off could still give its hits; start or reconnect a node, and try again"
     )]

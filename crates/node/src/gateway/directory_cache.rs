@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use super::Gateway;
 use super::directory_reads::{POLL, Read, Reader};
+use super::lost_numbers::LostNumbers;
 use super::waking::Grace;
 
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
@@ -176,6 +177,7 @@ pub(super) async fn follow(
     let directory = connect();
     let mut reader = Reader::new(ChangeFeed::new(directory.clone(), held.clone()), connect);
     let (mut starts_over, mut has_warned) = (false, false);
+    let mut lost_numbers = LostNumbers::default();
     loop {
         let (read, delta) = match reader.next_page(&gateway.directory_reads).await {
             Ok(page) => page,
@@ -186,6 +188,7 @@ pub(super) async fn follow(
                 let mut directory_cache = gateway.directory_cache.write();
                 directory_cache.unlisted = directory_cache.tokens_by_name.keys().cloned().collect();
                 directory_cache.rewinds += 1;
+                lost_numbers.on_rewind();
                 starts_over = true;
                 continue;
             }
@@ -198,6 +201,7 @@ pub(super) async fn follow(
             }
         };
         has_warned = false;
+        lost_numbers.on_page(&delta.labs, &directory);
         let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
         let is_new_era = gateway.latest_era.send_if_modified(note_era);
         let awaits_labs = is_new_era

@@ -11,6 +11,7 @@ mod fair_share;
 mod freshness;
 mod identify_endpoints;
 mod lease_refresh;
+mod lost_numbers;
 mod pacing;
 mod peaks_endpoint;
 mod renumbering;

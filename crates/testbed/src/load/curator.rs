@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hyper::Method;
 use serde::de::DeserializeOwned;
 
-use crate::http::Http;
+use crate::http::{Http, NoReply, Reply};
 use crate::oracle::Deposit;
 
 /// Each call is one attempt.
@@ -67,10 +67,10 @@ impl Curator<'_> {
         parse(self.call((Method::GET, &[200]), node, "deposits", Bytes::new()).await?)
     }
 
-    pub async fn withdraw(self, node: usize, number: u32) -> Result<(), Refusal> {
-        self.call((Method::DELETE, &[200]), node, format!("deposits/{number}"), Bytes::new())
-            .await
-            .map(drop)
+    pub async fn withdraw(self, node: usize, number: u32, digest: &str) -> Result<(), Refusal> {
+        let url = format!("{}/v1/deposits/{number}", self.lab.urls()[node]);
+        let reply = self.http.delete_matching(&url, &self.lab.token, digest, self.timeout).await;
+        body_of(reply, &[200]).map(drop)
     }
 
     pub async fn leave(self, node: usize) -> Result<(), Refusal> {
@@ -118,14 +118,18 @@ impl Curator<'_> {
         body: Bytes,
     ) -> Result<Bytes, Refusal> {
         let url = format!("{}/v1/{path}", self.lab.urls()[node]);
-        match self.http.send(method, &url, &self.lab.token, body, self.timeout).await {
-            Ok(reply) if successes.contains(&reply.status) => Ok(reply.body),
-            Ok(reply) => Err(Refusal {
-                status: Some(reply.status),
-                text: format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body)),
-            }),
-            Err(error) => Err(Refusal { status: None, text: error.to_string() }),
-        }
+        body_of(self.http.send(method, &url, &self.lab.token, body, self.timeout).await, successes)
+    }
+}
+
+fn body_of(reply: Result<Reply, NoReply>, successes: &[u16]) -> Result<Bytes, Refusal> {
+    match reply {
+        Ok(reply) if successes.contains(&reply.status) => Ok(reply.body),
+        Ok(reply) => Err(Refusal {
+            status: Some(reply.status),
+            text: format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body)),
+        }),
+        Err(error) => Err(Refusal { status: None, text: error.to_string() }),
     }
 }
 

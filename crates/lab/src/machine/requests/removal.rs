@@ -88,6 +88,10 @@ impl Removal {
                 if digest.is_some_and(|digest| digest != recorded) {
                     return Err(Refusal::OtherDeposit(number));
                 }
+                let (_, is_renumbered) = reconciler.numbering();
+                if digest.is_none() && is_renumbered {
+                    return Err(Refusal::DigestNeeded);
+                }
                 inventory.withdraw(recorded);
                 tracing::info!(deposit = number, "withdrawing a deposit");
             }

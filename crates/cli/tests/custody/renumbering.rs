@@ -1,0 +1,74 @@
+//! After a restore a number may be another deposit's, and then it removes nothing by itself.
+
+use std::process::{Command, Stdio};
+
+use crate::lab::*;
+
+/// What the command complains of, if it fails.
+fn refusal_of(lab: &Lab, line: &str) -> Option<String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+    command.args(line.split(' ')).args(["--yes", "--mesh"]).arg(lab.root());
+    let output = command.stdin(Stdio::null()).output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+}
+
+#[tokio::test]
+async fn a_number_that_was_given_anew_removes_nothing_without_its_digest() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());
+    let forgotten = curator.save("name=1.mgf", file(1)).await.digest;
+    lab.await_covered(&[1]).await;
+    lab.mesh.kill(LAB);
+    lab.restore_directory(backup);
+    lab.reboot(LAB, wipe);
+    let first = curator.save("name=2.mgf", file(2)).await;
+    let second = curator.save("name=3.mgf", file(3)).await;
+    assert_eq!([first.deposit, second.deposit], [1, 2]);
+    let is_known = async || curator.client().confirmed_deposits().await.unwrap().renumbered;
+    eventually(async || is_known().await.then_some(()).ok_or("it is not known".into())).await;
+
+    // Neither the lab's disk nor a running directory is needed to remember it.
+    let later = lab.back_up_directory();
+    lab.restore_directory(later);
+    lab.reboot(LAB, |_| {});
+    assert!(is_known().await);
+    assert_eq!(curator.delete("deposits/1").await, 428);
+    let refusal = |line: &str| refusal_of(&lab, line).expect(line);
+    assert!(refusal(&format!("withdraw 1 --lab {LAB}")).contains("by its digest"));
+    assert!(refusal(&format!("admin retire {LAB} 1")).contains("Add --digest"));
+    assert!(
+        refusal(&format!("admin retire {LAB} 1 --digest {forgotten}")).contains("another file")
+    );
+    assert!(
+        refusal(&format!("admin retire {LAB} 1 --digest {:.1}", first.digest)).contains("12 to")
+    );
+    let removed = async || {
+        let list = curator.client().confirmed_deposits().await.unwrap().deposits;
+        Vec::from_iter(list.iter().map(|it| (it.retired, it.withdrawn)))
+    };
+    assert_eq!(removed().await, [(false, false); 2]);
+
+    assert_eq!(
+        refusal_of(&lab, &format!("admin retire {LAB} 1 --digest {:.12}", first.digest)),
+        None
+    );
+    assert_eq!(refusal_of(&lab, &format!("withdraw {:.12} --lab {LAB}", second.digest)), None);
+    assert_eq!(removed().await, [(true, false), (true, true)]);
+}
+
+#[tokio::test]
+async fn a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());
+    for seed in [1, 2] {
+        curator.deposit(seed).await;
+    }
+    lab.await_covered(&[1, 2]).await;
+    lab.restore_directory(backup);
+    lab.reboot(LAB, |_| {});
+    assert_eq!(curator.deposit(3).await, 3);
+    lab.await_covered(&[1, 2, 3]).await;
+    assert_eq!(refusal_of(&lab, &format!("withdraw 1 --lab {LAB}")), None);
+    assert_eq!(refusal_of(&lab, &format!("admin retire {LAB} 2")), None);
+    assert_eq!(curator.delete("deposits/3").await, 200);
+}
