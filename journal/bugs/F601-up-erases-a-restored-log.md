@@ -20,4 +20,4 @@ So does a log, unless a mark beside the node's keys says that an unfinished fill
 
 ## Cost
 
-If a filling is interrupted and the node's keys are lost too, empty its data by hand.
+If a filling was interrupted and the node's keys were lost too, its data had to be emptied by hand. [F635](F635-up-cannot-resume-an-earlier-filling.md)'s fix has since replaced the mark, and ended that.

@@ -1,6 +1,6 @@
 # F635: `up` cannot resume a filling that an earlier release began
 
-Found by a tester of the fix of [F601](F601-up-erases-a-restored-log.md), which caused it. It is open. That fix stays, since F601 erased real deposits.
+Found by a tester of the fix of [F601](F601-up-erases-a-restored-log.md), which caused it.
 
 ## How it shows
 
@@ -12,8 +12,12 @@ Earlier releases left no mark of an unfinished filling.
 
 ## Fix
 
-None has been tried. Empty that lab's data, and remove `nodes/LAB/prefilled`.
+The log itself shows what it is. A generated deposit's digest follows from the seed, the lab and its number, so `up` knows the name of every file that a filling writes.
+A folder is emptied and filled again only if it has no ledger and its log holds no other file. Then nothing in it can be lost. The mark of F601's fix is no longer needed, and is gone.
+
+That also ends F601's cost: a filling that was interrupted is now finished even if the node's keys were lost too.
 
 ## Tests
 
-`probes/up_cannot_resume_an_earlier_filling.py` is expected to fail. The tester ran the earlier binary. The probe removes the mark instead, so that it needs only one.
+`a_filling_that_left_nothing_but_part_of_the_log_is_finished`, in `operating/lost_keys.rs`, was seen to fail without the fix. The two tests beside it show that a real deposit is still never erased.
+`probes/up_cannot_resume_an_earlier_filling.py` passes unchanged.

@@ -1,6 +1,6 @@
 # F637: `up` gives up on a far lab that is still recording its deposits
 
-Found by a run of the probes of [E7](E7-old-lab-restarted-slowly.md), one of which it kept from being staged. It is open.
+Found by a run of the probes of [E7](E7-old-lab-restarted-slowly.md), one of which it kept from being staged.
 
 ## How it shows
 
@@ -12,8 +12,9 @@ A far lab has 20,000 generated deposits. `up` says after 120 s that the mesh sto
 
 ## Fix
 
-None has been tried. `up` could count the recorded deposits too. Until then, generate fewer and larger deposits.
+A lab is missing from answers until all its deposits are recorded, so answers cannot show this progress. Every 10 s, `up` now also asks the directory how many of the generated deposits it has recorded,
+and a new highest count is progress. Only generated deposits count, so a curator who keeps depositing cannot make `up` wait for ever on a mesh that is stuck. The limit of 120 s without progress is unchanged.
 
 ## Tests
 
-`probes/up_gives_up_on_a_lab_that_is_recording.py` is expected to fail.
+`probes/up_gives_up_on_a_lab_that_is_recording.py` fails with release 0.2.0, and passes with the fix. The rule has two tests of its own in `mesh/readiness.rs`.

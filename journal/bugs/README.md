@@ -34,9 +34,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
-| F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
-| F637 | [`up` gives up on a far lab that is still recording its deposits](F637-up-gives-up-on-a-lab-that-is-recording.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
@@ -315,6 +313,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |
 | F600 | [`status` called a damaged lab well](F600-status-calls-a-damaged-lab-well.md) |
 | F601 | [`up` erased a log that had been restored without its ledger](F601-up-erases-a-restored-log.md) |
+| F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |
+| F637 | [`up` gives up on a far lab that is still recording its deposits](F637-up-gives-up-on-a-lab-that-is-recording.md) |
 | F602 | [A restart ended the wait of a replica that had dropped its log](F602-restart-forgets-a-dropped-log.md) |
 | F627 | [A woken gateway searched by its old groups and suspensions](F627-woken-gateway-uses-old-groups.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |

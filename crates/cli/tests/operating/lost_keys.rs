@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use testbed::mesh::Mesh;
+use testbed::mesh::{Mesh, MeshOptions};
 
 use crate::operator::*;
 
@@ -34,6 +34,26 @@ async fn keeps_its_deposits(loses_its_ledger: bool) {
         fs::remove_file(folder.data(LAB).join("ledger")).unwrap();
     }
     let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
+    let _mesh = Mesh::launch(folder.path(), &options, binary).await.unwrap();
+    assert!(files.iter().all(|file| file.exists()));
+}
+
+#[tokio::test]
+async fn a_filling_that_left_nothing_but_part_of_the_log_is_finished() {
+    let scratch = tempfile::tempdir().unwrap();
+    let options =
+        MeshOptions { labs: 1, spectra_per_lab: 300, deposit_size: 100, ..Default::default() };
+    let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
+    let mesh = Mesh::start(scratch.path(), &options, binary).await.unwrap();
+    let folder = mesh.folder.clone();
+    mesh.stop().await;
+
+    let log = fs::read_dir(folder.data(LAB).join("log")).unwrap();
+    let files = Vec::from_iter(log.map(|entry| entry.unwrap().path()));
+    assert_eq!(files.len(), 3);
+    fs::remove_file(&files[0]).unwrap();
+    fs::remove_file(folder.data(LAB).join("ledger")).unwrap();
+    fs::remove_file(folder.node(LAB).join("prefilled")).unwrap();
     let _mesh = Mesh::launch(folder.path(), &options, binary).await.unwrap();
     assert!(files.iter().all(|file| file.exists()));
 }

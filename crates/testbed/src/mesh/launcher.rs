@@ -17,7 +17,7 @@ use spectra::LabId;
 use super::folder::Launch;
 use super::ports::Ports;
 use super::prefill::{is_filling, prefill};
-use super::readiness::Readiness;
+use super::readiness::{Progress, Readiness};
 use super::setup::Setup;
 use super::{Cores, Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process};
 
@@ -127,10 +127,6 @@ impl Mesh {
         setup.write_files()?;
         folder.note_launch(&Launch { options: options.clone(), base_port })?;
         let file = setup.mesh_file(binary);
-        for node in file.nodes.iter().filter(|node| node.lab.is_some()) {
-            let log = folder.log(&node.name);
-            super::old_logs::remove_file_names(&log).map_err(LaunchError::at(&log))?;
-        }
         let local = LocalMesh::new(folder, plan, file, base_port)?;
         Ok(Mesh {
             local,
@@ -197,12 +193,20 @@ impl Mesh {
         if partial_will_do && let Ok(roster) = local.directory()?.roster().await {
             readiness.leave_out_revoked(roster);
         }
-        let (mut least, mut progressed, mut told) = (u64::MAX, Instant::now(), Instant::now());
+        let (mut progress, mut progressed, mut told) =
+            (Progress::default(), Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {
             self.ensure_all_running()?;
-            if lack.amount < least || self.running.keys().any(|node| is_filling(&self.folder, node))
+            // The roster of a large mesh is long, so it is read seldom.
+            let mut recorded = None;
+            if told.elapsed() > Duration::from_secs(10) {
+                eprintln!("Waiting: {}", lack.description);
+                (recorded, told) = (readiness.recorded_deposits().await, Instant::now());
+            }
+            if progress.advances(lack.amount, recorded)
+                || self.running.keys().any(|node| is_filling(&self.folder, node))
             {
-                (least, progressed) = (lack.amount, Instant::now());
+                progressed = Instant::now();
             }
             if partial_will_do && lack.answering && progressed.elapsed() > TIMEOUT_FOR_OLD_LABS {
                 eprintln!("Going on, though {}", lack.description);
@@ -210,10 +214,6 @@ impl Mesh {
             }
             if progressed.elapsed() > self.time_limit() {
                 return Err(LaunchError::NotReady(lack.description));
-            }
-            if told.elapsed() > Duration::from_secs(10) {
-                eprintln!("Waiting: {}", lack.description);
-                told = Instant::now();
             }
             tokio::time::sleep(Duration::from_millis(100 + self.running.len() as u64 / 2)).await;
         }

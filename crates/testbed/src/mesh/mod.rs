@@ -7,7 +7,6 @@ mod error;
 mod folder;
 mod launcher;
 mod local;
-mod old_logs;
 mod options;
 mod overrides;
 mod packing;

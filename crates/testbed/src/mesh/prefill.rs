@@ -4,12 +4,14 @@
 //! with the launcher's copy, so such a lab finds an order beside its configuration and fills itself.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use library::{Library, Prefilled};
+use library::{LOG_FOLDER, Library, Prefilled};
 use node::config::{NodeConfig, RoleConfig};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -18,8 +20,6 @@ use super::{Collection, Duty, Folder, LaunchError, MeshOptions, Plan, PlannedNod
 
 /// The mark is kept apart from the data: a lab whose disk was emptied must find it empty.
 const MARK: &str = "prefilled";
-/// Beside it, while the log holds only part of the generated deposits.
-const UNFINISHED: &str = "filling";
 const ORDER: &str = "prefill.json";
 /// A lab that fills itself gives way to the nodes that already run.
 const NICENESS: i32 = 19;
@@ -59,7 +59,9 @@ pub(super) fn prefill(
         }
         let order = folder.node(&node.name).join(ORDER);
         let _ = fs::remove_file(&order);
-        if may_hold_deposits(&folder.node(&node.name), &folder.data(&node.name))? {
+        let deposits =
+            generated(plan.options.seed, &plan.labs[lab].name, &plan.labs[lab].collection);
+        if may_hold_deposits(&folder.data(&node.name), &deposits)? {
             mark_filled(&folder.node(&node.name))?;
             continue;
         }
@@ -86,7 +88,7 @@ pub(super) fn prefill(
         let threads = (2 * cores() as u64 * size(lab)).div_ceil(spectra) as usize;
         let (data, lab) = (folder.data(&node.name), &plan.labs[lab]);
         let _locks = node::lock_data_dir(&data).map_err(LaunchError::DataDir)?;
-        begin_filling(&folder.node(&node.name), &data)?;
+        empty(&data)?;
         let library = Library::open(&data)?;
         fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
         write_back(&data).map_err(LaunchError::at(&data))?;
@@ -113,16 +115,16 @@ pub fn prefill_own_lab(
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
     let Order { options, lab, lab_name, after } = order.map_err(LaunchError::at(&path))?;
     let node_folder = path.parent().expect("a file has a folder");
-    if may_hold_deposits(node_folder, &config.data_dir)? {
+    let collection = Collection::all(&options, options.slice().as_ref()).swap_remove(lab);
+    if may_hold_deposits(&config.data_dir, &generated(options.seed, &lab_name, &collection))? {
         fs::remove_file(&path).map_err(LaunchError::at(&path))?;
         return Ok(None);
     }
     while after.as_ref().is_some_and(|order| order.exists()) {
         std::thread::sleep(WAIT_FOR_TURN);
     }
-    let (collection, began) =
-        (Collection::all(&options, options.slice().as_ref()).swap_remove(lab), Instant::now());
-    begin_filling(node_folder, &config.data_dir)?;
+    let began = Instant::now();
+    empty(&config.data_dir)?;
     let library = Library::open_with_index_in_memory(&config.data_dir)?;
     let work = || {
         // On Linux this holds for one thread, and for those that it starts.
@@ -147,12 +149,7 @@ fn fill(
     threads: usize,
     abandoned: &AtomicBool,
 ) -> Result<(), LaunchError> {
-    // There is no file to take a digest of, so the name stands for it.
-    let deposit = |number| {
-        let name = format!("generated-{seed}-{lab_name}-{number}");
-        Prefilled { number, digest: blake3::hash(name.as_bytes()).into(), name }
-    };
-    let deposits: Vec<_> = (1..=collection.prefilled_deposits()).map(deposit).collect();
+    let deposits = generated(seed, lab_name, collection);
     let contents: Vec<_> = deposits.iter().map(|one| collection.deposit(one.number)).collect();
     library.prefill(&deposits, threads, |number| match abandoned.load(Ordering::Relaxed) {
         true => Err(LaunchError::NotReady("the launch was abandoned".to_owned())),
@@ -160,22 +157,34 @@ fn fill(
     })
 }
 
+fn generated(seed: u64, lab_name: &str, collection: &Collection) -> Vec<Prefilled> {
+    // There is no file to take a digest of, so the name stands for it.
+    let deposit = |number| {
+        let name = format!("generated-{seed}-{lab_name}-{number}");
+        Prefilled { number, digest: blake3::hash(name.as_bytes()).into(), name }
+    };
+    (1..=collection.prefilled_deposits()).map(deposit).collect()
+}
+
 fn is_in_memory(config: &NodeConfig) -> bool {
     matches!(&config.role, RoleConfig::Lab(lab) if lab.index_in_memory)
 }
 
-/// Only a running node writes a ledger, and a log that no filling has left is a backup. Such a
-/// folder is never emptied, even if the mark is lost or an old order has come back.
-fn may_hold_deposits(node_folder: &Path, data: &Path) -> Result<bool, LaunchError> {
-    let exists = |path: PathBuf| path.try_exists().map_err(LaunchError::at(&path));
-    Ok(exists(data.join("ledger"))?
-        || exists(data.join("log"))? && !exists(node_folder.join(UNFINISHED))?)
-}
-
-fn begin_filling(node_folder: &Path, data: &Path) -> Result<(), LaunchError> {
-    let mark = node_folder.join(UNFINISHED);
-    fs::write(&mark, "").map_err(LaunchError::at(&mark))?;
-    empty(data)
+/// Whether the folder holds anything that a filling would not make again: a ledger, which only a
+/// running node writes, or a file in its log that was not generated. Such a folder is never
+/// emptied, even if the mark is lost or an old order has come back.
+fn may_hold_deposits(data: &Path, generated: &[Prefilled]) -> Result<bool, LaunchError> {
+    let look = || {
+        let files = match fs::read_dir(data.join(LOG_FOLDER)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            listing => listing?.map(|file| Ok(file?.path())).collect::<io::Result<_>>()?,
+        };
+        let names: HashSet<OsString> =
+            generated.iter().map(|deposit| library::hex(&deposit.digest).into()).collect();
+        let is_generated = |file: &PathBuf| file.file_stem().is_some_and(|it| names.contains(it));
+        Ok(data.join("ledger").try_exists()? || !files.iter().all(is_generated))
+    };
+    look().map_err(LaunchError::at(data))
 }
 
 /// Keeps the folder itself, which may be a link to another disk.
@@ -201,9 +210,7 @@ fn write_back(folder: &Path) -> io::Result<()> {
 
 fn mark_filled(node_folder: &Path) -> Result<(), LaunchError> {
     let mark = node_folder.join(MARK);
-    fs::write(&mark, "").map_err(LaunchError::at(&mark))?;
-    let _ = fs::remove_file(node_folder.join(UNFINISHED));
-    Ok(())
+    fs::write(&mark, "").map_err(LaunchError::at(&mark))
 }
 
 fn cores() -> usize {

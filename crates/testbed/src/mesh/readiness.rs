@@ -34,6 +34,24 @@ pub struct Lack {
     pub answering: bool,
 }
 
+/// The best that a starting mesh has done so far. Neither figure can improve for ever.
+#[derive(Default)]
+pub struct Progress {
+    least_lack: Option<u64>,
+    most_recorded: Option<u64>,
+}
+
+impl Progress {
+    /// A lab is covered only once all its deposits are recorded, so until then its lack stays the same.
+    pub fn advances(&mut self, lack: u64, recorded: Option<u64>) -> bool {
+        let lacks_less = self.least_lack.is_none_or(|least| lack < least);
+        let has_recorded_more = recorded > self.most_recorded;
+        self.least_lack = if lacks_less { Some(lack) } else { self.least_lack };
+        self.most_recorded = self.most_recorded.max(recorded);
+        lacks_less || has_recorded_more
+    }
+}
+
 impl<'a> Readiness<'a> {
     pub fn new(mesh: &'a LocalMesh, is_resumed: bool) -> Readiness<'a> {
         let options = &mesh.plan.options;
@@ -64,6 +82,16 @@ impl<'a> Readiness<'a> {
         }
         let former = roster.labs.into_iter().filter(|lab| lab.revoked);
         self.former_labs = former.map(|lab| lab.name).collect();
+    }
+
+    /// How many of the generated deposits the directory has recorded, if it answers.
+    pub async fn recorded_deposits(&self) -> Option<u64> {
+        let roster = self.mesh.directory().ok()?.roster().await.ok()?;
+        let counts = roster.labs.iter().filter_map(|lab| {
+            let planned = self.mesh.plan.labs.get(lab.id.0 as usize)?;
+            Some(u64::from(lab.deposits.min(planned.collection.prefilled_deposits())))
+        });
+        Some(counts.sum())
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
@@ -163,5 +191,29 @@ impl<'a> Readiness<'a> {
             None => (1, format!("{gateway} gives partial answers")),
         };
         Some(Lack { amount, description, answering: true })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recording_deposits_is_progress_though_the_lab_is_still_missing() {
+        let mut progress = Progress::default();
+        assert!(progress.advances(1, None));
+        assert!(progress.advances(1, Some(1_000)));
+        assert!(!progress.advances(1, None));
+        assert!(progress.advances(1, Some(2_000)));
+        assert!(!progress.advances(1, Some(2_000)));
+    }
+
+    #[test]
+    fn regaining_what_was_lost_is_no_progress() {
+        let mut progress = Progress::default();
+        progress.advances(5, Some(100));
+        assert!(!progress.advances(9, Some(50)));
+        assert!(!progress.advances(5, Some(100)));
+        assert!(progress.advances(4, None));
     }
 }
