@@ -41,6 +41,8 @@ PARTS = {
     2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks"],
     3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
 }
+# The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
+SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
 assert sorted(sum(PARTS.values(), [])) == sorted({*DRAWN, *STAGED})
 
 
@@ -171,9 +173,11 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="of faults and the calms between them; by default 300, or just enough for --part or --only")
     parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
+    parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
+    parser.add_argument("--keep-failure-in", type=Path, help="after a violation, move the record and the nodes' logs here")
     parser.add_argument("--judge", action="store_true", help="only judge the record in --dir")
     parser.add_argument("--wan", default="lan")
     parser.add_argument("--labs", type=int, default=12, help="with one, two and three nodes in turn")
@@ -187,6 +191,8 @@ def main():
     parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED}), help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
+    if options.short:
+        options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
     options.seconds = options.seconds or (0 if options.part or options.only else 300)
     is_scratch, options.dir = not options.dir, (options.dir or Path(tempfile.mkdtemp(prefix="check-"))).resolve()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -196,7 +202,16 @@ def main():
     summary = verdict.judge(history, options.dir / "violations.txt")
     summary["planted"], summary["caught"] = planted.plant(history)
     print(json.dumps(summary))
-    status = 2 if summary["own_failures"] or summary["caught"] < summary["planted"] else int(bool(summary["violations"]))
+    is_broken = summary["violations"] or summary["violations that rest on timing"] and not options.short
+    status = 2 if summary["own_failures"] or summary["caught"] < summary["planted"] else int(bool(is_broken))
+    if status and options.keep_failure_in:
+        options.keep_failure_in.mkdir(parents=True, exist_ok=True)
+        for name in ("violations.txt", "record", "logs"):
+            shutil.move(options.dir / name, options.keep_failure_in)
+        print("the record is in", options.keep_failure_in, file=sys.stderr)
+        if is_scratch:
+            shutil.rmtree(options.dir)
+        return status
     shutil.rmtree(options.dir) if is_scratch and not status else print("the record is in", options.dir, file=sys.stderr)
     return status
 
