@@ -17,12 +17,23 @@ jobs:
   test:
     runs-on: ubuntu-24.04
     # Debian has Chromium as an ordinary package, and its C library is the oldest that we build for.
-    container: rust:1.95-bookworm
-    timeout-minutes: 90
+    container:
+      image: rust:1.95-bookworm
+      # The probes make namespaces, firewall rules and a small file system.
+      options: --privileged
+    # On these four cores, only four probes run at once.
+    timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
       - run: rustup toolchain install --profile minimal --component clippy,rustfmt "$RUSTUP_TOOLCHAIN"
+      # The linters ask Git for the files, and the checkout belongs to another user.
+      - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: bash .ci/run
+      - if: failure()
+        uses: actions/upload-artifact@v4
+        with:
+          name: probes
+          path: target/probes/
       # This check needs the advisory database, so it is not in `.ci/run`.
       - run: target/tools/bin/cargo-deny check advisories
       - uses: actions/upload-artifact@v4

@@ -1,0 +1,1 @@
+"""What `probes/run` is made of."""
