@@ -17,6 +17,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [whole-runs.md](whole-runs.md) | Complete results from a mesh in which some lab is always stalled |
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
 | [identification.md](identification.md) | Decoys made from the query, and how their error was measured at 40 billion spectra |
+| [relatives-and-variants.md](relatives-and-variants.md) | Decoys that match no relative, variants that no lab holds, and runs with few true matches |
 
 | Keeping data | |
 |---|---|

@@ -117,6 +117,15 @@ These were checked later, by reading:
 | Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |
 | `probes/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |
 
+## Identification, and readers of libraries
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `a_decoy_keeps_complementary_ions_complementary` (F730) | The decoy's precursor is 609.3424 with the new shift | Not yet checked |
+| `no_modification_is_lost` (F733) | It demanded `MOD:00000`, which the standard forbids. `each_modification_is_written_once_and_by_a_term_that_names_it` has its other cases, and ten more | Not yet checked |
+| `test_mztab_and_the_report_hold_the_same_counts` (F733) | The mzTab has as many rows as are identified, and no longer as many as are confident | Not yet checked |
+| `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `probes/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | Not yet checked |
+
 ## Names that only 0.1 had
 
 | Test | Why it changed | Verdict |

@@ -311,6 +311,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |
 | F544 | [Revoking one lab's node by name shut out another lab's](F544-revoking-a-name-hits-another-lab.md) |
 | F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |
+| F730 | [Decoys matched real relatives, so a run could lose all its identifications](F730-decoys-match-real-relatives.md) |
+| F731 | [A variant passed for the peptide that a lab held](F731-variant-passes-for-the-held-peptide.md) |
+| F732 | [In a run with few true matches, the user was told to go by `confident`](F732-confident-was-called-reliable.md) |
+| F733 | [mzTab and the PIN misled other tools](F733-mztab-and-pin-mislead-other-tools.md) |
+| F734 | [A command that no lab answered exited with 0](F734-no-lab-was-a-success.md) |
 | F600 | [`status` called a damaged lab well](F600-status-calls-a-damaged-lab-well.md) |
 | F601 | [`up` erased a log that had been restored without its ledger](F601-up-erases-a-restored-log.md) |
 | F635 | [`up` cannot resume a filling that an earlier release began](F635-up-cannot-resume-an-earlier-filling.md) |

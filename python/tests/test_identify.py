@@ -9,7 +9,7 @@ import pandas
 import pytest
 from conftest import PATIENT, eventually, mgf_entry, running
 from playwright.sync_api import expect
-from pyteomics import mass, mztab
+from pyteomics import mass, mztab, proforma
 
 import spectramesh
 
@@ -65,7 +65,7 @@ def test_mztab_and_the_report_hold_the_same_counts(study, browser):
     _, folder, psms = study
     document = mztab.MzTab(str(folder / "results.mztab"))
     rows = document.spectrum_match_table
-    assert len(rows) == psms.confident.sum() and len(document.protein_table) == HELD // 10
+    assert len(rows) == psms.identified.sum() and len(document.protein_table) == HELD // 10
     assert (rows["start"] == rows["retention_time"] % 10 * 12 + 1).all()
 
     page = browser.new_page()
@@ -73,6 +73,30 @@ def test_mztab_and_the_report_hold_the_same_counts(study, browser):
     expect(page.locator(".count", has_text="are identified").locator("b")).to_have_text(str(psms.identified.sum()))
     expect(page.locator("svg .decoy")).to_be_visible()
     page.close()
+
+
+def test_a_decoy_in_the_pin_has_its_spectrums_mass(study):
+    _, folder, _ = study
+    pin = pandas.read_csv(folder / "psms.pin", sep="\t")
+    decoys = pin[pin.Label == -1]
+    assert len(decoys) > 10
+    for row in decoys.itertuples():
+        weighed = proforma.ProForma.parse(row.Peptide[2:-2]).mass
+        assert weighed == pytest.approx(row.CalcMass, abs=0.001)
+        assert weighed + 1.00335 * row.isotope_error == pytest.approx(row.ExpMass, rel=3e-5)
+
+
+def test_a_small_run_has_candidates_and_an_estimate_but_nothing_in_its_mztab(study, tmp_path):
+    mesh, folder, psms = study
+    wanted = set(psms[psms.identified].id[:25])
+    entries = ["BEGIN IONS" + rest for rest in (folder / "run.mgf").read_text().split("BEGIN IONS")[1:]]
+    (run := tmp_path / "swab.mgf").write_text("".join(entry for entry in entries if any(title in entry for title in wanted)))
+    summary = mesh.json("identify", run, "-o", tmp_path, "--fasta", folder / "proteins.fasta", "--deadline-ms", PATIENT)
+    assert (summary["confident_spectra"], summary["identified_spectra"], summary["confident_q_value"]) == (25, 0, 0.04)
+    assert "estimate that 4.0% are wrong" in (tmp_path / "report.html").read_text()
+    document = mztab.MzTab(str(tmp_path / "results.mztab"))
+    assert len(document.spectrum_match_table) == len(document.protein_table) == 0
+    assert spectramesh.Client.from_mesh(mesh.folder).identify(run, deadline_ms=PATIENT).confident_q_value == 0.04
 
 
 def assert_mokapot_finds_the_held_peptides(pin, folder):

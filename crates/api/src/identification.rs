@@ -31,13 +31,15 @@ pub struct Assessment {
     #[schema(example = "(?LV)NELTEFAK")]
     pub unproven_order: Option<String>,
     /// What the spectrum adds to its run's q-values. Null without a hit or a charge, and if the
-    /// better match does not have its precursor's mass.
+    /// better match does not have its precursor's mass or loses to a variant.
     pub winner: Option<Winner>,
 }
 
-/// Only a `confident` match should be believed. A `weak` one beats its decoy, but has too little
-/// evidence, or a rival with almost as much. A spectrum of `unknown_charge` has no decoy. With
-/// `mass_mismatch` the peptide does not have the precursor's mass, so it may lack a modification.
+/// A `confident` match beats its decoy and its rivals. That gives it no error rate: only a run's
+/// q-values do. A `weak` one beats its decoy, but has too little evidence, or a rival with almost as
+/// much. A spectrum of `unknown_charge` has no decoy. With `mass_mismatch` the peptide does not have
+/// the precursor's mass, so it may lack a modification. With `variant` the ions favour a close
+/// variant of the peptide, such as a deamidated form or two residues in the other order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -47,6 +49,7 @@ pub enum Verdict {
     MassMismatch,
     UnknownCharge,
     NoHit,
+    Variant,
 }
 
 impl Verdict {
@@ -58,6 +61,7 @@ impl Verdict {
             Self::MassMismatch => "mass_mismatch",
             Self::UnknownCharge => "unknown_charge",
             Self::NoHit => "no_hit",
+            Self::Variant => "variant",
         }
     }
 }
@@ -89,6 +93,7 @@ pub struct PeptideMatch {
 #[serde(deny_unknown_fields)]
 pub struct Winner {
     pub peptide: String,
+    /// The match's margin, or 1.2 times that for a decoy.
     pub margin: f64,
     pub decoy: bool,
 }

@@ -39,6 +39,9 @@ pub struct RunSummary {
     /// Lab to the fewest retired deposits that any batch left out.
     #[serde(skip)]
     fewest_retired: BTreeMap<String, usize>,
+    /// Whether any lab covered any spectrum. A command fails otherwise.
+    #[serde(skip)]
+    pub has_any_lab: bool,
     pub spectra: usize,
     pub spectra_with_hits: usize,
     /// Faulty entries that were left out of the search on request.
@@ -57,6 +60,7 @@ impl Default for RunSummary {
             unchecked_labs: BTreeMap::new(),
             most_covered: BTreeMap::new(),
             fewest_retired: BTreeMap::new(),
+            has_any_lab: false,
             spectra: 0,
             spectra_with_hits: 0,
             skipped: 0,
@@ -102,6 +106,7 @@ impl RunSummary {
         if answer.status == Status::Partial {
             self.status = Status::Partial;
         }
+        self.has_any_lab |= !batch.covered.is_empty();
         self.contacts.extend(answer.contacts.clone());
         self.spectra += answer.results.len();
         self.spectra_with_hits +=

@@ -4,12 +4,12 @@ use api::{
     Assessment, Distinct, Hit, IdentifyAnswer, PeptideMatch, Problem, QuerySpectrum, SearchAnswer,
     SearchRequest, Verdict, Winner,
 };
-use formats::CONFIDENT_MARGIN;
+use formats::{CONFIDENT_MARGIN, DECOY_MARGIN_FACTOR};
 use spectra::SearchOptions;
 
-use crate::evidence::best_match;
+use crate::evidence::{best_match, to_millionths};
 use crate::prepared::{PreparedBatch, PreparedPair, PreparedSpectrum};
-use crate::{precursor, residue_order};
+use crate::{precursor, residue_order, variant};
 
 /// Fills in the isotope errors, and refuses options that would hide a match's rivals.
 pub fn search_options(request: &mut SearchRequest) -> Result<SearchOptions, Problem> {
@@ -71,7 +71,7 @@ fn compete(
     let decoy = rival.and_then(|(decoy, hits)| best_match(decoy, hits, options));
     let as_winner = |found: &PeptideMatch, decoy| Winner {
         peptide: found.peptide.clone(),
-        margin: found.margin,
+        margin: to_millionths(found.margin * if decoy { DECOY_MARGIN_FACTOR } else { 1.0 }),
         decoy,
     };
     let beats_decoy = |target: &&PeptideMatch| {
@@ -81,10 +81,15 @@ fn compete(
         let (found, isotopes) = ((found, &hits[found.rank - 1]), &options.isotope_errors);
         precursor::is_explained(query.precursor_mz, found, options.fragment, isotopes)
     };
-    // Both sides lose their place in the q-values by the same rule, so neither is favoured.
+    let spectrum = (query.precursor_mz, &pair.trusted_peaks[..]);
+    // Both sides lose their place in the q-values for another mass, so neither is favoured. Only a
+    // target loses it to a variant, which errs on the safe side.
     let (verdict, winner) = match (target.as_ref().filter(beats_decoy), decoy.as_ref().zip(rival)) {
         (Some(target), _) if !explains_precursor(query, hits, target) => {
             (Verdict::MassMismatch, None)
+        }
+        (Some(target), _) if variant::fits_better(spectrum, target, options.fragment) => {
+            (Verdict::Variant, None)
         }
         (Some(target), _) => {
             let winner = as_winner(target, false);

@@ -75,6 +75,6 @@ fn weigh<'a>(hit: &'a Hit, rank: usize, peaks: &Peaks, options: &SearchOptions) 
 }
 
 /// Six decimals survive any client's JSON, so q-values do not depend on who asks for them.
-fn to_millionths(value: f64) -> f64 {
+pub(crate) fn to_millionths(value: f64) -> f64 {
     spectra::round(value * 1e6) / 1e6
 }

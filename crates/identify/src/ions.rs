@@ -28,32 +28,43 @@ pub(crate) fn precursor_mz(peptide: &Composition, charge: u8) -> Option<f64> {
 }
 
 /// For each bond of the peptide, how many of the ions that its breaking gives are at `positions`,
-/// which are sorted and in units of 0.001 m/z. From a charge of 3, doubly charged ions count too.
+/// which are sorted and in units of 0.001 m/z.
 pub(crate) fn found_at_each_bond(
     peptide: &Composition,
     precursor_charge: u8,
     positions: &[u32],
     tolerance: FragmentTolerance,
 ) -> Vec<u32> {
+    let mut counts = vec![0; peptide.sequence.len().saturating_sub(1)];
+    for_each_ion(peptide, precursor_charge, |bond, _, _, mz| {
+        counts[bond] += u32::from(has_peak(positions, mz, tolerance));
+    });
+    counts
+}
+
+/// Gives each ion's bond, whether it is a b ion, its charge and its m/z. From a precursor's charge
+/// of 3, doubly charged ions count too.
+pub(crate) fn for_each_ion(
+    peptide: &Composition,
+    precursor_charge: u8,
+    mut visit: impl FnMut(usize, bool, f64, f64),
+) {
     let charges: &[f64] = if precursor_charge >= 3 { &[1.0, 2.0] } else { &[1.0] };
-    let found = |mass: f64| {
-        let is_found = |charge: &&f64| has_peak(positions, mass / *charge + PROTON, tolerance);
-        charges.iter().filter(is_found).count() as u32
+    let mut visit_all = |bond, is_b, mass: f64| {
+        charges.iter().for_each(|&charge| visit(bond, is_b, charge, mass / charge + PROTON));
     };
     let residues = peptide.residue_masses();
-    let mut counts = vec![0; residues.len().saturating_sub(1)];
+    let bonds = 0..residues.len().saturating_sub(1);
     // Each series ends at the first residue of unknown mass.
     let (mut b, mut y) = (0.0, WATER);
-    for (count, residue) in counts.iter_mut().zip(residues.iter().map_while(|mass| *mass)) {
+    for (bond, residue) in bonds.clone().zip(residues.iter().map_while(|mass| *mass)) {
         b += residue;
-        *count += found(b);
+        visit_all(bond, true, b);
     }
-    let backwards = residues.iter().rev().map_while(|mass| *mass);
-    for (count, residue) in counts.iter_mut().rev().zip(backwards) {
+    for (bond, residue) in bonds.rev().zip(residues.iter().rev().map_while(|mass| *mass)) {
         y += residue;
-        *count += found(y);
+        visit_all(bond, false, y);
     }
-    counts
 }
 
 pub(crate) fn position_of(mz: f64) -> u32 {

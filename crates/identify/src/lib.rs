@@ -4,7 +4,8 @@
 //! through a gateway, so all three give the same verdicts and q-values.
 //!
 //! 1. [`with_decoys`] adds a decoy for each spectrum of a batch, so both have the same coverage.
-//! 2. [`assess_batch`] weighs the hits by their b and y ions, and lets target and decoy compete.
+//! 2. [`assess_batch`] weighs the hits by their b and y ions, lets target and decoy compete, and
+//!    holds a winning target against its close variants.
 //! 3. [`q_values`] counts the decoys that won over a whole run.
 //! 4. [`Proteins`] finds the peptides in a FASTA file, and groups the proteins.
 
@@ -17,15 +18,16 @@ mod prepared;
 mod proteins;
 mod q_value;
 mod residue_order;
+mod variant;
 mod warnings;
 
 pub use competition::{assess, assess_batch, assess_prepared, search_options};
-pub use decoy::{decoy_of, with_decoys};
+pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};
-pub use q_value::{fewest_targets, q_values};
+pub use q_value::{error_of_confident, q_values};
 pub use warnings::warnings;
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.

@@ -30,15 +30,19 @@ pub(crate) fn is_explained(
     isotope_errors: &[i8],
 ) -> bool {
     let charge = f64::from(found.charge);
-    let most_error = if is_coarse(fragment) {
-        MOST_ERROR_IN_TRAP_DA / charge
-    } else {
-        let of_fragments = f64::from(fragment.reach(position_of(precursor_mz))) / 1000.0;
-        of_fragments.max(precursor_mz * MOST_ERROR_PPM / 1e6)
-    };
+    let most_error = most_error(precursor_mz, charge, fragment);
     isotope_errors.iter().any(|&isotope| {
         let monoisotopic = precursor_mz - f64::from(isotope) * ISOTOPE_STEP / charge;
         let is_near = |mz: f64| (monoisotopic - mz).abs() <= most_error;
         is_near(found.calculated_mz) || is_near(hit.precursor_mz)
     })
+}
+
+/// By how much m/z the measurement of a precursor may err.
+pub(crate) fn most_error(precursor_mz: f64, charge: f64, fragment: FragmentTolerance) -> f64 {
+    if is_coarse(fragment) {
+        return MOST_ERROR_IN_TRAP_DA / charge;
+    }
+    let of_fragments = f64::from(fragment.reach(position_of(precursor_mz))) / 1000.0;
+    of_fragments.max(precursor_mz * MOST_ERROR_PPM / 1e6)
 }

@@ -8,9 +8,11 @@ use formats::WRONG_TARGETS_PER_DECOY;
 use crate::competition::is_confident;
 use crate::peptide_key;
 
-/// With fewer matches than this, no q-value is within `fdr`, even if no decoy wins.
-pub fn fewest_targets(fdr: f64) -> usize {
-    (1.0 / fdr).ceil() as usize
+/// The estimated share of wrong matches among a run's confident ones: the highest q-value that any
+/// of them has, and so the lowest rate at which all are identified. `None` if none is confident.
+pub fn error_of_confident(winners: &[Winner]) -> Option<f64> {
+    let q_values = estimate(&Vec::from_iter(winners)).into_iter().zip(winners);
+    q_values.filter(|each| is_confident(each.1)).map(|each| each.0).reduce(f64::max)
 }
 
 /// One for each winner of a whole run, in their order.

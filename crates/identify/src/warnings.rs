@@ -4,7 +4,7 @@ use api::{Assessment, Verdict};
 use formats::Acquisition;
 use spectra::{PrecursorTolerance, SearchOptions};
 
-use crate::{fewest_targets, precursor};
+use crate::{error_of_confident, precursor};
 
 /// Data-dependent methods isolate at most this much of the m/z range.
 const WIDEST_DDA_WINDOW: f64 = 4.5;
@@ -70,11 +70,13 @@ pub fn warnings(
                 .to_owned(),
         );
     }
-    let (targets, fewest) = (confident + judged(Verdict::Weak), fewest_targets(fdr));
-    if confident > 0 && confident < fewest {
+    let winners = Vec::from_iter(run.iter().filter_map(|each| each.1.winner.clone()));
+    if let Some(error) = error_of_confident(&winners).filter(|&error| error > fdr) {
         warnings.push(format!(
-            "Of {targets} matches {confident} are confident, and --fdr {fdr} takes about {fewest}. \
-             For so few spectra, go by the column `confident` and not by the q-value."
+            "Of the {confident} confident matches, the decoys estimate that {:.1}% are wrong, which \
+             is more than --fdr {fdr}. In a run with few true matches the real share can be twice \
+             as high. Treat a match that is not identified as a candidate, and confirm it.",
+            error * 100.0
         ));
     }
     if fdr < LEAST_ERROR {

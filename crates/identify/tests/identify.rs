@@ -43,7 +43,7 @@ fn a_decoy_keeps_complementary_ions_complementary() {
     // b2, y8, and a remnant of the precursor.
     let decoy = decoy_of(&query(&[213.1598, 951.4782, 582.9])).unwrap();
     assert_eq!(decoy.mz[0], 213.1598);
-    assert!((decoy.precursor_mz - 589.3268).abs() < 1e-4);
+    assert!((decoy.precursor_mz - 609.3424).abs() < 1e-4);
     assert!((decoy.mz.iter().sum::<f64>() - 2.0 * decoy.precursor_mz).abs() < 1e-3);
     assert_eq!(decoy_of(&QuerySpectrum { charge: None, ..query(&IONS) }), None);
 }
@@ -212,4 +212,18 @@ fn a_run_that_does_not_fit_its_settings_is_told_which_flag_to_use() {
 fn a_fasta_file_with_zero_bytes_is_refused() {
     let sequences = BTreeMap::from([("CCCK".to_owned(), true)]);
     assert!(Proteins::infer(&b">one\nAAAK\0\0\0\0\0\0CCCK\n"[..], &sequences).is_err());
+}
+
+#[test]
+fn a_run_with_few_matches_is_told_their_estimated_error() {
+    let found = compete(&query(&IONS), &[hit("LVNELTEFAK", 0.9)], &[]);
+    let options = search_options(&mut SearchRequest::default()).unwrap();
+    let advice = warnings(&[(&Acquisition::default(), &found); 25], &options, 0.01).concat();
+    assert!(advice.contains("estimate that 4.0% are wrong") && advice.contains("candidate"));
+}
+
+#[test]
+fn a_decoy_that_wins_counts_with_a_larger_margin() {
+    let found = compete(&query(&IONS), &[], &[hit("LVNELTEFAK", 0.6)]);
+    assert_eq!((found.decoy.unwrap().margin, found.winner.unwrap().margin), (0.55, 0.66));
 }

@@ -124,7 +124,8 @@ class Client:
 
         The options are those of `search`, but the isotope errors are 0, 1 and 2 by default. Give a
         whole run at once, since the q-values are counted over it. Among a few spectra none can be
-        `identified`, so go by `confident`.
+        `identified`. A match that is only `confident` is a candidate, and `confident_q_value`
+        estimates how many of those are wrong.
         """
         if not 0 < fdr < 1:
             raise ValueError("fdr must lie between 0 and 1; 0.01 is 1%")

@@ -16,7 +16,7 @@ _NO_Q_VALUES = {"q_value": 1.0, "identified": False, "peptide_q_value": 1.0, "pe
 
 @dataclass(frozen=True)
 class Match:
-    """A spectrum's hit with the most evidence. Believe it only if it is `confident`."""
+    """A spectrum's hit with the most evidence. Report it only if it is `identified`."""
 
     id: str
     peptide: str
@@ -25,9 +25,9 @@ class Match:
     q_value: float
     #: It is confident, and its q-value is within the false discovery rate. That takes about 100 matches.
     identified: bool
-    #: It beat its decoy and its rivals clearly. This holds for any number of spectra.
+    #: It beat its decoy and its rivals clearly. That makes it a candidate, and gives it no error rate.
     confident: bool
-    verdict: Literal["confident", "weak", "decoy_won", "mass_mismatch", "unknown_charge"]
+    verdict: Literal["confident", "weak", "decoy_won", "mass_mismatch", "variant", "unknown_charge"]
     #: The residues, with `(?..)` around those whose order the ions do not prove, if there are any.
     unproven_order: str | None
     peptide_q_value: float
@@ -68,6 +68,14 @@ class Identifications:
     def coverage(self) -> Coverage:
         return self.answer.coverage
 
+    @property
+    def confident_q_value(self) -> float | None:
+        """The share of the confident matches that the decoys estimate to be wrong, if there are any.
+
+        In a run with few true matches the real share can be twice as high.
+        """
+        return max((each.q_value for each in self if each.confident), default=None)
+
     def __iter__(self) -> Iterator[Match]:
         return iter(self.matches)
 
@@ -80,6 +88,8 @@ class Identifications:
     def __repr__(self) -> str:
         confident, identified = sum(each.confident for each in self), sum(each.identified for each in self)
         counts = f"{len(self.answer)} spectra, {confident} confident, {identified} identified"
+        if confident > identified:
+            counts += f", an estimated {self.confident_q_value:.1%} of the confident ones wrong"
         return f"<Identifications of {counts}, {self.coverage}>"
 
     def to_pandas(self) -> pandas.DataFrame:

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use api::{LabCount, LookupAnswer, LookupRequest};
 use client::{Gateways, printable};
 
-use super::search::INCOMPLETE;
+use super::search::{INCOMPLETE, fail_for_want_of_labs};
 use crate::connection::Connection;
 
 #[derive(clap::Args)]
@@ -40,7 +40,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments;
     let gateways = Gateways::new(connection.to_gateways(researcher.as_deref())?)?;
     let answer = gateways.lookup(&LookupRequest { peptide, deadline_ms }).await?;
-    let falls_short = require_complete && !answer.coverage.has_all_wanted();
+    let has_no_lab = answer.coverage.covered.is_empty();
+    let falls_short = has_no_lab || require_complete && !answer.coverage.has_all_wanted();
     // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
     let is_misspelt = answer.labs.is_empty() && !answer.warnings.is_empty() && !falls_short;
     if json {
@@ -52,6 +53,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ensure!(!is_misspelt, "the peptide may be misspelt. {warnings}");
     if !warnings.is_empty() {
         eprintln!("warning: {warnings}");
+    }
+    if has_no_lab {
+        return Ok(fail_for_want_of_labs());
     }
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }

@@ -21,8 +21,17 @@ use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
 use crate::tolerances::Tolerances;
 
-/// The exit status when --require-complete was not met. The results are written all the same.
+/// The exit status when --require-complete was not met, or no lab was covered. The results are
+/// written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
+
+/// An empty result would otherwise pass for "nothing was found".
+pub(super) fn fail_for_want_of_labs() -> ExitCode {
+    eprintln!(
+        "error: no lab answered, so nothing was searched. The coverage says why each lab is missing."
+    );
+    ExitCode::from(INCOMPLETE)
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -149,6 +158,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         },
     }
     sum_up(&arguments, &summary, started.elapsed());
+    if !summary.has_any_lab {
+        return Ok(fail_for_want_of_labs());
+    }
     let falls_short = arguments.require_complete && !summary.coverage.has_all_wanted();
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }

@@ -262,3 +262,37 @@ async fn real_runs_are_identified_from_other_labs_spectra() {
         .partition(|is_right| *is_right);
     assert!(right.len() >= 200 && wrong.len() <= 2, "{} right, {} wrong", right.len(), wrong.len());
 }
+
+#[tokio::test]
+async fn a_command_that_no_lab_answered_fails() {
+    let federation =
+        Federation::with(MeshOptions { labs: 1, guarded: true, ..Default::default() }).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    let held = spectrum(500.0, &[200.0, 300.0]);
+    write_run(work, &held, 1);
+    federation.deposit(0, library("FIRSTK", held.clone()).to_mgf()).await;
+    federation.search_through(&request(held.clone()), &[1]).await;
+    let run = async |line: &str| {
+        let output = spectramesh(mesh, work, &format!("{line} --deadline-ms 30000")).await;
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    };
+    let lines =
+        ["search run.mgf", "identify run.mgf -o out", "lookup FIRSTK", "follow run.mgf --once"];
+    for line in lines {
+        assert_eq!(run(line).await.0, 0, "{line}");
+    }
+
+    let block = spectramesh(mesh, work, "policy block researcher-0000 --lab lab-0000").await;
+    assert!(block.status.success());
+    eventually("the block", async || {
+        let coverage = federation.search(&request(held.clone())).await?.coverage;
+        coverage.denies_access("lab-0000").then_some(()).ok_or(format!("{coverage:?}"))
+    })
+    .await;
+    for line in lines {
+        let (code, said) = run(line).await;
+        assert!(code == 3 && !said.contains("ion trap"), "{line}: {said}");
+    }
+    assert!(!work.join("out/unfinished.jsonl").exists());
+}

@@ -180,7 +180,7 @@ async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
     };
     let table = eventually("both are found", search, |all| all.matches("\nPSM").count() == 2).await;
     operator.run(
-        "identify --mesh mesh run from.mzML.mgf -o out --require-complete --deadline-ms 30000",
+        "identify --mesh mesh run from.mzML.mgf -o out --fdr 0.5 --require-complete --deadline-ms 30000",
     );
     for table in [table, fs::read_to_string(operator.path("out/results.mztab")).unwrap()] {
         for reference in ["\tms_run[1]:scan=7\t", "\tms_run[2]:index=0\t"] {

@@ -68,10 +68,11 @@ fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     }
     writeln!(
         out,
-        "</div><p>A match is confident if it beats its decoy and has a margin of {}. It is \
-         identified if its q-value is at most {} too. Decoys do not model near-isomers, such as two \
-         residues in the other order, or labels that are wrong throughout a library. I and L count \
-         as the same. Protein groups have no error rate of their own.",
+        "</div><p>Report only the identified matches. A match is confident if it beats its decoy and \
+         its close variants, and has a margin of {}. That makes it a candidate, and gives it no \
+         error rate. It is identified if its q-value is at most {} too. Decoys do not model \
+         near-isomers that no ion tells apart, or labels that are wrong throughout a library. I and \
+         L count as the same. Protein groups have no error rate of their own.",
         identify::CONFIDENT_MARGIN,
         run.settings.fdr
     )
@@ -106,21 +107,23 @@ fn plots(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     writeln!(
         out,
-        "<h2>Confident peptides</h2><p>The best {PEPTIDES_SHOWN} at most; peptides.tsv has all. The \
-         ions do not prove the order of the residues within <code>(?…)</code>."
+        "<h2>Confident peptides</h2><p>The best {PEPTIDES_SHOWN} at most; peptides.tsv has all. One \
+         that is not identified is only a candidate. The ions do not prove the order of the \
+         residues within <code>(?…)</code>."
     )?;
     let peptides = run.peptides().into_iter().filter(|peptide| peptide.best().is_confident());
     let rows = peptides.take(PEPTIDES_SHOWN).map(|peptide| {
         let Psm { spectrum, target, .. } = peptide.best();
         [
             target.peptide.clone(),
+            if spectrum.q_values.peptide_identified { "identified" } else { "candidate" }.into(),
             format!("{:.4}", spectrum.q_values.peptide_q_value),
             peptide.0.iter().filter(|psm| psm.is_confident()).count().to_string(),
             spectrum.assessment.unproven_order.clone().unwrap_or_default(),
             peptide.labs().replace(';', ", "),
         ]
     });
-    table(out, ["Peptide", "q-value", "Spectra", "Unproven order", "Labs"], rows)
+    table(out, ["Peptide", "Standing", "q-value", "Spectra", "Unproven order", "Labs"], rows)
 }
 
 fn table<const N: usize>(

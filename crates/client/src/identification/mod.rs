@@ -73,6 +73,10 @@ struct Psm<'a> {
 }
 
 impl Psm<'_> {
+    fn is_identified(&self) -> bool {
+        self.spectrum.q_values.identified
+    }
+
     fn is_confident(&self) -> bool {
         self.spectrum.assessment.verdict == Verdict::Confident
     }
@@ -96,6 +100,8 @@ impl<'a> Peptide<'a> {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Counts {
     pub confident_spectra: usize,
+    /// The share of them that the decoys estimate to be wrong. `None` if there are none.
+    pub confident_q_value: Option<f64>,
     pub identified_spectra: usize,
     pub identified_peptides: usize,
     /// `None` without a FASTA file.
@@ -162,7 +168,11 @@ impl Identification {
         }
         let run =
             Vec::from_iter(spectra.iter().map(|each| (&each.scan.acquisition, &each.assessment)));
-        let warnings = identify::warnings(&run, &settings.options, settings.fdr);
+        // With no lab behind them, the results say nothing about the run.
+        let warnings = match summary.has_any_lab {
+            true => identify::warnings(&run, &settings.options, settings.fdr),
+            false => Vec::new(),
+        };
         Ok(Identification { settings, spectra, proteins: Proteins::default(), summary, warnings })
     }
 
@@ -171,13 +181,19 @@ impl Identification {
         let has_identified = self.counts().identified_spectra > 0;
         let mut sequences = BTreeMap::new();
         for psm in self.psms() {
-            let is_accepted =
-                if has_identified { psm.spectrum.q_values.identified } else { psm.is_confident() };
+            let is_accepted = if has_identified { psm.is_identified() } else { psm.is_confident() };
             if let Some(sequence) = sequence_of(&psm.target.peptide) {
                 *sequences.entry(sequence).or_default() |= is_accepted;
             }
         }
         self.proteins = Proteins::infer(fasta, &sequences)?;
+        if !has_identified && !self.proteins.groups.is_empty() {
+            self.warnings.push(
+                "No spectrum is identified, so the protein groups rest on confident matches. They \
+                 are only candidates."
+                    .to_owned(),
+            );
+        }
         let accepted = Vec::from_iter(sequences.iter().filter(|each| *each.1).map(|each| each.0));
         let absent = accepted.iter().filter(|each| !self.proteins.occurrences.contains_key(**each));
         let absent = absent.count();
@@ -195,7 +211,10 @@ impl Identification {
         let is_identified = |each: &&Peptide| each.best().spectrum.q_values.peptide_identified;
         Counts {
             confident_spectra: self.psms().filter(Psm::is_confident).count(),
-            identified_spectra: self.psms().filter(|psm| psm.spectrum.q_values.identified).count(),
+            confident_q_value: (self.psms().filter(Psm::is_confident))
+                .map(|psm| psm.spectrum.q_values.q_value)
+                .reduce(f64::max),
+            identified_spectra: self.psms().filter(Psm::is_identified).count(),
             identified_peptides: self.peptides().iter().filter(is_identified).count(),
             protein_groups: self.settings.fasta.as_ref().map(|_| self.proteins.groups.len()),
         }

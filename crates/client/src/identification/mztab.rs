@@ -1,16 +1,17 @@
-//! mzTab 1.0, in summary mode: the protein groups, and a PSM row for each confident spectrum and
-//! protein. Peptide q-values are in the PSM rows, since a peptide section is for quantification.
+//! mzTab 1.0, in summary mode: the protein groups, and a PSM row for each identified spectrum and
+//! protein, so that the file keeps the rate that it states.
+//!
+//! Peptide q-values are in the PSM rows, since a peptide section is for quantification.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
-use formats::Composition;
 use identify::{Occurrence, ProteinGroup};
 use reqwest::Url;
 
 use super::tsv::{TableColumn, best_peptide_q_value, groups, table};
 use super::{Identification, Psm};
-use crate::report::mztab::{SOFTWARE, labs_text, or_null, take_apart};
+use crate::report::mztab::{Modifications, SOFTWARE, labs_text, or_null, take_apart};
 use crate::text::printable;
 
 struct Row<'a> {
@@ -21,10 +22,15 @@ struct Row<'a> {
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     metadata(run, out)?;
-    if !run.proteins.groups.is_empty() {
+    if has_proteins(run) {
         proteins(run, out)?;
     }
     psms(run, out)
+}
+
+/// Where nothing is identified, the groups rest on matches that fail the rate.
+fn has_proteins(run: &Identification) -> bool {
+    !run.proteins.groups.is_empty() && run.psms().any(|psm| psm.is_identified())
 }
 
 fn null<Row>(_: &Row) -> String {
@@ -42,33 +48,22 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     line("mzTab-mode", "Summary")?;
     line("mzTab-type", "Identification")?;
     let coverage = run.summary.to_string();
-    line("description", &format!("Confident spectral library matches. {}", coverage.trim()))?;
+    line("description", &format!("Identified spectral library matches. {}", coverage.trim()))?;
     line("software[1]", SOFTWARE)?;
     for ((name, value), number) in run.settings.to_json().iter().zip(1..) {
         line(&format!("software[1]-setting[{number}]"), &format!("{name} = {value}"))?;
     }
-    if !run.proteins.groups.is_empty() {
+    if has_proteins(run) {
         line("protein_search_engine_score[1]", "[,, best peptide q-value, ]")?;
     }
     line("psm_search_engine_score[1]", "[MS, MS:1002354, PSM-level q-value, ]")?;
     line("psm_search_engine_score[2]", "[,, SpectraMesh margin, ]")?;
     line("psm_search_engine_score[3]", "[,, SpectraMesh cosine, ]")?;
-    line("fixed_mod[1]", "[MS, MS:1002453, No fixed modifications searched, ]")?;
-
-    // A library search has no list of modifications, so these are the ones that it found.
-    let peptides = run.psms().filter(Psm::is_confident).map(|psm| &psm.target.peptide);
-    let placed = peptides.flat_map(|each| Composition::of(each)).flat_map(|it| it.modifications);
-    let found: BTreeSet<_> = placed.filter_map(|each| Some((each.unimod?, each.name))).collect();
-    if found.is_empty() {
-        line("variable_mod[1]", "[MS, MS:1002454, No variable modifications searched, ]")?;
-    }
-    for ((accession, name), number) in found.iter().zip(1..) {
-        let name = name.replace([',', '[', ']'], " ");
-        line(
-            &format!("variable_mod[{number}]"),
-            &format!("[UNIMOD, UNIMOD:{accession}, {name}, ]"),
-        )?;
-    }
+    let fdr = run.settings.fdr;
+    line("false_discovery_rate", &format!("[MS, MS:1002350, PSM-level global FDR, {fdr}]"))?;
+    let mut found = Modifications::default();
+    run.psms().filter(Psm::is_identified).for_each(|psm| found.add(psm.hit));
+    found.write(&mut line)?;
     for (file, number) in run.settings.files.iter().zip(1..) {
         let location = Url::from_file_path(std::path::absolute(file)?);
         line(&format!("ms_run[{number}]-location"), location.as_ref().map_or("null", Url::as_str))?;
@@ -99,7 +94,7 @@ fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let leaders: BTreeSet<_> = run.proteins.groups.iter().map(|group| group.proteins[0]).collect();
     let mut rows = Vec::new();
-    for (psm, number) in run.psms().filter(Psm::is_confident).zip(1..) {
+    for (psm, number) in run.psms().filter(Psm::is_identified).zip(1..) {
         let places = run.occurrences(&psm.target.peptide).iter();
         let mut places: Vec<_> =
             places.filter(|it| leaders.contains(&it.protein)).map(Some).collect();
@@ -108,10 +103,10 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     }
     let placed =
         |row: &Row, fill: &dyn Fn(&Occurrence) -> String| row.place.map_or(null(row), fill);
-    let length = |row: &Row| take_apart(&row.psm.target.peptide).0.len();
+    let length = |row: &Row| take_apart(row.psm.hit).0.len();
     let is_unique = |row: &Row| run.occurrences(&row.psm.target.peptide).len() == 1;
     let columns: &[TableColumn<Row>] = &[
-        ("sequence", &|row| take_apart(&row.psm.target.peptide).0),
+        ("sequence", &|row| take_apart(row.psm.hit).0),
         ("PSM_ID", &|row| row.number.to_string()),
         ("accession", &|row| {
             placed(row, &|at| labs_text(&run.proteins.proteins[at.protein].accession))
@@ -123,7 +118,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("search_engine_score[1]", &|row| row.psm.spectrum.q_values.q_value.to_string()),
         ("search_engine_score[2]", &|row| row.psm.target.margin.to_string()),
         ("search_engine_score[3]", &|row| row.psm.target.score.to_string()),
-        ("modifications", &|row| take_apart(&row.psm.target.peptide).1),
+        ("modifications", &|row| take_apart(row.psm.hit).1),
         ("retention_time", &|row| {
             let seconds = row.psm.spectrum.scan.acquisition.retention_time_s;
             seconds.map_or(null(row), |seconds| format!("{seconds:.3}"))

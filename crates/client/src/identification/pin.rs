@@ -8,7 +8,7 @@ use std::path::{self, PathBuf};
 
 use api::PeptideMatch;
 use formats::{Composition, PinId, run_stem};
-use identify::neutral_mass;
+use identify::{DECOY_SHIFT, neutral_mass};
 
 use super::tsv::{TableColumn, table};
 use super::{Identification, Scan};
@@ -43,7 +43,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     for spectrum in &run.spectra {
         let assessment = &spectrum.assessment;
         // Without a decoy to compete with, it would lower the estimated error.
-        // A match of another mass has good features, and would be accepted although it is wrong.
+        // A variant, or a match of another mass, has good features, and would be accepted although it is wrong.
         if assessment.winner.is_none() {
             continue;
         }
@@ -53,8 +53,10 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         }
     }
     let length = |row: &Row| Composition::of(&row.found.peptide).map_or(0, |it| it.sequence.len());
-    // A decoy's match is a real peptide, which must not be taken for the same as a target's.
-    let mark = |row: &Row| if row.is_decoy { "[Decoy]" } else { "" };
+    // A decoy's match is a real peptide that is heavier than the spectrum's precursor. With the
+    // shift taken off it has that mass, and cannot be taken for the same as a target's.
+    let shift = |row: &Row| if row.is_decoy { DECOY_SHIFT } else { 0.0 };
+    let mark = |row: &Row| if row.is_decoy { format!("[-{DECOY_SHIFT}]") } else { String::new() };
     let names = run_names(&run.settings.files)?;
     let id = |row: &Row| PinId {
         run: names[row.scan.file].clone(),
@@ -70,7 +72,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         ("ScanNr", &|row| row.scan.number.unwrap_or(row.scan.position + 1).to_string()),
         ("ExpMass", &|row| format!("{:.5}", neutral_mass(row.scan.precursor_mz, row.found.charge))),
         ("CalcMass", &|row| {
-            format!("{:.5}", neutral_mass(row.found.calculated_mz, row.found.charge))
+            format!("{:.5}", neutral_mass(row.found.calculated_mz, row.found.charge) - shift(row))
         }),
         ("FileName", &|row| word(&names[row.scan.file])),
         ("margin", &|row| row.found.margin.to_string()),

@@ -46,6 +46,9 @@ pub const CONFIDENT_MARGIN: f64 = 0.3;
 /// A decoy of `spectramesh identify` is farther from any library peptide than a wrong near-isomer
 /// is, so each one that wins by margin stands for about two wrong targets. The value is empirical.
 pub const WRONG_TARGETS_PER_DECOY: f64 = 2.0;
+/// Such a decoy finds fewer near misses than a wrong target does, so its margin counts this many
+/// times over. A PIN has the plain margin, or a rescorer would know decoys by it. It is empirical.
+pub const DECOY_MARGIN_FACTOR: f64 = 1.2;
 
 /// By folded name, in order of preference. Only scores whose direction is certain are here.
 const SCORES: [(&[&str], Scale); 8] = [
@@ -183,7 +186,9 @@ fn winners(matches: &[Match], spectrum_at: &[usize], kind: ScoreKind) -> Vec<(f6
         best.entry(spectrum).and_modify(|best| *best = loss.min(*best)).or_insert(loss);
     }
     let winners = scored().filter(|(spectrum, loss, _)| best[spectrum] == *loss);
-    let mut ranked: Vec<_> = winners.map(|(_, loss, place)| (loss, place)).collect();
+    let counts_more = |place: usize| SCORES[kind.0].1 == Scale::Margin && matches[place].decoy;
+    let factor = |place| if counts_more(place) { DECOY_MARGIN_FACTOR } else { 1.0 };
+    let mut ranked: Vec<_> = winners.map(|(_, loss, at)| (loss * factor(at), at)).collect();
     ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
     ranked
 }

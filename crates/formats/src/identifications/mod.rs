@@ -19,7 +19,9 @@ use std::collections::HashMap;
 use std::io::{Read, Seek};
 use std::path::Path;
 
-pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
+pub use self::confidence::{
+    CONFIDENT_MARGIN, Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DECOY,
+};
 use self::foreign::{Testimony, unchecked_mass};
 use self::locate::{Location, locate};
 use self::numbered_names::NameSurvey;

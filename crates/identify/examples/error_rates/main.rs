@@ -4,10 +4,11 @@
 
 mod library;
 mod modelled;
+mod small_runs;
 
 use api::{Hit, QValues, QuerySpectrum, SearchRequest, Winner};
 use clap::{Parser, ValueEnum};
-use generator::{QueryMix, World};
+use generator::{QueryMix, QuerySource, World};
 use rayon::prelude::*;
 use spectra::{Query, Spectrum};
 use spectramesh_identify::{assess, decoy_of, peptide_key, q_values, search_options};
@@ -30,6 +31,9 @@ struct Arguments {
     /// For a modelled library: how many spectra of one peptide are scored.
     #[arg(long, default_value_t = 200)]
     most_replicates: u64,
+    /// Measure runs with few true matches instead, drawn from these queries.
+    #[arg(long)]
+    small_runs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -51,7 +55,8 @@ struct Outcome {
 }
 
 fn main() {
-    let Arguments { seed, library: kind, spectra, queries, most_replicates } = Arguments::parse();
+    let Arguments { seed, library: kind, spectra, queries, most_replicates, small_runs } =
+        Arguments::parse();
     let options = &search_options(&mut SearchRequest::default()).expect("the defaults are valid");
     let search: Box<Search> = if kind == Kind::Modelled {
         let mesh = ModelledMesh::new(seed, spectra, most_replicates);
@@ -64,8 +69,7 @@ fn main() {
         Box::new(move |query| library.search(query, options))
     };
 
-    let source = World::new(seed).queries(QueryMix::default());
-    let compete = |number| {
+    let compete = |source: &QuerySource, number| {
         let query = QuerySpectrum::new("", source.spectrum(number));
         let decoy = decoy_of(&query)?;
         let (hits, decoy_hits) = (search(&prepare(&query)), search(&prepare(&decoy)));
@@ -75,8 +79,17 @@ fn main() {
         let is_entrapped = found.target.is_some_and(|best| hits[best.rank - 1].lab == FOREIGN_LAB);
         Some((winner, Outcome { is_false, is_entrapped }))
     };
+    let compete_all = |mix: QueryMix, queries: u64| -> Vec<_> {
+        let source = World::new(seed).queries(mix);
+        (0..queries).into_par_iter().map(|number| compete(&source, number)).collect()
+    };
+    if small_runs {
+        let mix = |unheld_share| QueryMix { unheld_share, ..QueryMix::default() };
+        let (held, others) = (compete_all(mix(0.0), queries / 20), compete_all(mix(1.0), queries));
+        return small_runs::report(&held, &others, seed);
+    }
     let (winners, outcomes): (Vec<Winner>, Vec<Outcome>) =
-        (0..queries).into_par_iter().filter_map(compete).unzip();
+        compete_all(QueryMix::default(), queries).into_iter().flatten().unzip();
 
     println!("library,spectra,seed,queries,rule,nominal,accepted,false,entrapped");
     let library = format!("{kind:?}").to_lowercase();

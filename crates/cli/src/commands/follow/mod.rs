@@ -14,6 +14,7 @@ use api::{
     Verdict,
 };
 use client::{Batch, Gateways, printable};
+use identify::DECOY_SHIFT;
 use serde::Serialize;
 use serde_json::json;
 use spectra::SearchOptions;
@@ -75,7 +76,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     let batches: Vec<_> = (read_batches(file)?.into_iter())
-        .map(|spectra| (digest(&(&credentials.urls, &options, &spectra)), spectra))
+        .map(|spectra| (digest(&(&credentials.urls, &options, DECOY_SHIFT, &spectra)), spectra))
         .collect();
     let state_path =
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
@@ -84,6 +85,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
+
+    warn("A match that is printed has no error rate. It is a candidate, so confirm it.");
 
     // A signal ends it only while it waits, and never between printing a match and saving that.
     let (mut interrupt, mut terminate) =
@@ -140,6 +143,9 @@ impl Follower {
         let mut last_notice = String::new();
         loop {
             let (notice, is_complete) = match self.round(batches).await {
+                Ok(lacked) if lacked.covered.is_empty() && lacked.missing.is_empty() => {
+                    ("The mesh has no lab, so nothing was searched.".to_owned(), false)
+                }
                 Ok(lacked) => (describe_coverage(&lacked), lacked.has_all_wanted()),
                 Err(error) => match error.downcast_ref() {
                     Some(client::Error::GaveUp { last, .. }) if pause.is_some() => {
@@ -160,7 +166,7 @@ impl Follower {
         }
     }
 
-    /// Returns what some batch lacked.
+    /// Returns what some batch lacked, and the labs that some batch covered.
     async fn round(
         &mut self,
         batches: &[(String, Vec<QuerySpectrum>)],
@@ -177,6 +183,7 @@ impl Follower {
             };
             let mut answer = self.search_new_deposits(key, &mut request).await?;
             lacked.missing.extend(answer.coverage.missing.clone());
+            lacked.covered.extend(answer.coverage.covered.clone());
             lacked.stale_members |= answer.coverage.stale_members;
             let progress = self.state.batches.entry(key.clone()).or_default();
             // A gateway may forget the name of a lab that has left, and another lab may take it.

@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::reading::{RunReader, open_fasta};
-use super::search::{INCOMPLETE, progress_bar};
+use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
@@ -212,6 +212,10 @@ fn identify_into_folder(
         earlier.warn_of_differences(&request, &run.summary.coverage, &credentials);
     }
     sum_up(arguments, &run, fdr);
+    if !run.summary.has_any_lab {
+        checkpoint.remove().with_context(cannot_write)?;
+        return Ok(fail_for_want_of_labs());
+    }
     if arguments.require_complete && !run.summary.has_all_wanted() {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \

@@ -3,12 +3,14 @@
 //! The metadata holds the coverage of the whole run, and a comment before each batch's rows holds
 //! that batch's. The format has no row for a spectrum without hits.
 
+mod modifications;
+
 use std::io::{self, Write};
 
 use api::Hit;
-use formats::{Composition, PlacedModification};
 use reqwest::Url;
 
+pub use self::modifications::{Modifications, take_apart};
 use super::{Layout, Run, missing_labs, printable};
 use crate::AnsweredBatch;
 use crate::text::inert;
@@ -27,6 +29,7 @@ const COLUMNS: [&str; 30] = [
 #[derive(Default)]
 pub struct MzTab {
     rows: usize,
+    modifications: Modifications,
 }
 
 impl Layout for MzTab {
@@ -43,8 +46,7 @@ impl Layout for MzTab {
             line(&format!("software[1]-setting[{number}]"), &format!("{option} = {value}"))?;
         }
         line("psm_search_engine_score[1]", "[,, SpectraMesh cosine, ]")?;
-        line("fixed_mod[1]", "[MS, MS:1002453, No fixed modifications searched, ]")?;
-        line("variable_mod[1]", "[MS, MS:1002454, No variable modifications searched, ]")?;
+        self.modifications.write(&mut line)?;
         for (file, number) in run.files.iter().zip(1..) {
             let location = Url::from_file_path(std::path::absolute(file)?);
             line(
@@ -82,7 +84,8 @@ impl Layout for MzTab {
             for (hit, rank) in result.hits.iter().zip(1..) {
                 self.rows += 1;
                 let Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } = hit;
-                let (sequence, modifications) = take_apart(&hit.peptide);
+                let (sequence, modifications) = take_apart(hit);
+                self.modifications.add(hit);
                 let (peptide, lab) = (labs_text(&hit.peptide), or_null(&hit.lab));
                 let usi = labs_text(hit.usi.as_deref().unwrap_or_default());
                 let contact = labs_text(answer.contacts.get(&hit.lab).map_or("", String::as_str));
@@ -107,34 +110,4 @@ pub fn or_null(text: &str) -> String {
 /// For text that a lab chose: mzTab is opened in spreadsheets too.
 pub fn labs_text(text: &str) -> String {
     or_null(&inert(text))
-}
-
-/// The `sequence` and `modifications` cells.
-pub fn take_apart(peptide: &str) -> (String, String) {
-    let Ok(Composition { sequence, modifications }) = Composition::of(peptide) else {
-        return (labs_text(peptide), or_null(""));
-    };
-    let describe = |modification: &PlacedModification| {
-        let position = modification.position.map_or("null".to_owned(), |at| at.to_string());
-        match (modification.unimod, modification.mass) {
-            (Some(accession), _) => format!("{position}-UNIMOD:{accession}"),
-            (None, Some(mass)) => format!("{position}-CHEMMOD:{mass:+}"),
-            // PSI-MOD's root term, "protein modification". The ProForma column has the name.
-            (None, None) => format!("{position}-MOD:00000"),
-        }
-    };
-    (sequence, or_null(&Vec::from_iter(modifications.iter().map(describe)).join(",")))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_modification_is_lost() {
-        let (sequence, modifications) = take_apart("[Acetyl]-PEM[Oxidation]K[+1234.5678]R[Novel]");
-        assert_eq!(sequence, "PEMKR");
-        assert_eq!(modifications, "0-UNIMOD:1,3-UNIMOD:35,4-CHEMMOD:+1234.5678,5-MOD:00000");
-        assert_eq!(take_apart("PEPK").1, "null");
-    }
 }

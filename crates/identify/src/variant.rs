@@ -1,0 +1,217 @@
+//! Whether a close variant of a match fits the spectrum better than the match does.
+//!
+//! A variant has the precursor's mass and most of the match's ions, so it passes for the match, and
+//! no decoy models that. No lab has to hold it: it is made here, and only the ions that tell the
+//! two apart are counted.
+
+use std::sync::LazyLock;
+
+use api::PeptideMatch;
+use formats::Composition;
+use spectra::FragmentTolerance;
+
+use crate::evidence::ISOTOPE_STEP;
+use crate::{ions, precursor};
+
+const METHYLENE: f64 = 14.015_65;
+const PHOSPHO: u32 = 21;
+/// Masses that are as close as this have the same formula.
+const SAME_MASS: f64 = 0.001;
+/// The work grows with the cube of the length, and labs choose the labels.
+const MAX_RESIDUES: usize = 50;
+
+/// By how many ions a variant must lead. One is enough if it spares the assumption that the
+/// instrument chose a heavy isotope peak. Noise easily favours one of the many pairs of
+/// substitutions. The values are empirical.
+const LEAD_IN_PLACE_OF_ISOTOPE: i32 = 1;
+const USUAL_LEAD: i32 = 2;
+const LEAD_OF_TWO_SUBSTITUTIONS: i32 = 3;
+
+static RESIDUE_MASSES: LazyLock<Vec<f64>> = LazyLock::new(|| {
+    let all = "GASPVTCLNDQKEMHFRYWC[Carbamidomethyl]C[Carboxymethyl]M[Oxidation]R[Deamidated]";
+    let all = Composition::of(all).expect("it is ProForma");
+    all.residue_masses().into_iter().flatten().collect()
+});
+
+/// The match, with `mass` added to one residue and perhaps taken from another.
+struct Variant {
+    mass: f64,
+    taker: usize,
+    giver: Option<usize>,
+    /// The isotope peak that the precursor would then be.
+    isotope: i8,
+    lead: i32,
+}
+
+/// One of the match's b or y ions.
+struct Ion {
+    /// The place of the residue before the broken bond.
+    bond: usize,
+    is_b: bool,
+    charge: f64,
+    mz: f64,
+}
+
+struct Comparison<'a> {
+    /// Sorted, in units of 0.001 m/z.
+    peaks: &'a [u32],
+    tolerance: FragmentTolerance,
+    ions: Vec<Ion>,
+    /// What calculated m/z values are multiplied by. A 13C is only 0.019 Da from a deamidation.
+    calibration: f64,
+    isotope: i8,
+}
+
+/// `peaks` are the positions of the spectrum's trusted peaks.
+pub(crate) fn fits_better(
+    (precursor_mz, peaks): (f64, &[u32]),
+    found: &PeptideMatch,
+    tolerance: FragmentTolerance,
+) -> bool {
+    let peptide = ions::composition_of(&found.peptide);
+    let Some(peptide) = peptide.filter(|it| it.sequence.len() <= MAX_RESIDUES) else {
+        return false;
+    };
+    let comparison = Comparison::new(peaks, &peptide, found, tolerance);
+    let residues = without_termini(&peptide);
+    let charge = f64::from(found.charge);
+    let excess = (precursor_mz - found.calculated_mz) * charge;
+    let most_error = precursor::most_error(precursor_mz, charge, tolerance) * charge;
+    (substitutions(&residues, excess, most_error).into_iter())
+        .chain(rearrangements(&peptide, &residues, found.isotope_error))
+        .any(|variant| comparison.lead_of(&variant) >= variant.lead)
+}
+
+/// The masses of the residues with their own modifications. A terminus's stays where it is.
+fn without_termini(peptide: &Composition) -> Vec<(usize, f64)> {
+    let (mut peptide, places) = (peptide.clone(), 1..=peptide.sequence.len());
+    peptide.modifications.retain(|it| it.position.is_some_and(|at| places.contains(&at)));
+    let masses = peptide.residue_masses().into_iter().enumerate();
+    masses.filter_map(|(place, mass)| Some((place, mass?))).collect()
+}
+
+/// Each change of one residue that some isotope peak would hide, such as N to D, V to T or Q to K.
+/// `excess` is by how much the precursor is heavier than the match.
+fn substitutions(residues: &[(usize, f64)], excess: f64, most_error: f64) -> Vec<Variant> {
+    let mut variants = Vec::new();
+    for &(taker, old) in residues {
+        for mass in RESIDUE_MASSES.iter().map(|new| new - old) {
+            let isotope = (excess - mass).round().clamp(0.0, 2.0);
+            if (excess - mass - isotope * ISOTOPE_STEP).abs() <= most_error {
+                let lead =
+                    if isotope < excess.round() { LEAD_IN_PLACE_OF_ISOTOPE } else { USUAL_LEAD };
+                variants.push(Variant { mass, taker, giver: None, isotope: isotope as i8, lead });
+            }
+        }
+    }
+    variants
+}
+
+/// Isomers: neighbours in the other order, a modification on another residue, and two
+/// substitutions that move a methylene, as from E..S to D..T.
+fn rearrangements(peptide: &Composition, residues: &[(usize, f64)], isotope: i8) -> Vec<Variant> {
+    let moved =
+        |mass, giver, taker, lead| Variant { mass, taker, giver: Some(giver), isotope, lead };
+    let mut variants = Vec::new();
+    for (&(first, light), &(second, heavy)) in residues.iter().zip(residues.iter().skip(1)) {
+        variants.push(moved(heavy - light, second, first, USUAL_LEAD));
+    }
+
+    let letters = peptide.sequence.as_bytes();
+    let is_free = |place| peptide.modifications.iter().all(|it| it.position != Some(place + 1));
+    for modification in &peptide.modifications {
+        let giver = modification.position.and_then(|at| at.checked_sub(1));
+        let giver = giver.filter(|&giver| giver < letters.len());
+        let Some((giver, mass)) = giver.zip(modification.mass) else { continue };
+        let is_phosphate = modification.unimod == Some(PHOSPHO);
+        let suits = |at: usize| {
+            letters[at] == letters[giver] || is_phosphate && b"STY".contains(&letters[at])
+        };
+        let takers = (0..letters.len()).filter(|&at| suits(at) && is_free(at));
+        variants.extend(takers.map(|taker| moved(mass, giver, taker, USUAL_LEAD)));
+    }
+
+    let that_can_take = |change: f64| {
+        let is_residue = |mass: f64| RESIDUE_MASSES.iter().any(|it| (it - mass).abs() < SAME_MASS);
+        Vec::from_iter(residues.iter().filter(|it| is_residue(it.1 + change)).map(|it| it.0))
+    };
+    let takers = that_can_take(METHYLENE);
+    for giver in that_can_take(-METHYLENE) {
+        let lead = LEAD_OF_TWO_SUBSTITUTIONS;
+        variants.extend(takers.iter().map(|&taker| moved(METHYLENE, giver, taker, lead)));
+    }
+    variants
+}
+
+impl<'a> Comparison<'a> {
+    fn new(
+        peaks: &'a [u32],
+        peptide: &Composition,
+        found: &PeptideMatch,
+        tolerance: FragmentTolerance,
+    ) -> Self {
+        let mut ions = Vec::new();
+        ions::for_each_ion(peptide, found.charge, |bond, is_b, charge, mz| {
+            ions.push(Ion { bond, is_b, charge, mz });
+        });
+        ions.sort_by(|a, b| a.mz.total_cmp(&b.mz));
+        let isotope = found.isotope_error;
+        let mut comparison = Self { peaks, tolerance, ions, calibration: 1.0, isotope };
+        let ratio = |ion: &Ion| Some(comparison.peak_at(ion.mz)? / ion.mz);
+        let mut ratios = Vec::from_iter(comparison.ions.iter().filter_map(ratio));
+        ratios.sort_by(f64::total_cmp);
+        comparison.calibration = ratios.get(ratios.len() / 2).copied().unwrap_or(1.0);
+        comparison
+    }
+
+    /// The ions that only the variant explains, less those that the match does.
+    fn lead_of(&self, variant: &Variant) -> i32 {
+        let vote = |ion: &Ion| {
+            let holds = |place: usize| i8::from((place <= ion.bond) == ion.is_b);
+            let times = holds(variant.taker) - variant.giver.map_or(0, holds);
+            let other = ion.mz + f64::from(times) * variant.mass / ion.charge;
+            if times == 0 || self.are_alike(ion.mz, other) {
+                return 0;
+            }
+            // The fragments of a heavy precursor may keep its 13C, whichever peptide it is of.
+            let step = ISOTOPE_STEP / ion.charge;
+            let to_heavy =
+                if self.isotope > 0 { self.distance(ion.mz + step) } else { f64::INFINITY };
+            let is_others_heavy = variant.isotope > self.isotope
+                && self.are_alike(ion.mz, other + step)
+                && self.peak_at(other).is_some();
+            if self.peak_at(ion.mz).is_some() && !is_others_heavy {
+                -1
+            } else if self.distance(other) < to_heavy && !self.is_ion(other) {
+                1
+            } else {
+                -i32::from(to_heavy.is_finite())
+            }
+        };
+        self.ions.iter().map(vote).sum()
+    }
+
+    fn are_alike(&self, mz: f64, other: f64) -> bool {
+        let (position, other) = (ions::position_of(mz), ions::position_of(other));
+        position.abs_diff(other) <= self.tolerance.reach(position)
+    }
+
+    fn is_ion(&self, mz: f64) -> bool {
+        self.ions.iter().any(|ion| self.are_alike(ion.mz, mz))
+    }
+
+    /// The m/z of the nearest peak within the tolerance.
+    fn peak_at(&self, mz: f64) -> Option<f64> {
+        let position = ions::position_of(mz);
+        let next = self.peaks.partition_point(|&peak| peak < position);
+        let around = self.peaks[next.saturating_sub(1)..].iter().take(2);
+        let nearest = f64::from(*around.min_by_key(|peak| peak.abs_diff(position))?) / 1000.0;
+        self.are_alike(mz, nearest).then_some(nearest)
+    }
+
+    /// How far from a calculated m/z its peak is. Infinite if it has none.
+    fn distance(&self, mz: f64) -> f64 {
+        let mz = mz * self.calibration;
+        self.peak_at(mz).map_or(f64::INFINITY, |peak| (peak - mz).abs())
+    }
+}

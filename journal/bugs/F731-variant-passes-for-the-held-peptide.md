@@ -1,0 +1,22 @@
+# F731: a variant passed for the peptide that a lab held
+
+## How it showed
+
+Real spectra were edited from N to D or from Q to E. 60 of 123 were confident as the unedited peptide, on the +1 isotope. So were 25 of 187 with other
+substitutions, such as V to T on the +2 isotope.
+
+## Cause
+
+These changes come within 20 ppm of an isotope step, and the spectrum keeps half of its ions. The margin sees only rivals that some lab holds.
+
+## Fix
+
+`identify/src/variant.rs` makes the rivals itself, and counts the ions that tell each from the match. A match that loses has the verdict `variant`.
+
+## Tests
+
+`a_variant_does_not_pass_for_the_peptide_that_is_held` in `identify/tests/variants.rs`. `variant_is_not_an_isotope` and `other_variants_are_refused` in `probes/identification.py` fail with 0.2.0.
+
+## Cost
+
+A few right matches are refused, and a few variants still pass where no ion tells. [The evaluation](../../docs/evaluation/error-rates.md) has the counts.
