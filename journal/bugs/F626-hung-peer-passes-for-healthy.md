@@ -1,6 +1,6 @@
 # F626: a node whose disk hangs on a peer's withdrawal passes for healthy, while its lab refuses deposits
 
-Found by a tester of the fix of [F522](F522-hung-disk-holds-deposits-in-silence.md), of which it is the rest. It is open, and no fix was tried, for lack of time.
+Found by a tester of the fix of [F522](F522-hung-disk-holds-deposits-in-silence.md), of which it is the rest.
 
 ## How it shows
 
@@ -12,10 +12,10 @@ Without the withdrawal, the hung node says that its disk hangs. Nothing is lost,
 By reading: the answer to a comparison waits for the ledger's write, and that wait is not watched (`Message::Compare` in `lab/src/peer_service.rs`). So no trial write begins, and the node goes on saying that it is working.
 Deposits are refused before their file is offered, which would have begun a trial.
 
-## What a fix would take
+## Fix
 
-The comparison could wait in `while_disk_works`, as an offer does.
+The comparison waits in `while_disk_works`, as an offer does. So a trial write begins after 5 s, and 30 s later the node says that its disk hangs, and falls silent to its peer.
 
 ## Tests
 
-`probes/hung_peer_passes_for_healthy_after_a_withdrawal.py` is expected to fail.
+`probes/hung_peer_passes_for_healthy_after_a_withdrawal.py` fails with release 0.2.0.

@@ -73,7 +73,9 @@ impl PeerService {
         match link.receive(IDLE).await? {
             Message::Compare(theirs, name_key) => {
                 storage.names.add_peers_key(name_key);
-                let answer = link.while_working(self.driver.request(Request::Compare(*theirs)));
+                // It may wait for the ledger's write.
+                let answer =
+                    self.while_disk_works(link, 0, self.driver.request(Request::Compare(*theirs)));
                 let Ok(Response::Compared(own)) = answer.await else {
                     unreachable!("a comparison is always answered")
                 };
