@@ -32,9 +32,18 @@ class Control(Upkeep):
         request = wire.message(method, path, self.mesh.labs[lab]["token"], body, headers)
         return wire.exchange(urls[node % len(urls)], request, 15, self.record.now)
 
+    def send_policy(self, lab, change, node=0):
+        """Any change but a block names the version that it is based on."""
+        values = [value for each in change.values() for value in (each.values() if isinstance(each, dict) else [each])]
+        if any(value != "blocked" for value in values):
+            if (version := self.curator(lab, "GET", "/v1/policy/version", node=node))["status"] != 200:
+                return version
+            change = {**change, "based_on": version["body"]}
+        return self.curator(lab, "PATCH", "/v1/policy", json.dumps(change).encode(), node)
+
     def set_policy(self, lab, *key, value, node=0):
         change = {key[0]: {key[1]: value} if key[1:] else value}
-        outcome = self.curator(lab, "PATCH", "/v1/policy", json.dumps(change).encode(), node)
+        outcome = self.send_policy(lab, change, node)
         self.record.note("choice", key=[lab, *key], value=value, began=outcome["began"], status=outcome["status"],
                          due=outcome["got"] if outcome["status"] == 200 else None)
         return outcome["status"]
@@ -126,7 +135,7 @@ class Control(Upkeep):
 
     def budget(self):
         """A researcher uses up a budget while the lab's nodes crash, and gets nothing more after another crash."""
-        token = max(self.mesh.command("admin", "add-researcher", "spender").stdout.split(), key=len)
+        token = max(self.mesh.command("admin", "add-researcher", "spender", "--replace").stdout.split(), key=len)
         spender, day = {"name": "spender", "token": token}, time.time() // 86400
         for lab in (self.rng.choice(self.labs(True)), self.rng.choice(self.labs(False))):
             aim, nodes = f"{self.seed}.{lab}.bulk11", self.mesh.named("lab", lab)

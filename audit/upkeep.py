@@ -232,7 +232,7 @@ class Upkeep(Scenes):
         for name, address in self.mesh.gateways.items():
             hits = wire.exchange(address, standard, 10, self.record.now)["body"]["results"][0]["hits"]
             self.expect("O6", f"a standard search of the new lab, at {name}", any(hit["lab"] == "newcomer" for hit in hits), True)
-        trust = json.dumps({"researchers": {researcher["name"]: "trusted"}}).encode()
+        trust = json.dumps({"researchers": {researcher["name"]: "trusted"}, "based_on": self.get(url, "/v1/policy/version", token)["body"]}).encode()
         wire.exchange(url, wire.message("PATCH", "/v1/policy", token, trust), 10, self.record.now)
         after_10_s("a new lab", ["covered"], True)
         peaks = self.get(next(iter(self.mesh.gateways.values())), "/v1/peaks?lab=newcomer&deposit=1&index=0", researcher["token"])

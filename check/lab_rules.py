@@ -50,6 +50,8 @@ def replies(h):
         allowed = {"deposit": [200, 201], "withdrawal": [200, 204], "policy": [200, 202], "listing": [200]}[kind]
         if kind == "deposit":
             allowed = [400] if data.flaw(each["name"]) == "refuse" else allowed + [409] * (h.removal_sent[lab].get(number_of.get(each["name"]), NEVER) < at)
+        if kind == "policy" and each["permission"] != "blocked":  # An earlier change that was not confirmed may arrive after the version was read.
+            allowed += [412] * any(other["began"] < each["began"] and other["status"] != 200 for other in h.policies[lab, each["researcher"]])
         allowed = [412] if each.get("why") == "wrong digest" else allowed
         what = f"{kind} {each.get('name', '')} {each.get('number', '')} ({each.get('why')}) at {each['node']} took {at - each['began']:.1f} s: {status} {str(each['body'] or each.get('error'))[:300]}"
         if status not in allowed + [None, 503] and not (status == 408 and any(each["node"] in fault["nodes"] for fault in h.faults(each["began"], at))):

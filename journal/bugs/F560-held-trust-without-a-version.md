@@ -1,6 +1,6 @@
 # F560: a held-up change of policy that names no version can undo a later block
 
-Found by the developer who fixed [F351](F351-late-trust-undoes-block.md), of which it is the rest. It is open, and no node can fix it.
+Found by the developer who fixed [F351](F351-late-trust-undoes-block.md), of which it is the rest.
 
 ## How it shows
 
@@ -11,10 +11,11 @@ A client of the API sends `trusted` without `based_on`, and the network holds th
 
 Such a request has the same bytes, and arrives at the same time, as one that the curator sends after the block in order to lift it.
 
-## Why there is no fix
+## Fix
 
-A node must treat the two alike. It could only refuse both, and the API promises to take the second. So the client has to say which it means, by `based_on`.
+A node must treat the two alike, so it refuses both: a change that loosens the policy gets 428 unless it has `based_on`. This page first said that there was no fix, because the API promised to take the second.
+That promise was given up. [The journal](../names-and-all-clears.md#loosening-a-policy) says what counts as loosening.
 
 ## Tests
 
-`probes/held_trust_without_a_version_undoes_a_block.py` is expected to fail. With `based_on` the request gets 412.
+`probes/held_trust_without_a_version_undoes_a_block.py` fails with release 0.2.0. `only_a_change_that_could_allow_somebody_more_loosens` has the rule.

@@ -216,6 +216,7 @@ fn policy_version() {}
     (status = 400, description = "The change is wrong.", body = Problem, content_type = "application/problem+json"),
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
     (status = 412, description = "A stricter change has come since `based_on`. Nothing was changed.", body = Problem, content_type = "application/problem+json"),
+    (status = 428, description = "The change loosens the policy, and lacks `based_on`. Nothing was changed.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn change_policy() {}

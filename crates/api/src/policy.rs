@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 /// `blocked`: no search at all. `standard`: standard searches, within the daily budget.
 /// `trusted`: any options, with no budget.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Permission {
     Blocked,
@@ -43,7 +43,8 @@ pub struct PolicyChange {
     pub researchers: BTreeMap<String, Option<Permission>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub daily_budget: Option<u64>,
-    /// With it, the change loosens nothing that was decided since, however late it arrives.
+    /// Required if the change loosens the policy. It then loosens nothing that was decided since,
+    /// however late it arrives.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub based_on: Option<PolicyVersion>,
 }
@@ -56,8 +57,58 @@ impl PolicyChange {
             || self.everyone.is_some_and(|given| given != Permission::Blocked)
             || entries.any(|given| *given != Some(Permission::Blocked))
     }
+
+    /// Whether it could allow anybody more than `policy` does. Any entry but a block may do so when
+    /// it is made, and any entry when it is removed, since another then decides.
+    pub fn loosens(&self, policy: &LabPolicy) -> bool {
+        let lists = [(&self.groups, &policy.groups), (&self.researchers, &policy.researchers)];
+        let loosens_entry = |asked: Option<Permission>, held: Option<&Permission>| match asked {
+            Some(asked) => asked > *held.unwrap_or(&Permission::Blocked),
+            None => held.is_some(),
+        };
+        self.daily_budget > Some(policy.daily_budget)
+            || self.everyone > Some(policy.everyone)
+            || lists.iter().any(|(asked, held)| {
+                asked.iter().any(|(name, given)| loosens_entry(*given, held.get(name)))
+            })
+    }
 }
 
 /// Stands for all the changes of a lab's policy up to some moment. Pass it on as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PolicyVersion(pub BTreeMap<String, u64>);
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn only_a_change_that_could_allow_somebody_more_loosens() {
+        let policy = json!({"lab": "hill", "everyone": "standard", "daily_budget": 10,
+            "groups": {"core": "trusted"}, "researchers": {"ada": "blocked", "bo": "standard"}});
+        let policy: LabPolicy = from_value(policy).unwrap();
+        let loosens = |change| from_value::<PolicyChange>(change).unwrap().loosens(&policy);
+        for change in [
+            json!({"everyone": "trusted"}),
+            json!({"daily_budget": 11}),
+            json!({"researchers": {"ada": "standard", "bo": "blocked"}}),
+            json!({"researchers": {"ada": null}}),
+            json!({"researchers": {"bo": "trusted"}}),
+            json!({"researchers": {"cy": "standard"}}),
+            json!({"groups": {"core": null}}),
+        ] {
+            assert!(loosens(change.clone()), "{change}");
+        }
+        for change in [
+            json!({}),
+            json!({"everyone": "standard", "daily_budget": 10}),
+            json!({"everyone": "blocked", "daily_budget": 9}),
+            json!({"groups": {"core": "standard", "rivals": "blocked"}}),
+            json!({"researchers": {"bo": "standard", "cy": null}}),
+        ] {
+            assert!(!loosens(change.clone()), "{change}");
+        }
+    }
+}

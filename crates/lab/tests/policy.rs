@@ -139,27 +139,26 @@ fn a_change_that_was_held_up_loosens_nothing_that_came_meanwhile() {
     ] {
         for (late, meanwhile) in [(&loose, &strict), (&strict, &loose)] {
             let mut node = Node::start(0, Decisions::default());
-            let send = |node: &mut Node, edit: &PolicyEdit, sent_at| {
-                let based_on = Some(node.machine.policy_version_at(sent_at));
+            let send = |node: &mut Node, edit: &PolicyEdit, known| {
+                let based_on = Some(known);
                 let change = Request::ChangePolicy(PolicyEdit { based_on, ..edit.clone() });
                 node.handle(Event::Request(RequestId(0), change)).unwrap().err()
             };
             let mut theirs = Decisions::default();
             node.wait(1);
-            let sent_at = node.now.monotonic;
-            // More changes follow than the node remembers the times of.
+            let known = node.machine.policy_version().clone();
             for each in std::iter::once(meanwhile).chain([&edit(["bo".into()], None); 100]) {
                 node.wait(1);
                 theirs = theirs.edited(each, "peer");
                 node.compare(&theirs);
             }
             let refusal = (*late == loose).then_some(Refusal::PolicyOvertaken);
-            assert_eq!(send(&mut node, late, sent_at), refusal);
+            assert_eq!(send(&mut node, late, known), refusal);
             assert!(strict.holds_in(&node.in_force.policy(Permission::Trusted)));
 
             node.wait(1);
-            let now = node.now.monotonic;
-            assert_eq!(send(&mut node, &loose, now), None, "a later change counts");
+            let known = node.machine.policy_version().clone();
+            assert_eq!(send(&mut node, &loose, known), None, "a later change counts");
         }
     }
 }

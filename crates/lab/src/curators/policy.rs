@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use api::{LabPolicy, PolicyChange, PolicyVersion, Problem};
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use axum::{Extension, Json};
 use compact_str::CompactString;
-use net::http::Arrival;
 use search::{Permission, PolicyEdit};
 
 use super::context::CuratorApi;
@@ -35,24 +34,26 @@ pub async fn version(
 ) -> Result<Json<PolicyVersion>, Problem> {
     api.authorize(&headers)?;
     api.driver.request(Request::HearPolicies).await?;
-    let version = api.driver.query(|machine| machine.policy_version_at(Instant::now()));
+    let version = api.driver.query(|machine| machine.policy_version().clone());
     Ok(Json(PolicyVersion(version.0.into_iter().map(|(author, n)| (author.into(), n)).collect())))
 }
 
 pub async fn change(
     State(api): State<Arc<CuratorApi>>,
-    Extension(Arrival(arrival)): Extension<Arrival>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<LabPolicy>), Problem> {
     api.authorize(&headers)?;
-    let mut edit = to_edit(read(body).await?)?;
-    let names_its_version = edit.based_on.is_some();
-    // The request may have waited in its socket while this node was paused.
-    edit.based_on.get_or_insert_with(|| api.driver.query(|it| it.policy_version_at(arrival)));
+    let change = read(body).await?;
+    let (names_its_version, loosens) =
+        (change.based_on.is_some(), change.loosens(&describe(&api, Vec::new())));
+    let edit = to_edit(change)?;
+    if loosens && !names_its_version {
+        return Err(needs_version());
+    }
     let outcome = match api.driver.request(Request::ChangePolicy(edit)).await {
-        // The stricter change may be the older, if this node had not heard of it. Now it has.
-        Err(Refusal::PolicyOvertaken) if !names_its_version => Err(Refusal::PolicyConflict),
+        // It loosens a decision that this node has only just heard of.
+        Err(Refusal::PolicyOvertaken) if !names_its_version => return Err(needs_version()),
         outcome => outcome,
     };
     let Response::PolicyChanged(unreached) = outcome? else {
@@ -61,6 +62,15 @@ pub async fn change(
     let status = if unreached.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
     let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
     Ok((status, Json(describe(&api, addresses.collect()))))
+}
+
+/// No node can tell a request that was held up from one that means to lift a later block.
+fn needs_version() -> Problem {
+    Problem::new(
+        StatusCode::PRECONDITION_REQUIRED,
+        "this change loosens the policy, so it needs `based_on`: read GET /v1/policy/version, and \
+         give its answer in that field. Nothing was changed",
+    )
 }
 
 fn describe(api: &CuratorApi, unreached_nodes: Vec<String>) -> LabPolicy {
@@ -98,14 +108,16 @@ fn to_edit(change: PolicyChange) -> Result<PolicyEdit, Problem> {
         })?;
         Ok((name.into(), permission.map(from_api)))
     };
+    // A change that names no version knows of no decision, and so can loosen none.
+    let known = change.based_on.unwrap_or_default().0.into_iter();
     Ok(PolicyEdit {
         everyone: change.everyone.map(from_api),
         daily_budget: change.daily_budget.map(|budget| budget.min(MAX_BUDGET)),
         groups: change.groups.into_iter().map(entry).collect::<Result<_, Problem>>()?,
         researchers: change.researchers.into_iter().map(entry).collect::<Result<_, Problem>>()?,
-        based_on: change.based_on.map(|PolicyVersion(edits)| {
-            search::PolicyVersion(edits.into_iter().map(|(author, n)| (author.into(), n)).collect())
-        }),
+        based_on: Some(search::PolicyVersion(
+            known.map(|(author, n)| (author.into(), n)).collect(),
+        )),
     })
 }
 

@@ -231,9 +231,9 @@ impl LabMachine {
         self.services.peers.lease(self.upkeep.may_vouch(&self.services).then_some(published))
     }
 
-    /// The changes of policy that were in force at this node by then.
-    pub fn policy_version_at(&self, time: Instant) -> PolicyVersion {
-        self.services.policy.version_at(time).clone()
+    /// The changes of policy that are in force at this node.
+    pub fn policy_version(&self) -> &PolicyVersion {
+        self.services.policy.in_force().version()
     }
 
     /// The record that a file has already, unless such a deposit would be refused.

@@ -3,7 +3,6 @@
 //! Invariant: a decision is in the file of some node before it is in force or is told to a peer. So
 //! this node's own edits wait for its disk, and what a peer tells it does not.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use search::{Decisions, Permission, PolicyEdit, PolicyVersion};
@@ -16,7 +15,6 @@ use super::turn::{RETRY, Turn};
 
 /// A write that takes longer is reported as a failure, though it may still end well.
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
-const REMEMBERED_VERSIONS: usize = 64;
 
 struct Write {
     decisions: Decisions,
@@ -30,8 +28,6 @@ pub struct PolicyKeeper {
     saved: Decisions,
     /// Includes `saved`, and all that peers have told.
     in_force: Decisions,
-    /// The versions that were in force before, oldest first, each with the time until which it was.
-    earlier: VecDeque<(PolicyVersion, Instant)>,
     /// Includes `in_force`, and is what the next write saves.
     wanted: Decisions,
     writing: Option<Write>,
@@ -45,18 +41,8 @@ pub struct PolicyKeeper {
 impl PolicyKeeper {
     pub fn new(saved: Decisions, author: String) -> PolicyKeeper {
         let (in_force, wanted) = (saved.clone(), saved.clone());
-        let (earlier, writing, writes, failure, retry_at) = Default::default();
-        PolicyKeeper {
-            author,
-            saved,
-            in_force,
-            earlier,
-            wanted,
-            writing,
-            writes,
-            failure,
-            retry_at,
-        }
+        let (writing, writes, failure, retry_at) = Default::default();
+        PolicyKeeper { author, saved, in_force, wanted, writing, writes, failure, retry_at }
     }
 
     pub fn saved(&self) -> &Decisions {
@@ -65,12 +51,6 @@ impl PolicyKeeper {
 
     pub fn in_force(&self) -> &Decisions {
         &self.in_force
-    }
-
-    /// The version that was in force then, or an earlier one if that was very many changes ago.
-    pub fn version_at(&self, time: Instant) -> &PolicyVersion {
-        let earlier = self.earlier.iter().find(|(_, until)| time <= *until);
-        earlier.map_or(self.in_force.version(), |(version, _)| version)
     }
 
     /// Why decisions cannot be saved that are in force or waited for, and that a restart would forget.
@@ -105,12 +85,6 @@ impl PolicyKeeper {
 
     fn enforce(&mut self, decisions: &Decisions, turn: &mut Turn) {
         if !self.in_force.includes(decisions) {
-            self.earlier.push_back((self.in_force.version().clone(), turn.now.monotonic));
-            if self.earlier.len() > REMEMBERED_VERSIONS
-                && let Some((_, until)) = self.earlier.remove(1)
-            {
-                self.earlier[0].1 = until;
-            }
             self.in_force = self.in_force.merged(decisions);
             turn.act(Action::EnforcePolicy(self.in_force.clone()));
         }

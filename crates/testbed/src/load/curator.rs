@@ -87,7 +87,12 @@ impl Curator<'_> {
         node: usize,
         change: &PolicyChange,
     ) -> Result<LabPolicy, Refusal> {
-        let body = serde_json::to_vec(change).expect("a change is plain data").into();
+        let mut change = change.clone();
+        if change.may_loosen() {
+            let version = self.call((Method::GET, &[200]), node, "policy/version", Bytes::new());
+            change.based_on = Some(parse(version.await?)?);
+        }
+        let body = serde_json::to_vec(&change).expect("a change is plain data").into();
         parse(self.call((Method::PATCH, &[200, 202]), node, "policy", body).await?)
     }
 
