@@ -172,7 +172,7 @@ class Scenes:
         time.sleep(CALM_SECONDS)
 
     def revocation(self):
-        token = max(self.mesh.command("admin", "add-researcher", "leaver").stdout.split(), key=len)
+        token = max(self.mesh.command("admin", "add-researcher", "leaver", "--replace").stdout.split(), key=len)
         request = wire.message("POST", "/v1/search", token, json.dumps({"spectra": [hostile.SPECTRUM]}).encode())
 
         def ask():

@@ -84,7 +84,7 @@ class Intruders:
     def enter(self):
         """Starts one intruder of each kind. Gives the lab that was robbed, if any is left, and a function that revokes them all."""
         lab = self.robbed.pop(0) if self.robbed else None
-        holders = [self.token("revoke-researcher"), self.token("add-researcher"), self.administrator(), *[self.lab_key(lab) for lab in [lab] if lab]]
+        holders = [self.token("revoke-researcher"), self.token("add-researcher --replace"), self.administrator(), *[self.lab_key(lab) for lab in [lab] if lab]]
         give_up = time.time() + 15
         for has_worked in [self.keep_trying(key, node, attempt) for _, key, _, attempts in holders for node, attempt in attempts.items()]:
             has_worked.wait(max(0, give_up - time.time()))
@@ -92,5 +92,5 @@ class Intruders:
         def revoke():
             for kind, key, order, _ in holders:
                 began = time.time()
-                self.record.note("revocation", kind=kind, key=key, began=began, done=self.mesh.command("admin", order, key).returncode == 0, got=time.time())
+                self.record.note("revocation", kind=kind, key=key, began=began, done=self.mesh.command("admin", *order.split(), key).returncode == 0, got=time.time())
         return lab, revoke

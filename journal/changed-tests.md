@@ -141,3 +141,11 @@ These were checked later, by reading:
 | `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Not yet checked |
 | `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Not yet checked |
 | The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Not yet checked |
+## Names, policies and `status`
+
+| Old | New | Why | Checked |
+|---|---|---|---|
+| `a_token_works_until_it_is_replaced_or_revoked`, `removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_restore`, `probes/backup_revives_a_token_revoked_on_empty_disks.py`, `check/intruders.py`, `audit/` | The same | A second token for a name needs `--replace` | not yet checked |
+| `probes/old_names_forbid_a_new_block.py`, `check/curators.py`, `audit/control.py`, `audit/upkeep.py`, the testbed's `change_policy` | The same | They read the version first, and send it as `based_on`. Plain blocks of the last four go as before | not yet checked |
+| `replies` in `check/lab_rules.py` | The same | It allows 412 for a change that is no block, after an unconfirmed change of the same entry. That answer exists only with `based_on` | not yet checked |
+| `a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` | The same | It keeps the version itself, since the node no longer finds one by its time | not yet checked |

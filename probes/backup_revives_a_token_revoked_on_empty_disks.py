@@ -22,7 +22,7 @@ def the_tokens_stay_shut_out():
             mesh.start(*mesh.replicas)
             mesh.until_healthy(*mesh.replicas)
         mesh.admin("revoke-researcher", "bo")
-        mesh.admin("add-researcher", "cy")
+        mesh.admin("add-researcher", "cy", "--replace")
         time.sleep(11)
         need("the tokens are shut out", all(mesh.search([1], token=token)[0] == 401 for token in tokens.values()))
         mesh.restore_directory()

@@ -84,7 +84,7 @@ def token_among_thousands_of_revocations(stage):
     """Only one gateway has them, and the other must get them all through the restored directory."""
     backup, (_, *others) = stage.back_up(), stage.gateways
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda _: stage.mesh.command("admin", "add-researcher", "bo"), range(4000)))
+        list(pool.map(lambda _: stage.mesh.command("admin", "add-researcher", "bo", "--replace"), range(4000)))
     revoke_token(stage)
     stage.watch(11)
     stage.put_back(None, *others)

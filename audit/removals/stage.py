@@ -113,7 +113,7 @@ class Stage(Control):
 
     def add_researcher(self, who):
         """`ada`, `ada.2` and so on are the tokens of one researcher."""
-        self.tokens[who] = max(self.admin("add-researcher", who.partition(".")[0]).stdout.split(), key=len)
+        self.tokens[who] = max(self.admin("add-researcher", who.partition(".")[0], "--replace").stdout.split(), key=len)
 
     def open_to_the_group_alone(self):
         self.admin("add-to-group", GROUP, "ada")
@@ -122,7 +122,7 @@ class Stage(Control):
         self.served()
 
     def change_policy(self, node=0, **change):
-        status = self.curator(LAB, "PATCH", "/v1/policy", json.dumps(change).encode(), node)["status"]
+        status = self.send_policy(LAB, change, node)["status"]
         self.step(f"policy {change} at node {node}: {status}"[-200:])
         return status
 
@@ -200,7 +200,7 @@ class Stage(Control):
         self.restore(None)
         self.add_researcher("ada")
         for each in self.mesh.file["researchers"]:
-            each["token"] = max(self.admin("add-researcher", each["name"]).stdout.split(), key=len)
+            each["token"] = max(self.admin("add-researcher", each["name"], "--replace").stdout.split(), key=len)
         self.record.note("new_tokens", start=start, due=self.record.now() + NOTICE_SECONDS)
 
     @contextmanager

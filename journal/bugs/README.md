@@ -14,7 +14,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F607 | [A deposit of a build from 22a85c56 to 270cb5cb may not be restored from its file](F607-deposits-of-earlier-builds-are-not-restored.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
-| F626 | [A node whose disk hangs on a peer's withdrawal passes for healthy, while its lab refuses deposits](F626-hung-peer-passes-for-healthy.md) |
 | F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
@@ -47,7 +46,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
 | F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
 | F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
-| F560 | [A held-up change of policy that names no version can undo a later block](F560-held-trust-without-a-version.md) |
 
 ## Fixed
 
@@ -323,3 +321,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F602 | [A restart ended the wait of a replica that had dropped its log](F602-restart-forgets-a-dropped-log.md) |
 | F627 | [A woken gateway searched by its old groups and suspensions](F627-woken-gateway-uses-old-groups.md) |
 | F561 | [A lab that has left can give a receipt while nothing that remembers its leaving runs](F561-departed-lab-rejoins.md) |
+| F560 | [A held-up change of policy that names no version can undo a later block](F560-held-trust-without-a-version.md) |
+| F626 | [A node whose disk hangs on a peer's withdrawal passes for healthy, while its lab refuses deposits](F626-hung-peer-passes-for-healthy.md) |
+| F760 | [A revoked researcher's name passed its groups and the labs' trust to a stranger](F760-name-passes-to-a-stranger.md) |

@@ -33,6 +33,11 @@ pub enum DirectoryError {
     Overtaken,
     #[error("another node of the lab has just recorded that file, read by other rules; try again")]
     OtherRules,
+    #[error(
+        "somebody has or had the name {0}, and labs may still trust it. For a new person, choose \
+         another name. If it is the same person, repeat the command with --replace"
+    )]
+    TakenName(String),
 }
 
 impl DirectoryError {

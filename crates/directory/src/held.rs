@@ -10,7 +10,7 @@ use std::time::Duration;
 use net::{Endpoint, Revoked};
 use spectra::LabId;
 
-use crate::revocation::{Seal, in_force};
+use crate::revocation::{Seal, expiry_of, in_force};
 use crate::storage::file;
 use crate::{Era, Exclusion, Hearing, Revocation, SealedRevocation};
 
@@ -108,6 +108,11 @@ impl HeldRevocations {
     /// Whether the token of this hash has been revoked or replaced.
     pub fn has_token(&self, hash: [u8; 32]) -> bool {
         self.contents().seals.contains_key(&Revocation::Token(hash))
+    }
+
+    /// When the token of this hash ends, in seconds since 1970.
+    pub fn expiry_of(&self, hash: [u8; 32]) -> Option<u64> {
+        expiry_of(&self.contents().seals, hash)
     }
 
     /// Whether the lab has been revoked or has left.

@@ -11,7 +11,7 @@ use crate::glance::{Agreement, Census, Glance};
 use crate::state::{Amendment, Command, LabChange};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
-    Reading, ReplicaStatus, Roster, SealedRevocation,
+    Reading, ReplicaStatus, ResearcherSummary, Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -49,6 +49,7 @@ pub enum Request {
     HasNoLabsOrRemovalsBeyond(Census),
     RetireByDigest { lab: String, number: u32, digits: String },
     ReportCounts(Vec<(LabId, u32)>),
+    Researchers,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,6 +68,7 @@ pub enum Reply {
     EraEnds(Era, Arc<EraEnds>),
     Glance(Box<Glance>),
     Agreement(Option<Agreement>),
+    Researchers(Vec<ResearcherSummary>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

@@ -73,6 +73,24 @@ pub struct NewResearcher {
     pub token_hash: [u8; 32],
 }
 
+/// A token that the administrator gives. Logs hold this type: change no field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub researcher: NewResearcher,
+    /// Without it, a name that anybody has or had is refused.
+    pub is_same_person: bool,
+    /// When the token ends, in seconds since 1970.
+    pub expires: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResearcherSummary {
+    pub name: String,
+    pub groups: Vec<String>,
+    /// As in [`Admission`]. It may have passed.
+    pub expires: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewDeposit {
     pub digest: [u8; 32],

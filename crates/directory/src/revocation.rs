@@ -35,6 +35,10 @@ pub enum Revocation {
     /// The lab has lost numbers that gateways had counted, and gives them to other files. From then
     /// on, no deposit of it is removed by its number alone.
     Renumbered(LabId),
+    /// A researcher has had this name, so it is not free for anybody else.
+    TakenName(String),
+    /// The token of this hash works until this time, in seconds since 1970.
+    Expiry([u8; 32], u64),
 }
 
 /// A removal that the administrator can undo.
@@ -94,6 +98,14 @@ pub(crate) fn in_force<T>(all: &BTreeMap<Revocation, T>, subject: &Exclusion) ->
         }
     }
     names
+}
+
+/// The time at which the token of this hash ends, if `all` has one.
+pub(crate) fn expiry_of<T>(all: &BTreeMap<Revocation, T>, token: [u8; 32]) -> Option<u64> {
+    match all.range(Revocation::Expiry(token, 0)..=Revocation::Expiry(token, u64::MAX)).next() {
+        Some((Revocation::Expiry(_, time), _)) => Some(*time),
+        _ => None,
+    }
 }
 
 /// A revocation as the directory hands it out.

@@ -12,7 +12,7 @@ use crate::wan::Site;
 use crate::{NetError, Result, Service};
 
 /// Covers every message between nodes. Raise it when any of them changes.
-const WIRE_VERSION: u16 = 14;
+const WIRE_VERSION: u16 = 15;
 const READ_SIZE: usize = 4096;
 
 /// The dialer's greeting.

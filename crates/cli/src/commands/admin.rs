@@ -1,5 +1,7 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
+mod researchers;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -58,12 +60,13 @@ enum Task {
     },
     /// Write an invitation for a new lab, or for another node of a member.
     Invite(Invite),
-    /// Give a researcher a token, which is printed once. An earlier one stops working.
-    AddResearcher {
-        name: String,
-        /// Also put the researcher in this group. Repeat the flag for several.
-        #[arg(long, value_name = "NAME", value_delimiter = ',')]
-        group: Vec<String>,
+    /// Give a researcher a token, which is printed once.
+    AddResearcher(researchers::Newcomer),
+    /// List the researchers, with their groups and the times at which their tokens end.
+    Researchers {
+        /// Print one JSON object.
+        #[arg(long)]
+        json: bool,
     },
     /// Put researchers in a group, which labs can then allow, trust or block as a whole.
     AddToGroup(Members),
@@ -75,7 +78,7 @@ enum Task {
         #[arg(long)]
         json: bool,
     },
-    /// Revoke a researcher's token.
+    /// Revoke a researcher's token, and take them out of all groups.
     RevokeResearcher { name: String },
     /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
     SuspendLab(LabToRemove),
@@ -202,17 +205,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
         }
         Task::Invite(invite) => invite.write(&folder()?).await?,
-        Task::AddResearcher { name, group: groups } => {
-            groups.iter().try_for_each(|group| directory::check_name(group))?;
-            let token = folder()?.add_researcher(&name).await?;
-            eprintln!("The token of {name}, which is shown only now:");
-            println!("{}", token.secret);
-            for group in groups {
-                directory().await?.set_group(&group, std::slice::from_ref(&name), true).await?;
-            }
+        Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
+        Task::Researchers { json } => {
+            researchers::print(directory().await?.researchers().await?, json)?
         }
         Task::AddToGroup(Members { group, researchers }) => {
-            directory().await?.set_group(&group, &researchers, true).await?;
+            folder()?.add_to_group(&group, &researchers).await?;
             println!("Added {} to group {group}.", researchers.join(", "));
         }
         Task::RemoveFromGroup(Members { group, researchers }) => {

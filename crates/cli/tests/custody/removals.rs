@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use directory::{NewResearcher, token_hash};
+use directory::{Admission, NewResearcher, token_hash};
 use net::wan::{Cut, Faults};
 use testbed::http::Http;
 use testbed::mesh::MeshOptions;
@@ -125,7 +125,8 @@ async fn removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_rest
     let [revoked, replaced, kept] = [add("bo").await, add("cy").await, add("di").await];
     let backup = lab.back_up_directory();
     empty_directory(&mut lab);
-    for line in ["revoke-researcher bo", "add-researcher cy", "remove-from-group last di"] {
+    for line in ["revoke-researcher bo", "add-researcher cy --replace", "remove-from-group last di"]
+    {
         admin(&lab, line).await;
     }
     await_saved(&lab, GATEWAY, "last").await;
@@ -135,6 +136,35 @@ async fn removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_rest
     await_status(&lab, &kept, 200).await;
     await_status(&lab, &revoked, 401).await;
     await_status(&lab, &replaced, 401).await;
+}
+
+#[tokio::test]
+async fn a_name_stays_taken_for_an_administrator_whose_folder_and_backup_both_lack_it() {
+    let mut lab = Lab::of_nodes(1).await;
+    let backup = lab.back_up_directory();
+    admin(&lab, "add-researcher kli").await;
+    await_saved(&lab, GATEWAY, "kli").await;
+    lab.restore_directory(backup);
+    let directory = lab.mesh.directory().unwrap();
+    let researcher = NewResearcher { name: "kli".into(), token_hash: token_hash("stranger") };
+    let stranger = Admission { researcher, is_same_person: false, expires: None };
+    let outcome = eventually(async || match directory.admit_researcher(stranger.clone()).await {
+        Err(error) if error.is_transient() => Err(error.to_string()),
+        settled => Ok(settled),
+    });
+    assert_eq!(outcome.await, Err(directory::DirectoryError::TakenName("kli".into())));
+}
+
+#[tokio::test]
+async fn a_token_ends_at_its_time_even_without_a_directory() {
+    let mut lab = Lab::of_nodes(1).await;
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let researcher = NewResearcher { name: "ada".into(), token_hash: token_hash(TOKEN) };
+    let brief = Admission { researcher, is_same_person: false, expires: Some(now + 10) };
+    lab.mesh.directory().unwrap().admit_researcher(brief).await.unwrap();
+    await_status(&lab, TOKEN, 200).await;
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    await_status(&lab, TOKEN, 401).await;
 }
 
 #[tokio::test]

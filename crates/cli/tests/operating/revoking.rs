@@ -19,12 +19,35 @@ async fn a_token_works_until_it_is_replaced_or_revoked() {
         operator.any_file_holds("mesh/data", "ada") && !operator.any_file_holds("mesh", &first)
     );
 
-    let second = operator.run("admin add-researcher ada");
+    assert!(operator.fail("admin add-researcher ada").contains("--replace"));
+    let second = operator.run("admin add-researcher ada --replace");
     await_status("its successor works", &second, 200).await;
     assert_eq!(operator.search_as(0, &first, &query).await.0, 401);
     operator.run("admin revoke-researcher ada");
     await_status("a revoked token is refused", &second, 401).await;
     assert!(operator.fail("admin revoke-researcher adam").contains("no researcher is named adam"));
+}
+
+#[tokio::test]
+async fn researchers_are_listed_until_they_are_revoked_and_then_are_in_no_group() {
+    let operator = Operator::of_labs(1).await;
+    let kli = || {
+        let all: serde_json::Value =
+            serde_json::from_str(&operator.run("admin researchers --json")).unwrap();
+        all["researchers"].as_array().unwrap().iter().find(|one| one["name"] == "kli").cloned()
+    };
+    operator.run("admin add-researcher kli --group clinical --expires 30");
+    let listed = kli().unwrap();
+    let end = (time::UtcDateTime::now() + time::Duration::days(30)).year();
+    assert_eq!(listed["groups"], serde_json::json!(["clinical"]));
+    assert!(listed["expires"].as_str().unwrap().starts_with(&format!("{end}-")), "{listed}");
+
+    operator.run("admin revoke-researcher kli");
+    assert_eq!(kli(), None);
+    assert!(operator.fail("admin add-to-group clinical kli").contains("revoked"));
+    assert!(operator.fail("admin add-researcher kli").contains("--replace"));
+    operator.run("admin add-researcher kli --replace");
+    assert_eq!(kli(), Some(serde_json::json!({"name": "kli", "groups": [], "expires": null})));
 }
 
 #[tokio::test]

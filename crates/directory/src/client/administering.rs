@@ -5,7 +5,10 @@ use tokio::time::Instant;
 use super::{DirectoryClient, GIVE_UP, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
-use crate::{Cursor, DirectoryError, Exclusion, NewLab, NewResearcher, Revocation, Roster};
+use crate::{
+    Admission, Cursor, DirectoryError, Exclusion, NewLab, NewResearcher, ResearcherSummary,
+    Revocation, Roster,
+};
 
 impl DirectoryClient {
     /// Adding a lab again only updates its contact.
@@ -22,6 +25,20 @@ impl DirectoryClient {
         self.administer(Command::AddNewLab(lab)).await
     }
 
+    /// Fails with `TakenName` if anybody has or had the name, unless it is the same person.
+    pub async fn admit_researcher(&self, admission: Admission) -> Result<(), DirectoryError> {
+        self.amend(Amendment::AdmitResearcher(admission)).await
+    }
+
+    /// Those whose tokens are not revoked, in order of name. Linearizable.
+    pub async fn researchers(&self) -> Result<Vec<ResearcherSummary>, DirectoryError> {
+        match self.call(Request::Researchers).await? {
+            Reply::Researchers(all) => Ok(all),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    /// For the made-up researchers of a trial, whose names are not checked.
     pub async fn add_researchers(&self, all: Vec<NewResearcher>) -> Result<(), DirectoryError> {
         for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
             self.amend(Amendment::AddResearchers(some.to_vec())).await?;
@@ -54,12 +71,19 @@ impl DirectoryClient {
     }
 
     pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
-        self.amend(Amendment::RevokeResearcher(name.to_owned())).await
+        self.amend(Amendment::DismissResearcher(name.to_owned())).await
     }
 
-    /// By their hashes, which the directory need not know.
-    pub async fn revoke_tokens(&self, hashes: Vec<[u8; 32]>) -> Result<(), DirectoryError> {
-        self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
+    /// Revokes tokens by their hashes, and keeps their `owner`'s name from anybody else. The
+    /// directory need know neither.
+    pub async fn revoke_tokens(
+        &self,
+        owner: &str,
+        hashes: Vec<[u8; 32]>,
+    ) -> Result<(), DirectoryError> {
+        let name = Revocation::TakenName(owner.to_owned());
+        self.record_revocations(hashes.into_iter().map(Revocation::Token).chain([name]).collect())
+            .await
     }
 
     /// Keeps researchers out of a group, should a backup bring them back into the directory.

@@ -106,6 +106,11 @@ impl Core {
                 self.catch_up().await?;
                 Ok(Reply::Roster(self.machine.read().state.roster()))
             }
+            Request::Researchers => {
+                require_admin(caller, "list the members")?;
+                self.catch_up().await?;
+                Ok(Reply::Researchers(self.machine.read().state.researchers()))
+            }
             Request::Cursor => {
                 require_admin(caller, "administer the mesh")?;
                 self.catch_up().await?;

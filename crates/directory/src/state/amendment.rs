@@ -9,15 +9,25 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, State};
-use crate::{Cursor, Exclusion, NewResearcher, Revocation};
+use crate::{Admission, Cursor, Exclusion, NewResearcher, Revocation};
 
 /// Logs hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
-    SetGroup { group: String, researchers: Vec<String>, is_member: bool },
-    SetSuspended { lab: String, suspended: bool },
+    SetGroup {
+        group: String,
+        researchers: Vec<String>,
+        is_member: bool,
+    },
+    SetSuspended {
+        lab: String,
+        suspended: bool,
+    },
     AddResearchers(Vec<NewResearcher>),
+    /// Only in logs of earlier releases.
     RevokeResearcher(String),
+    AdmitResearcher(Admission),
+    DismissResearcher(String),
 }
 
 impl Amendment {
@@ -28,6 +38,7 @@ impl Amendment {
             Amendment::SetGroup { is_member: false, .. }
                 | Amendment::SetSuspended { suspended: true, .. }
                 | Amendment::RevokeResearcher(_)
+                | Amendment::DismissResearcher(_)
         )
     }
 
@@ -38,6 +49,8 @@ impl Amendment {
             }
             Amendment::SetSuspended { lab, suspended } => Command::SetSuspended { lab, suspended },
             Amendment::AddResearchers(all) => Command::AddResearchers(all),
+            Amendment::AdmitResearcher(admission) => Command::AdmitResearcher(admission),
+            Amendment::DismissResearcher(name) => Command::DismissResearcher(name),
             Amendment::RevokeResearcher(name) => Command::RevokeResearcher(name),
         }
     }
@@ -74,6 +87,9 @@ impl State {
         let changed = |name: &str| {
             self.researchers.get(name).filter(|researcher| researcher.revision > read.revision)
         };
+        let has_another_token = |new: &NewResearcher| {
+            changed(&new.name).is_some_and(|now| now.token_hash != new.token_hash)
+        };
         self.lacks(read)
             || match amendment {
                 Amendment::SetGroup { group: own, researchers, .. } => is_reversed(&|subject| {
@@ -83,10 +99,14 @@ impl State {
                 Amendment::SetSuspended { lab, .. } => is_reversed(&|subject| {
                     self.lab_ids.get(lab).is_some_and(|id| *subject == Exclusion::Suspension(*id))
                 }),
-                Amendment::AddResearchers(all) => all.iter().any(|new| {
-                    changed(&new.name).is_some_and(|now| now.token_hash != new.token_hash)
-                }),
-                Amendment::RevokeResearcher(name) => changed(name).is_some_and(|now| !now.revoked),
+                Amendment::AddResearchers(all) => all.iter().any(has_another_token),
+                // Any other is refused because the name is taken.
+                Amendment::AdmitResearcher(new) => {
+                    new.is_same_person && has_another_token(&new.researcher)
+                }
+                Amendment::RevokeResearcher(name) | Amendment::DismissResearcher(name) => {
+                    changed(name).is_some_and(|now| !now.revoked)
+                }
             }
     }
 }

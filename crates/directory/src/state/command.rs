@@ -6,7 +6,8 @@ use spectra::LabId;
 use super::{Amendment, LabChange, Lookup, RecordsChange};
 use crate::revocation::SealKey;
 use crate::{
-    Cursor, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, SealedName,
+    Admission, Cursor, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation,
+    SealedName,
 };
 
 /// Labs or researchers in one command.
@@ -31,6 +32,7 @@ pub enum Command {
         number: u32,
     },
     RevokeLab(String),
+    /// Only in logs of earlier releases.
     RevokeResearcher(String),
     RevokeCertificate(u64),
     SetGroup {
@@ -82,6 +84,9 @@ pub enum Command {
         lookup: Lookup,
         change: RecordsChange,
     },
+    AdmitResearcher(Admission),
+    /// Revokes the researcher's token, and ends their memberships of groups.
+    DismissResearcher(String),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -116,7 +121,9 @@ impl Command {
             | Command::SetSuspended { lab: name, .. }
             | Command::RevokeName { name, .. }
             | Command::RevokeLab(name)
+            | Command::DismissResearcher(name)
             | Command::RevokeResearcher(name) => check_name(name),
+            Command::AdmitResearcher(admission) => check_name(&admission.researcher.name),
             Command::AddNewLab(lab) => Command::AddLabs(vec![lab.clone()]).validate(),
             Command::RevokeCertificate(_)
             | Command::UseInvitation { .. }
@@ -184,7 +191,10 @@ impl std::fmt::Display for Command {
             Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
             Command::SetSuspended { lab, suspended: true } => write!(out, "suspend lab {lab}"),
             Command::SetSuspended { lab, .. } => write!(out, "reinstate lab {lab}"),
-            Command::RevokeResearcher(name) => write!(out, "revoke researcher {name}"),
+            Command::AdmitResearcher(new) => write!(out, "add researcher {}", new.researcher.name),
+            Command::RevokeResearcher(name) | Command::DismissResearcher(name) => {
+                write!(out, "revoke researcher {name}")
+            }
             Command::RevokeCertificate(serial) => write!(out, "revoke certificate {serial}"),
             Command::RevokeName { name, .. } => write!(out, "revoke the certificates of {name}"),
             Command::UseInvitation { serial, .. } => write!(out, "use invitation {serial}"),

@@ -42,7 +42,7 @@ impl State {
 
     pub(super) fn groups(&self) -> BTreeMap<String, Vec<String>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (name, researcher) in &self.researchers {
+        for (name, researcher) in self.researchers.iter().filter(|(_, one)| !one.revoked) {
             for group in &researcher.groups {
                 groups.entry(group.clone()).or_default().push(name.clone());
             }

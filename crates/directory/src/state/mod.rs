@@ -11,6 +11,9 @@ mod lab_change;
 mod lookup;
 mod notices;
 mod renumbering;
+#[cfg(test)]
+mod researcher_tests;
+mod researchers;
 mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
@@ -41,8 +44,7 @@ pub use self::volumes::{Erased, SealedParts, VolumeId};
 use crate::era::{Eras, ON_THE_WORD_OF};
 use crate::revocation::SealKey;
 use crate::{
-    Cursor, DepositPage, DirectoryError, Era, EraEnds, NewDeposit, NewLab, NewResearcher,
-    Revocation, Roster,
+    Cursor, DepositPage, DirectoryError, Era, EraEnds, NewDeposit, NewLab, Revocation, Roster,
 };
 
 /// Searches name a lab by its place among the members, in 16 bits.
@@ -78,6 +80,7 @@ struct Researcher {
     token_hash: [u8; 32],
     revoked: bool,
     revision: u64,
+    /// They count only while the token is not revoked.
     groups: BTreeSet<String>,
 }
 
@@ -124,6 +127,8 @@ impl State {
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
             Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
+            Command::AdmitResearcher(admission) => self.admit_researcher(admission)?,
+            Command::DismissResearcher(name) => self.dismiss_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
             Command::RevokeName { name, below, serials } => {
                 self.revoke(Revocation::Name(name, below));
@@ -346,34 +351,5 @@ impl State {
                 Bins::default()
             });
         }
-    }
-
-    /// A revoked token stays revoked when it is added again, as `up` does whenever it resumes.
-    fn add_researcher(&mut self, new: NewResearcher) {
-        let old = self.researchers.get(&new.name).map(|old| old.token_hash);
-        if old != Some(new.token_hash) && !self.holds(&Revocation::Token(new.token_hash)) {
-            old.into_iter().for_each(|replaced| _ = self.note(Revocation::Token(replaced)));
-            self.set_researcher(new.name, new.token_hash, false);
-        }
-    }
-
-    fn revoke_researcher(&mut self, name: String) -> Result<(), DirectoryError> {
-        let unknown = || DirectoryError::UnknownResearcher(name.clone());
-        let token_hash = self.researchers.get(&name).ok_or_else(unknown)?.token_hash;
-        self.note(Revocation::Token(token_hash));
-        self.set_researcher(name, token_hash, true);
-        Ok(())
-    }
-
-    fn set_researcher(&mut self, name: String, token_hash: [u8; 32], revoked: bool) {
-        self.change_researcher(name, |one| (one.token_hash, one.revoked) = (token_hash, revoked));
-    }
-
-    fn change_researcher(&mut self, name: String, change: impl FnOnce(&mut Researcher)) {
-        self.revision += 1;
-        self.changes.insert(self.revision, Subject::Researcher(name.clone()));
-        let researcher = self.researchers.entry(name).or_default();
-        self.changes.remove(&std::mem::replace(&mut researcher.revision, self.revision));
-        change(researcher);
     }
 }

@@ -3,7 +3,7 @@
 use spectra::LabId;
 
 use super::*;
-use crate::{Reading, SealedRevocation, token_hash};
+use crate::{NewResearcher, Reading, SealedRevocation, token_hash};
 
 fn add_lab(id: u32) -> Command {
     let lab = NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
@@ -19,28 +19,28 @@ fn set_suspended(id: u32, suspended: bool) -> Command {
     Command::SetSuspended { lab: format!("lab-{id}"), suspended }
 }
 
-fn set_member(is_member: bool) -> Command {
+pub(super) fn set_member(is_member: bool) -> Command {
     Command::SetGroup { group: "core".into(), researchers: vec!["ada".into()], is_member }
 }
 
 /// What follows from `state` in an era of its own.
-fn after(state: &State, commands: impl IntoIterator<Item = Command>) -> State {
+pub(super) fn after(state: &State, commands: impl IntoIterator<Item = Command>) -> State {
     let mut state = state.clone();
     state.begin_era(Era::fresh());
     commands.into_iter().for_each(|command| _ = state.apply(command).unwrap());
     state
 }
 
-fn backup() -> State {
+pub(super) fn backup() -> State {
     let key = Command::SetSealKey(SealKey::fresh());
     after(&State::default(), [key, add_lab(0), add_ada("first"), set_member(true)])
 }
 
-fn heard(state: &State) -> Vec<SealedRevocation> {
+pub(super) fn heard(state: &State) -> Vec<SealedRevocation> {
     state.changes_since(0, usize::MAX).revocations
 }
 
-fn give_back(state: &mut State, mut held: Vec<SealedRevocation>) {
+pub(super) fn give_back(state: &mut State, mut held: Vec<SealedRevocation>) {
     held.reverse();
     state.apply(Command::RevokeAgain(state.lost_among(held))).unwrap();
 }

@@ -3,7 +3,7 @@ use spectra::ReadingRules;
 
 use super::*;
 use crate::protocol::Request;
-use crate::{Reading, Restoration, SealedName, token_hash};
+use crate::{NewResearcher, Reading, Restoration, SealedName, token_hash};
 
 fn with_labs(count: u32) -> State {
     let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };

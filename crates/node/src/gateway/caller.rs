@@ -137,7 +137,9 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
         ));
     }
     directory_cache.researcher(token).ok_or_else(|| {
-        Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
+        Problem::unauthorized(
+            "this is not a researcher's token, or it has ended; ask the mesh's administrator",
+        )
     })
 }
 

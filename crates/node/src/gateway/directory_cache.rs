@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use compact_str::CompactString;
 use directory::{
@@ -40,7 +40,8 @@ pub struct DirectoryCache {
     /// Since when a majority of the replicas has agreed with that each time that it was asked.
     pub agreed_since: Option<Instant>,
     pub grace: Grace,
-    names_by_token: HashMap<[u8; 32], Arc<str>>,
+    /// Each with the time at which the token ends, if it does.
+    names_by_token: HashMap<[u8; 32], (Arc<str>, Option<Duration>)>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
     /// Researchers whom the directory has not named since it went back.
@@ -90,7 +91,9 @@ impl DirectoryCache {
     }
 
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
-        self.names_by_token.get(&directory::token_hash(token)).cloned()
+        let (name, expiry) = self.names_by_token.get(&directory::token_hash(token))?;
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        expiry.is_none_or(|end| now() < end).then(|| name.clone())
     }
 
     pub fn groups_of(&self, researcher: &str) -> Vec<CompactString> {
@@ -120,7 +123,8 @@ impl DirectoryCache {
             self.groups_by_name.insert(name.clone(), groups.collect());
             if !researcher.revoked && !held.has_token(researcher.token_hash) {
                 self.tokens_by_name.insert(name.clone(), researcher.token_hash);
-                self.names_by_token.insert(researcher.token_hash, name);
+                let expiry = held.expiry_of(researcher.token_hash).map(Duration::from_secs);
+                self.names_by_token.insert(researcher.token_hash, (name, expiry));
             }
         }
         if delta.complete {
