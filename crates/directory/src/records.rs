@@ -5,52 +5,18 @@ use std::time::Duration;
 
 use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, LabId, ReadingRules};
+use spectra::{Bins, LabId};
 
-use crate::{Cursor, Era, SealedRevocation};
+use crate::{Cursor, Era, Reading, SealedRevocation};
 
 /// The longest name of a deposit, in bytes.
 pub const MAX_DEPOSIT_NAME: usize = 255;
-/// With padding, a nonce and a tag.
-pub const MAX_SEALED_NAME: usize = 288;
+/// With a short digest, padding, a nonce and a tag.
+pub const MAX_SEALED_NAME: usize = 320;
 
 /// A deposit's name, encrypted with a key that stays at its lab. Empty if the name is not known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedName(pub Vec<u8>);
-
-/// How a deposit's file was read: by which rules, and into how many spectra.
-///
-/// Records once had only the count, which is below 2^32. The rules take the next bit, so an old
-/// record names the original ones as it stands, in whichever log, snapshot or volume it lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading(u64);
-
-impl Reading {
-    const CORRECTED: u64 = 1 << 32;
-
-    pub fn new(spectra: u64, rules: ReadingRules) -> Reading {
-        match rules {
-            ReadingRules::Original => Reading(spectra),
-            ReadingRules::Corrected => Reading(spectra | Reading::CORRECTED),
-        }
-    }
-
-    /// That of a new deposit.
-    pub fn of(spectra: u64) -> Reading {
-        Reading::new(spectra, ReadingRules::default())
-    }
-
-    pub fn spectra(self) -> u64 {
-        self.0 & !Reading::CORRECTED
-    }
-
-    pub fn rules(self) -> ReadingRules {
-        match self.0 & Reading::CORRECTED {
-            0 => ReadingRules::Original,
-            _ => ReadingRules::Corrected,
-        }
-    }
-}
 
 /// What the directory stores in place of a bearer token. Tokens are long and random, so a fast
 /// hash is enough.

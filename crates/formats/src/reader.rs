@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
+use spectra::Revision;
+
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
@@ -34,7 +36,7 @@ pub fn read_library<'a>(
     source: impl Read + Send + 'a,
     file_name: &str,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open(source, file_name).map(LibraryReader)
+    Records::open(source, file_name).map(LibraryReader::of)
 }
 
 /// Like [`read_library`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
@@ -44,14 +46,17 @@ pub fn read_library_in<'a>(
     source: impl Read + Send + 'a,
     file_name: &str,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(Some(scratch), source, file_name).map(LibraryReader)
+    Records::open_in(Some(scratch), source, file_name).map(LibraryReader::of)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
 pub struct QueryReader<'a>(Records<'a>);
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
-pub struct LibraryReader<'a>(Records<'a>);
+pub struct LibraryReader<'a> {
+    records: Records<'a>,
+    read_alike_since: Revision,
+}
 
 impl QueryReader<'_> {
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
@@ -60,15 +65,25 @@ impl QueryReader<'_> {
     }
 }
 
-impl LibraryReader<'_> {
+impl<'a> LibraryReader<'a> {
+    fn of(records: Records<'a>) -> Self {
+        Self { records, read_alike_since: Revision::FIRST }
+    }
+
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
-        self.0.set_rules(rules);
+        self.records.set_rules(rules);
         self
     }
 
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
     pub fn warnings(&self) -> &[Problem] {
-        &self.0.warnings
+        &self.records.warnings
+    }
+
+    /// For after the last item. If this revision or a later one found as many entries in the file,
+    /// then it found the very same. Deposits that have a digest of their entries need no such proof.
+    pub fn read_alike_since(&self) -> Revision {
+        self.read_alike_since
     }
 }
 
@@ -85,8 +100,17 @@ impl Iterator for LibraryReader<'_> {
     type Item = Result<LibraryItem, Problem>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let item = self.0.next()?.and_then(|record| self.0.library_item(record));
-        Some(item.map_err(|finding| finding.in_file(&self.0.file)))
+        let record = self.records.next()?;
+        let is_read_anew = record.as_ref().is_ok_and(|record| record.is_read_anew);
+        let item = record.and_then(|record| self.records.library_item(record));
+        let since = match &item {
+            _ if is_read_anew => Revision::CURRENT,
+            // The first revision differed only in modifications, and in what it left out.
+            Ok(LibraryItem::Entry(entry)) if !entry.peptide.contains('[') => Revision::FIRST,
+            _ => Revision::SECOND,
+        };
+        self.read_alike_since = self.read_alike_since.max(since);
+        Some(item.map_err(|finding| finding.in_file(&self.records.file)))
     }
 }
 

@@ -71,6 +71,9 @@ pub(crate) struct Record {
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
     pub may_be_cut: Option<Fault>,
+    /// The second revision of the readers made something else of this entry, or may have. So a
+    /// deposit that has no digest of its entries cannot be restored from this file.
+    pub is_read_anew: bool,
     /// An oddity that leaves the entry usable.
     pub warning: Option<Fault>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use directory::NoticeBoard;
 use library::Digest;
 use net::{Identity, Listener};
-use spectra::ReadingRules;
+use spectra::Provenance;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -98,20 +98,23 @@ impl PeerService {
         &self,
         link: &mut PeerLink,
         digest: Digest,
-        recorded: Option<ReadingRules>,
+        recorded: Option<Provenance>,
     ) -> Result<(), LinkError> {
         if !self.driver.query(|machine| machine.may_keep(&digest)) {
             return Err(LinkError::Withheld);
         }
         let storage = self.driver.storage();
         storage.watch.check()?;
-        if let Some(rules) = recorded {
-            let require = storage.blocking(move |disk| disk.library.require_rules(&digest, rules));
+        if let Some(provenance) = recorded {
+            let require =
+                storage.blocking(move |disk| disk.library.require_reading(&digest, provenance));
             self.while_disk_works(link, 0, require).await;
             self.driver.note_file(digest);
         }
-        if let Some(rules) = self.while_disk_works(link, 0, self.verify_and_sync(digest)).await? {
-            return link.send(Message::Kept(rules)).await;
+        if let Some(provenance) =
+            self.while_disk_works(link, 0, self.verify_and_sync(digest)).await?
+        {
+            return link.send(Message::Kept(provenance)).await;
         }
         link.send(Message::Lacking).await?;
         let copy = link.receive_file(storage, None).await?;
@@ -120,9 +123,9 @@ impl PeerService {
             let _turn = self.imports.acquire().await;
             storage.blocking(move |disk| disk.library.import(digest, copy)).await
         };
-        let rules = self.while_disk_works(link, bytes, import).await?.rules;
+        let provenance = self.while_disk_works(link, bytes, import).await?.provenance;
         self.driver.note_file(digest);
-        link.send(Message::Kept(rules)).await
+        link.send(Message::Kept(provenance)).await
     }
 
     /// If the disk hangs, the node falls silent and its peer gives up. The work is still finished,
@@ -150,11 +153,8 @@ impl PeerService {
         may_send().then_some(is_held).ok_or(LinkError::Withheld)
     }
 
-    /// The rules of the deposit, if it is whole and durable here. The file's mere presence proves neither.
-    async fn verify_and_sync(
-        &self,
-        digest: Digest,
-    ) -> Result<Option<ReadingRules>, library::Error> {
+    /// The provenance of the deposit, if it is whole and durable here. The file's mere presence proves neither.
+    async fn verify_and_sync(&self, digest: Digest) -> Result<Option<Provenance>, library::Error> {
         let storage = self.driver.storage();
         if !storage.library.holds(&digest) {
             return Ok(None);
@@ -164,7 +164,7 @@ impl PeerService {
                 self.driver.note_file(digest);
                 Ok(None)
             }
-            secured => secured.map(|manifest| Some(manifest.rules)),
+            secured => secured.map(|manifest| Some(manifest.provenance)),
         }
     }
 }

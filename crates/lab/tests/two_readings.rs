@@ -5,17 +5,23 @@ use std::time::Duration;
 use directory::{DepositPage, Era, NewDeposit, Reading, RecordedDeposit};
 use library::Digest;
 use net::DualClockInstant;
-use spectra::ReadingRules::{self, Corrected, Original};
+use spectra::{Provenance, Revision};
 use spectramesh_lab::machine::*;
 
 const FILE: Digest = [1; 32];
 
-fn read_by(rules: ReadingRules) -> NewDeposit {
+/// Two readings of one file, by the same revision and with the same count.
+const RECORDED: u8 = 1;
+const OTHER: u8 = 2;
+
+fn read_by(entries: u8) -> NewDeposit {
     let (name, bins) = Default::default();
-    NewDeposit { digest: FILE, name, reading: Reading::new(1, rules), bins }
+    let provenance =
+        Provenance { entries: Some([entries; 16]), ..Provenance::of(Revision::CURRENT) };
+    NewDeposit { digest: FILE, name, reading: Reading::new(1, provenance), bins }
 }
 
-/// Runs a node whose peer never lets go of its original reading, and whose directory is empty.
+/// Runs a node whose peer never lets go of the other reading, and whose directory is empty.
 /// Returns what the node did.
 fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
     let (mut now, mut done) = (DualClockInstant::now(), Vec::new());
@@ -32,16 +38,18 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
                 Action::Read { .. } => Some(Event::Read(Ok(page.clone()))),
                 Action::SaveLedger { .. } => Some(Event::LedgerSaved(Ok(()))),
                 Action::Describe(reason, _) => {
-                    let file = FileDescription { deposit: read_by(Original), order: 1 };
+                    let file = FileDescription { deposit: read_by(OTHER), order: 1 };
                     Some(Event::Described(reason, vec![file]))
                 }
                 Action::Compare(peer, ref own) => {
                     let same = SyncMessage { is_saved: true, ..own.clone() };
                     Some(Event::Compared(peer, Ok(("peer".into(), same))))
                 }
-                Action::Offer(peer, digest) => {
-                    Some(Event::Offered { peer, digest, kept: Some(Original) })
-                }
+                Action::Offer(peer, digest) => Some(Event::Offered {
+                    peer,
+                    digest,
+                    kept: Some(read_by(OTHER).reading.provenance),
+                }),
                 Action::Record(era, ..) => {
                     Some(Event::Recorded { digest: FILE, era, number: Ok(1) })
                 }
@@ -55,7 +63,7 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
 
 #[test]
 fn a_peer_that_holds_the_other_reading_is_no_second_copy() {
-    let done = run(Boot { peers: 1, ..Boot::default() }, Some(read_by(Corrected)));
+    let done = run(Boot { peers: 1, ..Boot::default() }, Some(read_by(RECORDED)));
     let steps = done.iter().filter_map(|action| match action {
         Action::Offer(..) => Some("offer"),
         Action::Record(..) => Some("record"),
@@ -67,7 +75,7 @@ fn a_peer_that_holds_the_other_reading_is_no_second_copy() {
 
 #[test]
 fn a_restored_directory_gets_the_recorded_reading_and_not_that_of_a_stray_copy() {
-    let NewDeposit { digest, name, reading, .. } = read_by(Corrected);
+    let NewDeposit { digest, name, reading, .. } = read_by(RECORDED);
     let record = Fact::Recorded(RecordedDeposit { number: 1, digest, name, reading });
     let boot = Boot { facts: vec![Fact::Joined, record], files: vec![FILE], ..Boot::default() };
     let given = run(boot, None).into_iter().find_map(|action| match action {

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use index::Sorter;
-use spectra::{Entry, ReadingRules};
+use spectra::{Entry, Provenance};
 
 use crate::{Digest, Error, Library, Manifest};
 
@@ -33,12 +33,12 @@ impl Library {
         self.build(&numbers, threads, |nth, sorter| {
             let Prefilled { number, ref name, digest } = deposits[nth];
             let entries = entries_of(number)?.map(Ok::<_, Infallible>);
-            let rules = ReadingRules::default();
+            let provenance = Provenance::default();
             let Ok((writer, spectra)) =
-                self.write(digest, rules, entries, |one| sorter.push(number, one))?;
+                self.write(digest, provenance.revision, entries, |one| sorter.push(number, one))?;
             let (name, bins) = (name.clone(), sorter.take_bins());
             let manifest =
-                self.commit(writer, Manifest { name, spectra, bins, order: number, rules })?;
+                self.commit(writer, Manifest { name, spectra, bins, order: number, provenance })?;
             self.prefilled.lock().unwrap().insert(digest, manifest);
             Ok(Some((digest, spectra)))
         })

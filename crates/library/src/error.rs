@@ -13,8 +13,8 @@ pub enum Damage {
     Corrupt,
     #[error("its file cannot be read: {0}")]
     Unreadable(String),
-    #[error("this copy was read from its file by other rules than the one that was recorded")]
-    OtherRules,
+    #[error("this copy is another reading of its file than the one that was recorded")]
+    OtherReading,
 }
 
 #[derive(Debug, thiserror::Error)]

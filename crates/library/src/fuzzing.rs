@@ -24,8 +24,13 @@ pub fn deposit_seed(entries: impl Iterator<Item = Entry>) -> Vec<u8> {
     let (mut block, mut bins) = (BlockEncoder::default(), spectra::Bins::default());
     let spectra = entries.inspect(|entry| block.push(entry)).count() as u64;
     bins.insert(50_000_000, 2);
-    let manifest =
-        Manifest { name: "run.mgf".to_owned(), spectra, bins, order: 1, rules: Default::default() };
+    let manifest = Manifest {
+        name: "run.mgf".to_owned(),
+        spectra,
+        bins,
+        order: 1,
+        provenance: Default::default(),
+    };
     let manifest = postcard::to_stdvec(&manifest).unwrap();
     [vec![manifest.len() as u8], manifest, block.take().unwrap()].concat()
 }

@@ -8,6 +8,7 @@
 mod bulk;
 mod disk;
 mod drafts;
+mod entries_digest;
 mod error;
 mod format;
 #[doc(hidden)]
@@ -19,14 +20,15 @@ mod tests;
 
 pub use bulk::Prefilled;
 pub use drafts::TempFile;
+pub use entries_digest::EntriesDigest;
 pub use error::{Damage, Error};
 pub use library::{INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;
 pub use log::file::Manifest;
 
-/// The BLAKE3 hash of a deposited file's bytes, which identifies a deposit within its lab.
+/// Identifies a deposit within its lab. For most, it is the BLAKE3 hash of the file that was sent.
 pub type Digest = [u8; 32];
 
-pub fn hex(digest: &Digest) -> String {
+pub fn hex(digest: &[u8]) -> String {
     digest.iter().map(|byte| format!("{byte:02x}")).collect()
 }

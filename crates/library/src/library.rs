@@ -6,13 +6,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use index::{Index, Staged};
-use spectra::{Entry, ReadingRules};
+use spectra::{Entry, Provenance, Revision, ShortDigest};
 
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, DRAFTS_FOLDER, Log, block};
-use crate::{Damage, Digest, Error, Manifest};
+use crate::{Damage, Digest, EntriesDigest, Error, Manifest};
 
 pub const INDEX_FOLDER: &str = "index";
 
@@ -55,13 +55,13 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
-        self.stage_as_read_by(ReadingRules::default(), name, digest, entries)
+        self.stage_as(Provenance::default(), name, digest, entries)
     }
 
-    /// The same for a deposit that is restored, and so may have older rules.
-    pub fn stage_as_read_by<E>(
+    /// The same with a provenance, which gets the digest of the entries if its revision has one.
+    pub fn stage_as<E>(
         &self,
-        rules: ReadingRules,
+        provenance: Provenance,
         name: &str,
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
@@ -69,13 +69,13 @@ impl Library {
         let order = self.log.file_count() as u32 + 1;
         let mut builder = self.index.builder();
         let (writer, spectra) =
-            match self.write(digest, rules, entries, |entry| builder.push(entry))? {
+            match self.write(digest, provenance.revision, entries, |entry| builder.push(entry))? {
                 Ok(written) => written,
                 Err(problem) => return Ok(Err(problem)),
             };
         let segment = builder.finish()?;
         let (name, bins) = (name.to_owned(), segment.bins().clone());
-        let manifest = self.commit(writer, Manifest { name, spectra, bins, order, rules })?;
+        let manifest = self.commit(writer, Manifest { name, spectra, bins, order, provenance })?;
         self.staged.lock().unwrap().insert(digest, segment);
         Ok(Ok(manifest))
     }
@@ -84,11 +84,11 @@ impl Library {
     pub(crate) fn write<E>(
         &self,
         digest: Digest,
-        rules: ReadingRules,
+        revision: Revision,
         entries: impl Iterator<Item = Result<Entry, E>>,
         mut also: impl FnMut(&Entry),
     ) -> Result<Result<(DepositWriter, u64), E>, Error> {
-        let mut writer = DepositWriter::new(self.temp_file()?, digest, rules)?;
+        let mut writer = DepositWriter::new(self.temp_file()?, digest, revision)?;
         let mut spectra = 0;
         for entry in entries {
             let entry = match entry {
@@ -106,17 +106,17 @@ impl Library {
     pub(crate) fn commit(
         &self,
         writer: DepositWriter,
-        manifest: Manifest,
+        mut manifest: Manifest,
     ) -> Result<Manifest, Error> {
         let digest = writer.digest;
-        self.keep(writer.finish(&manifest)?, &digest, manifest)
+        self.keep(writer.finish(&mut manifest)?, &digest, manifest)
     }
 
     /// A sound file stays. If it is another reading of the same bytes, this one must not be indexed.
     fn keep(&self, file: TempFile, digest: &Digest, manifest: Manifest) -> Result<Manifest, Error> {
         self.log.commit(file, digest, &manifest.name)?;
-        match self.log.has_other_rules(digest, manifest.rules) {
-            true => Err(Damage::OtherRules.into()),
+        match self.log.has_other_reading(digest, manifest.provenance) {
+            true => Err(Damage::OtherReading.into()),
             false => Ok(manifest),
         }
     }
@@ -178,6 +178,18 @@ impl Library {
         self.log.replay(digest, visit)
     }
 
+    /// At most `count` of a deposit's entries, without reading the rest of its file.
+    pub fn first_entries(&self, digest: &Digest, count: usize) -> Result<Vec<Entry>, Error> {
+        file::first_entries(self.export(digest)?, digest, count)
+    }
+
+    /// Works the digest out from the log, for a deposit whose provenance has none.
+    pub fn digest_entries(&self, digest: &Digest) -> Result<(Manifest, ShortDigest), Error> {
+        let mut entries = EntriesDigest::default();
+        let manifest = self.replay(digest, |entry| entries.push(entry))?;
+        Ok((manifest, entries.finish()))
+    }
+
     /// Whether the log has this deposit, for all that is known.
     pub fn holds(&self, digest: &Digest) -> bool {
         self.log.holds(digest)
@@ -214,8 +226,8 @@ impl Library {
 
     /// The same bytes may have been read twice, before an upgrade and after it. Only the reading that
     /// was recorded is the deposit, so after this a copy of the other can no longer be installed.
-    pub fn require_rules(&self, digest: &Digest, recorded: ReadingRules) {
-        if self.log.rejects_rules(digest, recorded) {
+    pub fn require_reading(&self, digest: &Digest, recorded: Provenance) {
+        if self.log.rejects_reading(digest, recorded) {
             self.unstage(digest);
         }
     }

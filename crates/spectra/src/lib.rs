@@ -9,7 +9,7 @@ mod options;
 mod outline;
 mod packed;
 mod peaks;
-mod reading_rules;
+mod provenance;
 pub mod score;
 mod spectrum;
 
@@ -19,7 +19,7 @@ pub use options::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions
 pub use outline::{Outline, Summary};
 pub use packed::{MalformedQuery, PackedQuery};
 pub use peaks::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
-pub use reading_rules::ReadingRules;
+pub use provenance::{Provenance, Revision, ShortDigest, shorten};
 pub use spectrum::{Entry, InvalidSpectrum, Spectrum, precursor_key};
 
 /// Rounds halves up, also below zero, where `f64::round` would round them down.

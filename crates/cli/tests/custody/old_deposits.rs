@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use library::Library;
-use spectra::{Entry, ReadingRules, Spectrum};
+use spectra::{Entry, Provenance, Revision, Spectrum};
 
 use crate::lab::*;
 
@@ -11,7 +11,7 @@ use crate::lab::*;
 fn save_as_of_old(data: &Path, bytes: &[u8], entries: Vec<Entry>) {
     let (library, digest) = (Library::open(data).unwrap(), blake3::hash(bytes).into());
     let entries = entries.into_iter().map(Ok::<_, ()>);
-    library.stage_as_read_by(ReadingRules::Original, "old", digest, entries).unwrap().unwrap();
+    library.stage_as(Provenance::of(Revision::FIRST), "old", digest, entries).unwrap().unwrap();
 }
 
 /// A file that the two sets of rules read differently.

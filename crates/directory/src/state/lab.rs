@@ -71,7 +71,7 @@ impl Lab {
     /// Likewise. Its node takes the number for its own reading of the file, so that must be the recorded one.
     pub fn number_for(&self, deposit: &NewDeposit) -> Result<Option<u32>, DirectoryError> {
         match self.number_of(&deposit.digest).and_then(|number| self.deposits.get(number)) {
-            Some(record) if record.reading.rules() != deposit.reading.rules() => {
+            Some(record) if record.reading.provenance != deposit.reading.provenance => {
                 Err(DirectoryError::OtherRules)
             }
             record => Ok(record.map(|record| record.number)),

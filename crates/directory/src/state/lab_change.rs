@@ -50,13 +50,7 @@ impl LabChange {
         let check_name = |name: &SealedName| {
             require(name.0.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")
         };
-        let check = |deposit: &NewDeposit| {
-            require(
-                deposit.reading.spectra() <= u64::from(u32::MAX),
-                "a deposit has too many spectra",
-            )?;
-            check_name(&deposit.name)
-        };
+        let check = |deposit: &NewDeposit| check_name(&deposit.name);
         match self {
             LabChange::RecordAndPublish(_) | LabChange::RestoreAndPublish(_) => {
                 Err(DirectoryError::Forbidden("publish a number that the lab has not saved".into()))

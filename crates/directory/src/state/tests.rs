@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use spectra::ReadingRules;
+use spectra::{Provenance, Revision};
 
 use super::*;
 use crate::protocol::Request;
@@ -208,9 +208,15 @@ fn a_revoked_token_stays_revoked_until_it_is_replaced() {
 #[test]
 fn a_number_is_not_given_to_a_second_reading_of_its_file() {
     let (mut state, lab) = (with_labs(1), LabId(0));
-    let [old, new] = [Reading::new(5, ReadingRules::Original), Reading::of(5)].map(|reading| {
-        NewDeposit { digest: [1; 32], name: SealedName::default(), reading, bins: Bins::default() }
-    });
+    let [old, new] =
+        [Reading::new(5, Provenance::of(Revision::FIRST)), Reading::of(5)].map(|reading| {
+            NewDeposit {
+                digest: [1; 32],
+                name: SealedName::default(),
+                reading,
+                bins: Bins::default(),
+            }
+        });
     let changes = |deposit: NewDeposit| {
         let lost = Restoration { first: 1, deposits: vec![deposit.clone()], ..Default::default() };
         [LabChange::Record(deposit), LabChange::Restore(lost, 0)]

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 8] = b"SMDIRECT";
 /// The format that this release writes. It reads every earlier one too.
-pub const VERSION: u32 = 9;
+pub const VERSION: u32 = 10;
 const CHECKSUM_BYTES: usize = 16;
 /// The version has a checksum of its own, so that damage is not mistaken for another release.
 const HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;

@@ -63,8 +63,8 @@ async fn a_log_cut_or_damaged_anywhere_opens_as_a_state_that_it_once_had() {
 
 #[test]
 fn another_format_is_named_and_left_alone() {
-    let error = open_log_of(&file::header_of(10)).err().unwrap();
-    assert!(error.to_string().contains("format 10"), "{error}");
+    let error = open_log_of(&file::header_of(11)).err().unwrap();
+    assert!(error.to_string().contains("format 11"), "{error}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use spectra::{Bins, LabId};
+use spectra::{Bins, LabId, Provenance, Revision};
 
 use super::cluster::*;
 use crate::state::{Command, LabChange, State};
@@ -11,7 +11,13 @@ use crate::*;
 #[test]
 fn no_change_of_a_lab_is_larger_than_its_weight() {
     let name = SealedName(vec![0; MAX_SEALED_NAME]);
-    let named = NewDeposit { name: name.clone(), reading: Reading::of(u64::MAX), ..deposit(0) };
+    let [entries, converted, replaces] = [Some([0; 16]); 3];
+    let provenance = Provenance { revision: Revision(u16::MAX), entries, converted, replaces };
+    let named = NewDeposit {
+        name: name.clone(),
+        reading: Reading::new(u64::MAX, provenance),
+        ..deposit(0)
+    };
     let restore = |restoration| LabChange::Restore(restoration, u32::MAX);
     for change in [
         restore(Restoration { retired: vec![u32::MAX; 2048], ..Restoration::default() }),

@@ -18,7 +18,7 @@ async fn a_folder_of_the_first_release_opens_and_goes_on() {
         assert!(persist(|| lab.ledger(0)).await.published >= 6);
         assert_eq!(record(&lab, 7).await, 7);
         let ledger = persist(|| lab.ledger(0)).await;
-        assert_eq!(ledger.deposits[0].reading.rules(), spectra::ReadingRules::Original);
+        assert_eq!(ledger.deposits[0].reading.provenance.revision, spectra::Revision::FIRST);
         let digests: Vec<_> = ledger.deposits.iter().map(|each| each.digest).collect();
         assert_eq!(digests, (1..=7).map(|seed| deposit(seed).digest).collect::<Vec<_>>());
         assert_eq!(ledger.retired, [2]);

@@ -84,16 +84,16 @@ async fn save(
     driver.note_file(digest);
     let (manifest, ParseReport { decoys, skipped, problems, warnings }) = staged?;
 
-    let (spectra, rules) = (manifest.spectra, manifest.rules);
+    let (spectra, provenance) = (manifest.spectra, manifest.provenance);
     let described = driver.storage().describe(digest, manifest);
     let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
         unreachable!("a deposit is answered with its number")
     };
     // This node may not have known of the record. Sent again, the file is read by that record's rules.
-    if driver
-        .query(|machine| machine.record_of(&digest).is_some_and(|it| it.reading.rules() != rules))
-    {
-        return Err(library::Error::from(Damage::OtherRules).into());
+    if driver.query(|machine| {
+        machine.record_of(&digest).is_some_and(|it| it.reading.provenance != provenance)
+    }) {
+        return Err(library::Error::from(Damage::OtherReading).into());
     }
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
     let (lab, digest) = (api.lab.clone(), library::hex(&digest));
@@ -200,7 +200,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     };
     let mut listing = api.driver.query(|machine| machine.begin_list())?;
     let files = api.driver.query(|machine| machine.list_withdrawn_files(&listing));
-    let withdrawn_files = files.iter().map(library::hex).collect();
+    let withdrawn_files = files.iter().map(|file| library::hex(file)).collect();
     let (era, renumbered) = api.driver.query(|machine| machine.numbering());
     let (lab, era) = (api.lab.clone(), format!("{:x}", era.number()));
     let mut list = DepositList { lab, era, renumbered, withdrawn_files, ..DepositList::default() };

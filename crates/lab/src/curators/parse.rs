@@ -3,7 +3,7 @@
 use directory::RecordedDeposit;
 use formats::{FileError, LibraryItem, LibraryReader};
 use library::{Library, Manifest};
-use spectra::{Entry, ReadingRules};
+use spectra::{Entry, Provenance};
 
 use super::error::DepositError;
 use super::upload::Upload;
@@ -38,8 +38,8 @@ pub fn stage(
         secured => Some(secured?),
     };
     let DepositRequest { name, skip_invalid, upload } = &request;
-    let noted_rules =
-        recorded.as_ref().map_or(ReadingRules::default(), |record| record.reading.rules());
+    let provenance =
+        recorded.as_ref().map_or(Provenance::default(), |record| record.reading.provenance);
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
         reader: formats::read_library_in(upload.file.folder(), file, name).map_err(|error| {
@@ -56,7 +56,7 @@ pub fn stage(
     };
     let staged = match held {
         Some(manifest) => Ok(entries.try_for_each(|entry| entry.map(drop)).map(|()| manifest)),
-        None => library.stage_as_read_by(noted_rules, name, upload.digest, &mut entries),
+        None => library.stage_as(provenance, name, upload.digest, &mut entries),
     };
     let ParseReport { decoys, skipped, problems, .. } = &entries.report;
     if let Err(library::Error::Empty) = staged {

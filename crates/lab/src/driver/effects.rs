@@ -63,8 +63,8 @@ impl Effects {
             }
             Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
             Action::Offer(peer, digest) => {
-                let rules = progress.recorded_reading(&digest).map(Reading::rules);
-                let outcome = peers[peer].offer(digest, rules).await;
+                let recorded = progress.recorded_reading(&digest).map(|it| it.provenance);
+                let outcome = peers[peer].offer(digest, recorded).await;
                 let outcome =
                     outcome.inspect_err(|error| tracing::debug!(%error, "an offer failed"));
                 Event::Offered { peer, digest, kept: outcome.ok() }
@@ -142,7 +142,7 @@ impl Effects {
         let spectra: u64 = recorded.iter().map(|(_, reading)| reading.spectra()).sum();
         let checking = self.storage.blocking(move |disk| {
             for (digest, reading) in &recorded {
-                disk.library.require_rules(digest, reading.rules());
+                disk.library.require_reading(digest, reading.provenance);
             }
         });
         checking.await;

@@ -63,8 +63,8 @@ pub fn build(
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
     for RecordedDeposit { number, digest, name, reading } in ledger.records_after(kept) {
         let file = files.next_if(|file| file.digest == *digest);
-        // A copy that other rules have read says nothing of the deposit.
-        let file = file.filter(|file| file.reading.rules() == reading.rules());
+        // Another reading of the file says nothing of the deposit.
+        let file = file.filter(|file| file.reading.provenance == reading.provenance);
         lost.push(file.unwrap_or_else(|| {
             // A peer may have the file, or the operator. With every bin it is never ruled out.
             // The directory keeps the bins even of a record that it drops.

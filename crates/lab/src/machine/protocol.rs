@@ -5,7 +5,7 @@ use directory::{
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
-use spectra::ReadingRules;
+use spectra::Provenance;
 
 use super::ledger::Fact;
 use super::refusal::Refusal;
@@ -109,8 +109,8 @@ pub enum Event {
     Offered {
         peer: PeerId,
         digest: Digest,
-        /// The rules that read the peer's copy, if it has one now.
-        kept: Option<ReadingRules>,
+        /// The provenance of the peer's copy, if it has one now.
+        kept: Option<Provenance>,
     },
     /// Whether the peer had the file, or else what the operator should be told.
     Fetched(Result<bool, String>),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use library::{Digest, TempFile};
 use net::{Connection, FrameReceiver, FrameSender, Identity};
 use serde::{Deserialize, Serialize};
-use spectra::ReadingRules;
+use spectra::Provenance;
 use tokio::time::timeout;
 
 use crate::access::{Cursor, UsageNews};
@@ -19,7 +19,7 @@ use crate::storage::disk_watch::DiskHangs;
 use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
-const VERSION: u8 = 9;
+const VERSION: u8 = 10;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the digests of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 48 << 20;
@@ -33,13 +33,13 @@ pub enum Message {
     /// "This is what I know. What do you?" Answered in kind. With the key to the sender's names.
     Compare(Box<SyncMessage>, NameKey),
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
-    /// With the rules of its record, if it has one: a copy that others have read must then give way.
-    Offer(Digest, Option<ReadingRules>),
+    /// With the provenance in its record, if it has one: another reading must then give way.
+    Offer(Digest, Option<Provenance>),
     /// "Send me this deposit." Answered by the file, or by `Lacking`.
     Fetch(Digest),
     Lacking,
-    /// The deposit is whole and durable on the sender's disk, as these rules read it.
-    Kept(ReadingRules),
+    /// The deposit is whole and durable on the sender's disk, with this provenance.
+    Kept(Provenance),
     /// A file is any number of these, and then `End`.
     Chunk(Bytes),
     End,
@@ -231,7 +231,7 @@ mod tests {
         vec![
             Message::Compare(Box::default(), [3; 32]),
             Message::Compare(Box::new(state), [3; 32]),
-            Message::Offer([1; 32], Some(ReadingRules::Original)),
+            Message::Offer([1; 32], Some(Provenance::default())),
             Message::Chunk(vec![200; 40].into()),
         ]
     }

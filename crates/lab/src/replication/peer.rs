@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
 use net::{Endpoint, Service};
 use parking_lot::Mutex;
-use spectra::ReadingRules;
+use spectra::Provenance;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ const MAX_OFFERS: usize = 48;
 /// A peer checks a file before it sends any of it. After this long, the next peer is asked.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Offer = WeakShared<BoxFuture<'static, Result<ReadingRules, String>>>;
+type Offer = WeakShared<BoxFuture<'static, Result<Provenance, String>>>;
 type Question = JoinHandle<Result<(PeerLink, Message), LinkError>>;
 
 pub struct Peer {
@@ -92,12 +92,12 @@ impl Peer {
         Err(format!("{}: {error}", self.address))
     }
 
-    /// Returns once the deposit is durable on the peer's disk, with the rules that read that copy.
+    /// Returns once the deposit is durable on the peer's disk, with the provenance of that copy.
     pub async fn offer(
         self: &Arc<Self>,
         digest: Digest,
-        recorded: Option<ReadingRules>,
-    ) -> Result<ReadingRules, String> {
+        recorded: Option<Provenance>,
+    ) -> Result<Provenance, String> {
         let offer = {
             let mut offers = self.offers.lock();
             offers.retain(|_, offer| offer.upgrade().is_some_and(|it| it.peek().is_none()));
@@ -121,16 +121,16 @@ impl Peer {
     async fn copy(
         &self,
         digest: Digest,
-        recorded: Option<ReadingRules>,
-    ) -> Result<ReadingRules, LinkError> {
+        recorded: Option<Provenance>,
+    ) -> Result<Provenance, LinkError> {
         let (mut link, mut answer) = self.request(Message::Offer(digest, recorded)).await?;
         if answer == Message::Lacking {
             link.send_file(&self.storage, digest).await?;
             answer = link.receive(TIMEOUT).await?;
         }
-        let Message::Kept(rules) = answer else { return Err(LinkError::Unexpected) };
+        let Message::Kept(provenance) = answer else { return Err(LinkError::Unexpected) };
         self.put_back(link);
-        Ok(rules)
+        Ok(provenance)
     }
 
     /// Says whether the peer had the deposit. An error tells the operator what is in the way.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use directory::{Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex};
-use spectra::{LabId, ReadingRules};
+use spectra::{LabId, Provenance, Revision, ShortDigest};
 
 use crate::machine::Fact;
 use crate::synced_file;
@@ -85,11 +85,8 @@ fn lines(facts: &[Fact]) -> String {
         let text = match fact {
             Fact::Joined => "joined".to_owned(),
             Fact::Recorded(RecordedDeposit { number, digest, reading, .. }) => {
-                let rules = match reading.rules() {
-                    ReadingRules::Original => "",
-                    ReadingRules::Corrected => " corrected",
-                };
-                format!("deposit {number} {} {}{rules}", hex(digest), reading.spectra())
+                let provenance = words_of(reading.provenance);
+                format!("deposit {number} {} {}{provenance}", hex(digest), reading.spectra())
             }
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
@@ -105,24 +102,49 @@ fn parse(line: &str) -> Option<Fact> {
     let digest_of = |digits| blake3::Hash::from_hex(digits).ok().map(Digest::from);
     Some(match text.split(' ').collect::<Vec<_>>()[..] {
         ["joined"] => Fact::Joined,
-        ["deposit", number, digest, spectra, ref rules @ ..] => {
-            let rules = match rules {
-                [] => ReadingRules::Original,
-                ["corrected"] => ReadingRules::Corrected,
-                _ => return None,
-            };
-            Fact::Recorded(RecordedDeposit {
-                number: number.parse().ok()?,
-                digest: digest_of(digest)?,
-                name: SealedName::default(),
-                reading: Reading::new(spectra.parse().ok()?, rules),
-            })
-        }
+        ["deposit", number, digest, spectra, ref words @ ..] => Fact::Recorded(RecordedDeposit {
+            number: number.parse().ok()?,
+            digest: digest_of(digest)?,
+            name: SealedName::default(),
+            reading: Reading::new(spectra.parse::<u32>().ok()?.into(), provenance_in(words)?),
+        }),
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
         ["left"] => Fact::Left,
         _ => return None,
     })
+}
+
+/// Each begins with a blank. The first two revisions are written as their releases wrote them.
+fn words_of(provenance: Provenance) -> String {
+    let Provenance { revision, entries, converted, replaces } = provenance;
+    let mut words = match revision {
+        Revision::FIRST => String::new(),
+        Revision::SECOND => " corrected".to_owned(),
+        Revision(number) => format!(" revision={number}"),
+    };
+    for (key, digest) in [("entries", entries), ("converted", converted), ("replaces", replaces)] {
+        words.extend(digest.map(|digest| format!(" {key}={}", hex(&digest))));
+    }
+    words
+}
+
+fn provenance_in(words: &[&str]) -> Option<Provenance> {
+    let short = |digits| -> Option<ShortDigest> {
+        u128::from_str_radix(digits, 16).ok().map(u128::to_be_bytes)
+    };
+    let mut provenance = Provenance::of(Revision::FIRST);
+    for word in words {
+        match word.split_once('=').unwrap_or((word, "")) {
+            ("corrected", "") => provenance.revision = Revision::SECOND,
+            ("revision", number) => provenance.revision = Revision(number.parse().ok()?),
+            ("entries", digits) => provenance.entries = Some(short(digits)?),
+            ("converted", digits) => provenance.converted = Some(short(digits)?),
+            ("replaces", digits) => provenance.replaces = Some(short(digits)?),
+            _ => return None,
+        }
+    }
+    Some(provenance)
 }
 
 #[cfg(test)]
@@ -167,11 +189,11 @@ mod tests {
     }
 
     #[test]
-    fn a_line_of_an_earlier_release_names_the_original_rules() {
+    fn a_line_of_an_earlier_release_names_the_first_revision() {
         let text = format!("deposit 1 {} 9", hex(&[7; 32]));
         let line = format!("{text} {}", checksum(&text));
         let Some(Fact::Recorded(record)) = parse(&line) else { panic!() };
-        assert_eq!(record.reading, Reading::new(9, ReadingRules::Original));
+        assert_eq!(record.reading, Reading::new(9, Provenance::of(Revision::FIRST)));
         assert_eq!(lines(&[Fact::Recorded(record)]), line + "\n");
     }
 
@@ -179,11 +201,13 @@ mod tests {
     fn a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false() {
         let folder = tempfile::tempdir().unwrap();
         let name = SealedName::default();
+        let [entries, converted, replaces] = [1, 2, 3].map(|byte| Some([byte; 16]));
+        let provenance = Provenance { revision: Revision::CURRENT, entries, converted, replaces };
         let record = Fact::Recorded(RecordedDeposit {
             number: 1,
             digest: [7; 32],
             name,
-            reading: Reading::of(9),
+            reading: Reading::new(9, provenance),
         });
         let facts = [Fact::Joined, record, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
         let file = file_of(1, folder.path());

@@ -66,8 +66,8 @@ impl Storage {
 
     /// What the directory is told of a file.
     pub fn describe(&self, digest: Digest, manifest: Manifest) -> NewDeposit {
-        let Manifest { name, spectra, bins, rules, .. } = manifest;
-        let reading = Reading::new(spectra, rules);
+        let Manifest { name, spectra, bins, provenance, .. } = manifest;
+        let reading = Reading::new(spectra, provenance);
         NewDeposit { digest, name: self.names.seal(&digest, &name), reading, bins }
     }
 

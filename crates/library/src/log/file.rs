@@ -4,15 +4,15 @@
 //! also covers the deposit's digest and the frame's place in the file, so a frame that is whole but
 //! misplaced is caught too. The manifest comes last, so a file that was cut short has none.
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek};
 
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, Entry, ReadingRules};
+use spectra::{Bins, Entry, Provenance, Revision};
 
 use super::block::{self, BlockEncoder};
 use crate::drafts::TempFile;
-use crate::format::{rules_of, version_for};
-use crate::{Damage, Digest, Error};
+use crate::format::{VERSION, version_for};
+use crate::{Damage, Digest, EntriesDigest, Error};
 
 pub const MAGIC: &[u8] = b"SpectraMesh deposit";
 /// More than a block that ends in the largest entry can take.
@@ -30,9 +30,9 @@ pub struct Manifest {
     pub bins: Bins,
     /// Deposits that are found unrecorded at boot are recorded in this order.
     pub order: u32,
-    /// The header has it, as the file's format.
+    /// It follows the other fields. Before format 3, the format stood for it.
     #[serde(skip)]
-    pub rules: ReadingRules,
+    pub provenance: Provenance,
 }
 
 fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
@@ -53,15 +53,16 @@ pub struct DepositWriter {
     pub digest: Digest,
     frames: u64,
     block: BlockEncoder,
+    entries: EntriesDigest,
 }
 
 impl DepositWriter {
     pub fn new(
         temp_file: TempFile,
         digest: Digest,
-        rules: ReadingRules,
+        revision: Revision,
     ) -> io::Result<DepositWriter> {
-        DepositWriter::of_version(temp_file, digest, version_for(rules))
+        DepositWriter::of_version(temp_file, digest, version_for(revision))
     }
 
     pub fn of_version(
@@ -69,22 +70,30 @@ impl DepositWriter {
         digest: Digest,
         version: u8,
     ) -> io::Result<DepositWriter> {
-        let mut writer =
-            DepositWriter { temp_file, digest, frames: 0, block: BlockEncoder::default() };
+        let (block, entries) = Default::default();
+        let mut writer = DepositWriter { temp_file, digest, frames: 0, block, entries };
         writer.write_frame(HEADER, &[MAGIC, &[version]].concat())?;
         Ok(writer)
     }
 
     pub fn push(&mut self, entry: &Entry) -> io::Result<()> {
         self.block.push(entry);
+        self.entries.push(entry);
         if self.block.is_full() { self.write_block() } else { Ok(()) }
     }
 
-    pub fn finish(mut self, manifest: &Manifest) -> io::Result<TempFile> {
+    /// Gives the manifest the digest of the entries.
+    pub fn finish(mut self, manifest: &mut Manifest) -> io::Result<TempFile> {
         if !self.block.is_empty() {
             self.write_block()?;
         }
-        self.write_frame(MANIFEST, &postcard::to_stdvec(manifest).map_err(io::Error::other)?)?;
+        let encoded = if manifest.provenance.revision.has_digests() {
+            manifest.provenance.entries = Some(std::mem::take(&mut self.entries).finish());
+            postcard::to_stdvec(&(&manifest, manifest.provenance))
+        } else {
+            postcard::to_stdvec(manifest)
+        };
+        self.write_frame(MANIFEST, &encoded.map_err(io::Error::other)?)?;
         Ok(self.temp_file)
     }
 
@@ -124,26 +133,64 @@ fn read_blocks(
     mut visit: impl FnMut(&[u8]) -> Option<()>,
 ) -> Result<Manifest, Error> {
     let mut file = BufReader::new(file);
-    let rules = read_header(&mut file, digest)?;
+    let version = read_header(&mut file, digest)?;
     let mut payload = Vec::new();
     let mut place = 1;
     loop {
         match read_frame(&mut file, digest, place, &mut payload)? {
             BLOCK => visit(&payload).ok_or(Damage::Corrupt)?,
-            MANIFEST if file.read(&mut [0])? == 0 => {
-                let manifest = postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt)?;
-                return Ok(Manifest { rules, ..manifest });
-            }
+            MANIFEST if file.read(&mut [0])? == 0 => return manifest_in(&payload, version),
             _ => return Err(Damage::Corrupt.into()),
         }
         place += 1;
     }
 }
 
-pub fn read_header(file: &mut impl Read, digest: &Digest) -> Result<ReadingRules, Error> {
+fn manifest_in(payload: &[u8], version: u8) -> Result<Manifest, Error> {
+    let (manifest, rest) = postcard::take_from_bytes(payload).map_err(|_| Damage::Corrupt)?;
+    let provenance = match version {
+        VERSION => postcard::from_bytes(rest).map_err(|_| Damage::Corrupt)?,
+        _ => Provenance::of(Revision(version.into())),
+    };
+    Ok(Manifest { provenance, ..manifest })
+}
+
+/// Skips the blocks, and so does not show that they are sound.
+pub fn read_manifest(mut file: impl Read + Seek, digest: &Digest) -> Result<Manifest, Error> {
+    let (version, mut place) = (read_header(&mut file, digest)?, 1);
+    loop {
+        let mut head = [0; 5];
+        read_exact(&mut file, &mut head)?;
+        let [BLOCK, length @ ..] = head else {
+            let mut payload = Vec::new();
+            read_frame(&mut head.chain(file), digest, place, &mut payload)?;
+            return manifest_in(&payload, version);
+        };
+        file.seek_relative(i64::from(u32::from_le_bytes(length)) + 4)?;
+        place += 1;
+    }
+}
+
+/// The entries of the first blocks, until there are `count` or the file ends.
+pub fn first_entries(file: impl Read, digest: &Digest, count: usize) -> Result<Vec<Entry>, Error> {
+    let (mut file, mut payload, mut entries) = (BufReader::new(file), Vec::new(), Vec::new());
+    read_header(&mut file, digest)?;
+    let mut place = 1;
+    while entries.len() < count && read_frame(&mut file, digest, place, &mut payload)? == BLOCK {
+        let mut keep = |entry: &Entry| entries.push(entry.clone());
+        block::decode(&payload, &mut keep).ok_or(Damage::Corrupt)?;
+        place += 1;
+    }
+    entries.truncate(count);
+    Ok(entries)
+}
+
+/// Gives the file's format.
+fn read_header(file: &mut impl Read, digest: &Digest) -> Result<u8, Error> {
     let mut payload = Vec::new();
     match (read_frame(file, digest, 0, &mut payload)?, payload.strip_prefix(MAGIC)) {
-        (HEADER, Some(&[version, ..])) => rules_of(version).ok_or(Error::Version(version)),
+        (HEADER, Some(&[version @ 1..=VERSION, ..])) => Ok(version),
+        (HEADER, Some(&[version, ..])) => Err(Error::Version(version)),
         _ => Err(Damage::Corrupt.into()),
     }
 }

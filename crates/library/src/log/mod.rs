@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
-use spectra::{Entry, ReadingRules};
+use spectra::{Entry, Provenance};
 
 use crate::disk::Disk;
 use crate::drafts::{Drafts, TempFile};
@@ -81,8 +81,8 @@ pub struct Log {
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
     names: Mutex<HashMap<Digest, String>>,
-    /// The rules that a file must have, where one with others was found.
-    required_rules: Mutex<HashMap<Digest, ReadingRules>>,
+    /// The provenance that a file must have, where one with another was found.
+    required: Mutex<HashMap<Digest, Provenance>>,
     /// Held while a file gets its name, so that two copies of one deposit do not race.
     naming: Mutex<()>,
     is_rooted: AtomicBool,
@@ -99,7 +99,7 @@ impl Log {
             files.extend(digest.map(|digest| (digest, Condition::Unchecked)));
         }
         let root = std::path::absolute(root)?;
-        let (names, required_rules, naming, is_rooted) = Default::default();
+        let (names, required, naming, is_rooted) = Default::default();
         Ok(Log {
             disk,
             root,
@@ -107,7 +107,7 @@ impl Log {
             drafts,
             files: Mutex::new(files),
             names,
-            required_rules,
+            required,
             naming,
             is_rooted,
         })
@@ -210,6 +210,7 @@ impl Log {
         self.sync_names()?;
         self.files.lock().unwrap().remove(digest);
         self.names.lock().unwrap().remove(digest);
+        self.required.lock().unwrap().remove(digest);
         Ok(())
     }
 
@@ -260,18 +261,18 @@ impl Log {
         self.read(digest, |source| file::replay(source, digest, visit))
     }
 
-    /// Only the header is read. Any other fault shows when the whole file is.
-    pub fn has_other_rules(&self, digest: &Digest, than: ReadingRules) -> bool {
-        let found = File::open(self.path(digest)).map(|mut it| file::read_header(&mut it, digest));
-        matches!(found, Ok(Ok(rules)) if rules != than)
+    /// Only the manifest is read. Any other fault shows when the whole file is.
+    pub fn has_other_reading(&self, digest: &Digest, than: Provenance) -> bool {
+        let found = File::open(self.path(digest)).map(|it| file::read_manifest(it, digest));
+        matches!(found, Ok(Ok(manifest)) if manifest.provenance != than)
     }
 
-    /// Says whether the file has other rules, and so counts as damaged until a copy replaces it.
-    pub fn rejects_rules(&self, digest: &Digest, required: ReadingRules) -> bool {
-        if !self.has_other_rules(digest, required) {
+    /// Says whether the file is another reading, and so counts as damaged until a copy replaces it.
+    pub fn rejects_reading(&self, digest: &Digest, required: Provenance) -> bool {
+        if !self.has_other_reading(digest, required) {
             return false;
         }
-        self.required_rules.lock().unwrap().insert(*digest, required);
+        self.required.lock().unwrap().insert(*digest, required);
         self.verify(digest).is_err()
     }
 
@@ -287,9 +288,11 @@ impl Log {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent.into()),
             Err(error) => Err(error.into()),
         };
-        let required = self.required_rules.lock().unwrap().get(digest).copied();
+        let required = self.required.lock().unwrap().get(digest).copied();
         let outcome = outcome.and_then(|manifest| match required {
-            Some(rules) if rules != manifest.rules => Err(Damage::OtherRules.into()),
+            Some(provenance) if provenance != manifest.provenance => {
+                Err(Damage::OtherReading.into())
+            }
             _ => Ok(manifest),
         });
         let (found, outcome) = before.after(outcome, Instant::now());

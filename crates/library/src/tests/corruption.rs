@@ -73,10 +73,10 @@ fn every_check_finds_rot_on_the_disk_while_the_cache_has_a_good_copy() {
 fn a_later_format_is_told_from_corruption() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
-    let manifest = stage(&library, 1, 1).unwrap();
+    let mut manifest = stage(&library, 1, 1).unwrap();
     let later = crate::format::VERSION + 1;
     let writer = DepositWriter::of_version(library.temp_file().unwrap(), digest(1), later).unwrap();
-    let temp_file = writer.finish(&manifest).unwrap();
+    let temp_file = writer.finish(&mut manifest).unwrap();
     let path = folder.path().join("log").join(hex(&digest(1)) + ".deposit");
     std::io::copy(&mut temp_file.read().unwrap(), &mut fs::File::create(path).unwrap()).unwrap();
     assert!(matches!(library.verify(&digest(1)), Err(Error::Version(version)) if version == later));

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Read;
 
-use spectra::{PrecursorTolerance, ReadingRules, SearchOptions};
+use spectra::{PrecursorTolerance, Provenance, Revision, SearchOptions};
 use tempfile::tempdir;
 
 use super::*;
@@ -140,8 +140,8 @@ fn a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
     let old = entries(1, 50).into_iter().map(Ok::<_, ()>);
-    library.stage_as_read_by(ReadingRules::Original, "old", digest(1), old).unwrap().unwrap();
-    assert!(matches!(stage(&library, 1, 40), Err(Error::Damaged(Damage::OtherRules))));
+    library.stage_as(Provenance::of(Revision::FIRST), "old", digest(1), old).unwrap().unwrap();
+    assert!(matches!(stage(&library, 1, 40), Err(Error::Damaged(Damage::OtherReading))));
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
 }
 
@@ -166,7 +166,7 @@ fn a_log_of_the_first_format_is_still_read() {
     let usi = Some("mzspec:PXD000001:run:scan:17".to_owned());
     assert_eq!(entries[0], Entry { index: 0, peptide: "LVNELTEFAK".into(), usi, spectrum });
     assert_eq!((&*manifest.name, &*entries[1].peptide), ("s.mgf", "PEPTIDEK"));
-    assert_eq!(manifest.rules, spectra::ReadingRules::Original);
+    assert_eq!(manifest.provenance, Provenance::of(Revision::FIRST));
     library.install(&digest, 1).unwrap();
     assert_eq!(searchable(&library), 2);
 }

@@ -1,8 +1,8 @@
 //! The steps of a deposit, in the order on which its promises rest:
 //!
 //! 1. It is durable on this disk. That is so before it gets here.
-//! 2. In a lab of several nodes, it is durable on a second. If that holds the same file as other
-//!    rules read it, only the record can choose between the two, and this step is repeated after step 3.
+//! 2. In a lab of several nodes, it is durable on a second. If that holds another reading of the
+//!    same file, only the record can choose between the two, and this step is repeated after step 3.
 //! 3. The directory records it, and gives it its number.
 //! 4. It is searchable here, and then its number is [published](crate::machine::publisher).
 //! 5. That is [confirmed](super::confirmation).
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use directory::{DirectoryError, Era, NewDeposit, RecordedDeposit};
 use library::Digest;
-use spectra::ReadingRules;
+use spectra::Provenance;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
@@ -83,10 +83,10 @@ impl Commit {
         Commit { deposit, stage: Stage::New, other_reading: OtherReading::NoneMet, wants_receipt }
     }
 
-    pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<ReadingRules>) {
+    pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<Provenance>) {
         match &mut self.stage {
             _ if *digest != self.deposit.digest => {}
-            Stage::Copying(_) if kept == Some(self.deposit.reading.rules()) => {
+            Stage::Copying(_) if kept == Some(self.deposit.reading.provenance) => {
                 self.stage = Stage::Copied;
             }
             Stage::Copying(_) if kept.is_some() && self.other_reading == OtherReading::NoneMet => {
