@@ -149,3 +149,14 @@ These were checked later, by reading:
 | `probes/old_names_forbid_a_new_block.py`, `check/curators.py`, `audit/control.py`, `audit/upkeep.py`, the testbed's `change_policy` | The same | They read the version first, and send it as `based_on`. Plain blocks of the last four go as before | not yet checked |
 | `replies` in `check/lab_rules.py` | The same | It allows 412 for a change that is no block, after an unconfirmed change of the same entry. That answer exists only with `based_on` | not yet checked |
 | `a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` | The same | It keeps the version itself, since the node no longer finds one by its time | not yet checked |
+
+## The web page
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `test_a_wrong_token_and_a_truncated_file_are_explained` | A cut file is now an error and is not searched, so a whole file follows to show the token's error | Not yet checked |
+| `test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same` | `isUneven` became a field of `RunCoverage`. The same answers and verdicts | Not yet checked |
+| `test_the_page_reads_past_a_long_index_to_the_checksum` | Its long tail is a comment, since other text after the root is now an error, as in the command | Not yet checked |
+| `test_the_page_reads_every_mzml_of_a_concatenated_file` | It keeps its cases, and adds indexed files and 12 more cuts | Not yet checked |
+| `test_the_page_and_its_table_show_partial_and_uneven_coverage` | The same columns are now behind the second download | Not yet checked |
+| `test_the_page_draws_only_confident_matches_and_downloads_the_same_table` | It clicks for the isotope errors of `identify`. The download ignores the filter, so it compares every row and column as text, and checks the order in the list | Not yet checked |

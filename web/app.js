@@ -1,65 +1,86 @@
-// The page's controls: getting spectra in, searching them in batches, and choosing among them.
+// The page's controls: getting spectra in, starting and stopping their search, and saving it.
 
-import { isUneven } from "./coverage.js";
+import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
+import { saveTable } from "./download.js";
 import { entriesOfFile, spectrumOfPeaks } from "./files.js";
-import { aboutMesh, qValuesOf, search } from "./gateway.js";
+import { aboutMesh } from "./gateway.js";
 import { showResult, showVerdict } from "./result.js";
+import { Run } from "./run.js";
 import { SpectrumList } from "./spectrum-list.js";
+import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 
-/** The page is for looking at spectra one by one; whole runs are for the command line. */
-const MOST_SPECTRA = 2000;
-const BATCH_SPECTRA = 100;
+const REDRAW_MS = 300;
 
-const list = new SpectrumList(showResult);
+const list = new SpectrumList((result) => {
+  showResult(result);
+  showCoverage(run, result);
+});
 const about = aboutMesh().catch(() => ({}));
-let spectra = [];
-/** Counts what the user has asked for, so that overtaken work can tell and stop. */
-let latest = 0;
+/** The search on show, or null. */
+let run = null;
+/** Ends the work that the user asked for last. */
+let latest = new AbortController();
+let lacksToken = false;
 
 function say(id, text) {
   byId(id).textContent = text;
   byId(id).hidden = !text;
 }
 
-/** Runs one of the user's requests; `work` gets a function that tells whether it still matters. */
+/** Runs one of the user's requests, in place of the one before. */
 async function attend(work) {
-  const mine = ++latest;
+  latest.abort();
+  const { signal } = (latest = new AbortController());
   say("error", "");
+  lacksToken = false;
   try {
-    await work(() => mine === latest);
+    await work(signal);
   } catch (error) {
-    if (mine !== latest) return;
+    if (signal.aborted) return;
     say("error", error.message);
-    if (error.status === 401 || error.status === 403) byId("token").focus();
+    lacksToken = error.status === 401 || error.status === 403;
+    if (lacksToken) byId("token").focus();
+    else byId("error").scrollIntoView({ block: "nearest" });
   }
 }
 
-async function open(file, isWanted, notes = []) {
-  const found = [];
+/** Nothing of one file may stay on show beside another's messages. */
+function forget() {
+  run = null;
+  list.show([]);
+  say("notice", "");
+  byId("result").hidden = byId("spectra-card").hidden = true;
+  byId("list-controls").reset();
+}
+
+/** As the command does, it reads to the end first, and searches nothing of a file that is cut off. */
+async function open(file, signal, notes = []) {
+  const spectra = [];
   const problems = [];
-  say("notice", "Reading…");
+  forget();
   try {
+    if (file.size === 0) throw new Error("It is empty.");
     for await (const { spectrum, problem } of entriesOfFile(file)) {
-      if (!isWanted()) return;
-      if (found.length === MOST_SPECTRA) {
-        notes.push(`Only the first ${grouped(MOST_SPECTRA)} spectra are searched here. ` +
-          "For the whole run, use “spectramesh identify”.");
-        break;
-      }
-      if (spectrum) found.push(spectrum);
+      if (signal.aborted) return;
+      if (spectra.length % 500 === 0) say("notice", `Reading ${file.name}… ${counted(spectra.length, "spectrum", "spectra")} so far.`);
+      if (spectrum) spectra.push(spectrum);
       else problems.push(problem);
     }
   } catch (error) {
-    notes.push(`The file could not be read to its end. ${error.message}`);
+    if (signal.aborted) return;
+    say("notice", "");
+    const advice = /cut off|damaged|Malformed/.test(error.message) ? " Copy or convert it again." : "";
+    throw new Error(`${file.name} cannot be read, and nothing was searched. ${error.message}${advice}`, { cause: error });
   }
+  if (signal.aborted) return;
   if (problems.length > 0) {
     notes.push(`${counted(problems.length, "entry was", "entries were")} left out:`, ...problems.slice(0, 5));
   }
   say("notice", notes.join("\n"));
-  if (found.length === 0) throw new Error("No MS2 spectrum was found. Is this MGF or mzML?");
-  spectra = found;
-  await searchAll(isWanted);
+  byId("notice").classList.toggle("warning", problems.length > 0);
+  if (spectra.length === 0) throw new Error(`${file.name} has no MS2 spectrum that can be searched.`);
+  await start({ name: file.name, spectra, leftOut: problems.length }, signal);
 }
 
 function chosenOptions() {
@@ -75,83 +96,145 @@ function chosenOptions() {
   };
 }
 
-async function searchAll(isWanted) {
-  if (spectra.length === 0) return;
-  const token = byId("token").value.trim();
-  const options = chosenOptions();
-  list.clear();
+async function start(source, signal) {
+  run = new Run(source, chosenOptions());
+  list.show(run.results);
   byId("result").hidden = true;
   byId("spectra-card").hidden = false;
-  byId("progress").textContent = `0 of ${grouped(spectra.length)} searched`;
-  if (!token) {
-    byId("token").focus();
-    throw new Error("Enter your token at the top right, and the search will start.");
+  byId("run-name").textContent = source.name;
+  const wrong = byId("options").querySelector("input:invalid");
+  if (wrong) {
+    byId("settings").open = true;
+    showRun();
+    byId("go-on").hidden = true;
+    throw new Error(`Correct the setting “${wrong.parentElement.textContent.trim()}”, and search again. ${wrong.title || wrong.validationMessage}`);
   }
-  for (let first = 0; first < spectra.length; first += BATCH_SPECTRA) {
-    const batch = spectra.slice(first, first + BATCH_SPECTRA);
-    const answer = await search(token, batch, options);
-    if (!isWanted()) return;
-    for (const [i, spectrum] of batch.entries()) {
-      const [hits, assessment] = [answer.results[i].hits, answer.assessments?.[i]];
-      list.results.push({ spectrum, hits, assessment, answer, options, token });
-    }
-    list.draw();
-    byId("progress").textContent = `${grouped(list.results.length)} of ${grouped(spectra.length)} searched` +
-      (list.results.some((result) => result.answer.status !== "complete") ? ", with partial coverage" : "") +
-      (isUneven(list.results) ? ", not all against the same deposits" : "");
-    if (first === 0) list.chooseBest();
-  }
-
-  const competed = list.results.filter((result) => result.assessment?.winner);
-  if (competed.length === 0) return;
-  const qValues = await qValuesOf(token, competed.map((result) => result.assessment.winner));
-  if (!isWanted()) return;
-  competed.forEach((result, i) => (result.qValues = qValues[i]));
-  list.draw();
-  showVerdict();
+  await goOn(signal);
 }
 
-async function openExample(isWanted) {
+async function goOn(signal) {
+  const mine = run;
+  let drawn = -Infinity;
+  mine.isWorking = true;
+  showRun();
+  try {
+    await mine.goOn(token(), signal, () => {
+      if (performance.now() - drawn < REDRAW_MS) return;
+      showRun();
+      drawn = performance.now();
+    });
+  } finally {
+    // Work that was overtaken must not call its successor stopped.
+    if (!signal.aborted) {
+      mine.isWorking = false;
+      showRun();
+    }
+  }
+}
+
+function showRun() {
+  const { results, source, coverage, isWorking, isFinished } = run;
+  const isStopped = !isWorking && !isFinished;
+  byId("progress").textContent = (isStopped ? "Stopped: " : "") +
+    `${grouped(results.length - coverage.unanswered)} of ${grouped(source.spectra.length)} searched` +
+    (coverage.isComplete ? "" : ", with partial coverage") +
+    (coverage.isUneven ? ", not all against the same deposits" : "") +
+    (source.leftOut > 0 ? `, ${grouped(source.leftOut)} left out` : "");
+  byId("progress").classList.toggle("warning", isStopped || !coverage.isComplete || source.leftOut > 0);
+  byId("stop").hidden = !isWorking;
+  byId("go-on").hidden = isWorking || (isFinished && coverage.isComplete);
+  byId("go-on").textContent = isFinished ? "Ask the missing labs again" : "Go on";
+  byId("download-table").hidden = isWorking;
+  byId("download-matches").hidden = isWorking || !isFinished || !results[0].assessment;
+  byId("download-table").title = `The table of: ${commandOf(run, "search")}`;
+  byId("download-matches").title = `psms.tsv of: ${commandOf(run, "identify")}`;
+  byId("isotope-hint").hidden = byId("download-matches").hidden || String(run.options.isotope_errors) !== "0";
+  list.draw();
+  if (results.length === 0) return;
+  if (!list.chosen) list.chooseBest();
+  showVerdict();
+  showCoverage(run, list.chosen);
+}
+
+async function openExample(signal) {
   const notes = (await about).generated_example ? ["This example was generated, not measured."] : [];
-  await open(await (await fetch("web/example.mgf")).blob(), isWanted, notes);
+  const file = new File([await (await fetch("web/example.mgf", { signal })).blob()], "example.mgf");
+  await open(file, signal, notes);
+}
+
+function token() {
+  const typed = byId("token").value.trim();
+  if (/^[!-~]+$/.test(typed)) return typed;
+  const advice = typed ? "The token has a space, a curly quote or another letter that no token has. Copy it again." :
+    "Enter your token at the top right, and the search will start.";
+  throw Object.assign(new Error(advice), { status: 401 });
+}
+
+/** A new token restarts nothing but a search that was waiting for one. */
+function useToken() {
+  sessionStorage.setItem("token", byId("token").value);
+  if (lacksToken && run) attend(goOn);
 }
 
 /** A link may carry the token after `#`, which browsers send to nobody. It leaves the address bar at once. */
-function takeToken() {
+function takeLinkedToken() {
   const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (linked) {
-    sessionStorage.setItem("token", linked);
-    history.replaceState(null, "", location.pathname);
-  }
-  byId("token").value = sessionStorage.getItem("token") ?? "";
+  if (!linked) return;
+  history.replaceState(null, "", location.pathname);
+  byId("token").value = linked;
+  useToken();
 }
 
-takeToken();
-window.onhashchange = takeToken;
-byId("token").onchange = ({ target }) => {
-  sessionStorage.setItem("token", target.value);
-  attend(searchAll);
+function searchAgain() {
+  if (run) attend((signal) => start(run.source, signal));
+}
+
+byId("token").value = sessionStorage.getItem("token") ?? "";
+takeLinkedToken();
+window.onhashchange = takeLinkedToken;
+byId("token").onchange = useToken;
+byId("token").oninput = (event) => {
+  if (event.inputType === "insertFromPaste") useToken();
 };
 byId("options").onsubmit = (event) => {
   event.preventDefault();
-  attend(searchAll);
+  searchAgain();
 };
+byId("with-isotopes").onclick = () => {
+  byId("options").elements.isotope_errors.value = "0, 1, 2";
+  searchAgain();
+};
+byId("go-on").onclick = () => attend(goOn);
+byId("stop").onclick = () => attend(() => {
+  run.isWorking = false;
+  showRun();
+});
+byId("download-table").onclick = () => saveTable(fileNameOf(run, "hits"), hitTable(run));
+byId("download-matches").onclick = () => saveTable(fileNameOf(run, "psms"), matchTable(run));
 byId("example").onclick = () => attend(openExample);
 about.then(({ generated_data }) => (byId("generated").hidden = !generated_data));
 byId("paste-form").onsubmit = (event) => {
   event.preventDefault();
   const { peaks, precursor, charge } = Object.fromEntries(new FormData(event.target));
-  attend((isWanted) => {
-    if (peaks.includes("BEGIN IONS")) return open(new Blob([peaks]), isWanted);
-    spectra = [spectrumOfPeaks(peaks, precursor, charge)];
-    say("notice", "");
-    return searchAll(isWanted);
+  attend((signal) => {
+    if (peaks.includes("BEGIN IONS")) return open(new File([peaks], "pasted.mgf"), signal);
+    forget();
+    return start({ name: "pasted", spectra: [spectrumOfPeaks(peaks, precursor, charge)], leftOut: 0 }, signal);
   });
 };
 
-const openFirst = ([file]) => file && attend((isWanted) => open(file, isWanted));
+function openOnly(files) {
+  const [file, count] = [files[0], files.length];
+  if (count === 0) return;
+  attend((signal) => {
+    if (count === 1) return open(file, signal);
+    forget();
+    throw new Error(`The page searches one file at a time, and you gave it ${count}. “spectramesh search” takes several.`);
+  });
+}
+
 byId("file").onchange = ({ target }) => {
-  openFirst(target.files);
+  openOnly(target.files);
   // Otherwise choosing the same file again would be no change.
   target.value = "";
 };
@@ -160,6 +243,6 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
-    if (type === "drop") openFirst(event.dataTransfer.files);
+    if (type === "drop") openOnly(event.dataTransfer.files);
   });
 }

@@ -1,4 +1,4 @@
-// Which labs an answer covers. A few labs get a name each; thousands get a square each, and the
+// Which labs a whole run covers. A few labs get a name each; thousands get a square each, and the
 // missing ones are always named, grouped by their reason.
 
 import { byId, counted, grouped, html } from "./dom.js";
@@ -6,34 +6,32 @@ import { byId, counted, grouped, html } from "./dom.js";
 const MOST_NAMED = 48;
 const MOST_CONTACTS = 10;
 
-/** Whether the results' batches did not all search the same deposits. */
-export function isUneven(results) {
-  const answers = [...new Set(results.map((result) => result.answer))];
-  const searched = ({ era, covered, retired, retired_omitted }) => JSON.stringify([era, covered, retired, retired_omitted]);
-  return new Set(answers.map(({ coverage }) => searched(coverage))).size > 1;
-}
-
-export function showCoverage(answer, hits) {
-  const { covered, missing } = answer.coverage;
-  const withHits = new Set(hits.map((hit) => hit.lab));
+/** `chosen` is the result on show, whose labs with hits are marked. */
+export function showCoverage(run, chosen) {
+  const { coverage } = run;
+  const withHits = new Set(chosen.hits.map((hit) => hit.lab));
   const labs = [
-    ...Object.entries(covered).map(([name, deposits]) => ({
+    ...[...coverage.covered].map(([name, deposits]) => ({
       name,
       state: withHits.has(name) ? "hit" : "covered",
       fact: `covered, ${counted(deposits, "deposit")}`,
     })),
-    ...Object.entries(missing).map(([name, why]) => ({ name, state: "missing", fact: `missing, ${why}` })),
+    ...[...coverage.missing].map(([name, { why, spectra }]) => ({
+      name,
+      state: "missing",
+      fact: `missing${spectra < coverage.spectra ? shareOf(spectra, coverage) : ""}, ${why}`,
+    })),
   ].sort((a, b) => (a.name < b.name ? -1 : 1));
-  const coveredCount = Object.keys(covered).length;
+  const coveredCount = coverage.covered.size;
 
-  const verdict = answer.status === "complete" ? "Complete" : "Partial";
-  byId("status").className = `pill ${answer.status}`;
-  byId("status").textContent = `${verdict}: ${grouped(coveredCount)} of ${counted(labs.length, "lab")}`;
+  const isComplete = run.isFinished && coverage.isComplete && coveredCount > 0;
+  byId("status").className = `pill ${isComplete ? "complete" : run.isWorking ? "" : "partial"}`;
+  byId("status").textContent = statusOf(run, `${grouped(coveredCount)} of ${counted(labs.length, "lab")}`);
 
   const key = (state, text) => [html("i", { class: `lab ${state}` }), text];
   byId("legend").replaceChildren(
     ...key("covered", `${grouped(coveredCount)} covered`),
-    ...key("hit", `${withHits.size} with hits`),
+    ...key("hit", `${labs.filter((lab) => lab.state === "hit").length} with hits here`),
     ...key("missing", `${grouped(labs.length - coveredCount)} missing`),
   );
 
@@ -41,11 +39,22 @@ export function showCoverage(answer, hits) {
     const wanted = byId("lab-filter").value.trim().toLowerCase();
     const found = labs.filter((lab) => lab.name.toLowerCase().includes(wanted));
     showMap(labs, new Set(found));
-    byId("lab-notes").replaceChildren(...(wanted ? findings(found) : exceptions(answer.coverage, answer.contacts)));
+    byId("lab-notes").replaceChildren(...(wanted ? findings(found) : exceptions(coverage)));
   };
   byId("lab-filter").oninput = show;
   show();
 }
+
+function statusOf({ coverage, source, isWorking, isFinished }, labs) {
+  const spectra = `${grouped(coverage.spectra)} of ${counted(source.spectra.length, "spectrum", "spectra")}`;
+  if (isWorking) return `Searching: ${spectra}`;
+  if (coverage.unanswered === coverage.spectra) return "No lab answered";
+  if (!isFinished) return `Stopped: ${spectra}`;
+  return `${coverage.isComplete ? "Complete" : "Partial"}: ${labs}`;
+}
+
+const shareOf = (spectra, coverage) =>
+  coverage.spectra > 1 ? ` for ${grouped(spectra)} of ${grouped(coverage.spectra)} spectra` : "";
 
 function showMap(labs, found) {
   const map = byId("labs");
@@ -66,18 +75,19 @@ function findings(found) {
   return [note(`${counted(found.length, "lab")} found`, ...first, found.length > 20 ? "…" : "")];
 }
 
-function exceptions({ missing, retired = {}, retired_omitted = {}, declined = [], stale_members }, contacts = {}) {
-  const byReason = new Map();
-  for (const [lab, why] of Object.entries(missing)) byReason.set(why, [...(byReason.get(why) ?? []), lab]);
-  const notes = [...byReason].map(([why, labs]) => note(`${grouped(labs.length)} missing: ${why}`, ...labs));
-  for (const { detail, labs } of declined) {
+function exceptions(coverage) {
+  const { missing, retired, retiredOmitted, declined, contacts } = coverage;
+  const byReason = Map.groupBy(missing, ([, { why }]) => why);
+  const describe = ([lab, { spectra }]) => `${lab} is missing${shareOf(spectra, coverage)}.`;
+  const notes = [...byReason].map(([why, labs]) => note(`${grouped(labs.length)} missing: ${why}`, ...labs.map(describe)));
+  for (const { detail, labs } of declined.values()) {
     const asked = labs.slice(0, MOST_CONTACTS).map((lab) => `For ${lab}, ask ${contacts[lab] ?? "the mesh's administrator"}.`);
     notes.push(note(`Why ${counted(labs.length, "lab")} declined`, detail, ...asked));
   }
   const withdrawn = Object.entries(retired).map(([lab, deposits]) => `${lab}: ${deposits.join(", ")}`);
-  for (const [lab, { count }] of Object.entries(retired_omitted)) withdrawn.push(`${lab}: ${counted(count, "deposit")} in all`);
-  if (withdrawn.length > 0) notes.push(note("Retired deposits, not searched", ...withdrawn));
-  if (stale_members) {
+  for (const [lab, { count }] of Object.entries(retiredOmitted)) withdrawn.push(`${lab}: ${counted(count, "deposit")} in all`);
+  if (withdrawn.length > 0) notes.push(note(`Retired deposits, ${coverage.isUneven ? "which some spectra may have been searched against" : "not searched"}`, ...withdrawn));
+  if (coverage.hasStaleMembers) {
     notes.push(note("The directory is out of reach", "A lab that has just joined may be unlisted."));
   }
   return notes;

@@ -2,6 +2,8 @@
 
 const ATTEMPTS = 6;
 const TRAVEL_TIME_MS = 5000;
+/** A whole run's winners can be some megabytes. */
+const Q_VALUES_MS = 60_000;
 
 class Refusal extends Error {
   constructor(status, detail) {
@@ -13,13 +15,18 @@ class Refusal extends Error {
 /** A gateway breaks a long answer off rather than finish it late. */
 class CutShort extends Error {}
 
-async function call(path, token, timeoutMs, request) {
+/** The network may be back in a moment. */
+class NoAnswer extends Error {
+  retryAfter = 1;
+}
+
+async function call(path, token, timeoutMs, request = {}) {
   let response;
   try {
     response = await fetch(path, {
       ...request,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-      signal: AbortSignal.timeout(timeoutMs),
+      signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), request.signal].filter(Boolean)),
     });
     if (response.ok) return await response.json();
     const problem = await response.json().catch(() => ({ detail: response.statusText }));
@@ -27,37 +34,50 @@ async function call(path, token, timeoutMs, request) {
     refusal.retryAfter = Number(response.headers.get("Retry-After"));
     throw refusal;
   } catch (error) {
+    request.signal?.throwIfAborted();
     if (error instanceof Refusal) throw error;
     if (response?.ok && error instanceof TypeError) throw new CutShort("The answer was cut short. Raise the deadline in the settings.");
-    throw new Error(`The gateway gave no answer (${error.message}). Try again, or use another.`);
+    throw new NoAnswer(`The gateway gave no answer (${error.message}). Try again, or use another.`);
   }
 }
 
 /** Other settings would hide a match's rivals. */
 const canBeJudged = ({ k, distinct, min_score }) => k === 10 && distinct === "peptide" && min_score === 0;
 
-/** Searches one batch, and waits its turn when the gateway is busy. A late answer is dropped. */
-export async function search(token, spectra, options) {
-  const path = canBeJudged(options) ? "v1/identify" : "v1/search";
-  for (let attempt = 1, lateAnswers = 0; ; attempt++) {
+/** Waits its turn when the gateway is busy or out of reach. */
+async function patiently(ask, signal) {
+  for (let attempt = 1; ; attempt++) {
     try {
-      // The gateway does not count the way there and back, so after a late answer it is given less time.
-      const deadline_ms = Math.ceil((options.deadline_ms * (8 - Math.min(lateAnswers, 4))) / 8);
-      const request = { method: "POST", body: JSON.stringify({ ...options, deadline_ms, spectra }) };
-      const sent = performance.now();
-      const answer = await call(path, token, options.deadline_ms + TRAVEL_TIME_MS, request);
-      if (performance.now() - sent <= options.deadline_ms) return answer;
-      lateAnswers++;
-      if (attempt === ATTEMPTS) throw new Error("The answers came after the deadline. Raise it in the settings.");
+      const answer = await ask();
+      signal?.throwIfAborted();
+      return answer;
     } catch (error) {
-      if (error instanceof CutShort && attempt < ATTEMPTS) {
-        lateAnswers++;
-        continue;
-      }
       if (!error.retryAfter || attempt === ATTEMPTS) throw error;
       await new Promise((wake) => setTimeout(wake, error.retryAfter * 1000 * (1 + Math.random())));
     }
   }
+}
+
+/** Posts `body` until an answer comes within its deadline. A late answer is dropped. */
+async function inTime(path, token, body, signal) {
+  for (let lateAnswers = 0; lateAnswers < ATTEMPTS; lateAnswers++) {
+    // The gateway does not count the way there and back, so after a late answer it is given less time.
+    const deadline_ms = Math.ceil((body.deadline_ms * (8 - Math.min(lateAnswers, 4))) / 8);
+    const request = { method: "POST", body: JSON.stringify({ ...body, deadline_ms }), signal };
+    const sent = performance.now();
+    try {
+      const answer = await call(path, token, body.deadline_ms + TRAVEL_TIME_MS, request);
+      if (performance.now() - sent <= body.deadline_ms) return answer;
+    } catch (error) {
+      if (!(error instanceof CutShort)) throw error;
+    }
+  }
+  throw new Error("No lab answered in time: the answers came after the deadline. Raise it in the settings.");
+}
+
+export function search(token, spectra, options, signal) {
+  const path = canBeJudged(options) ? "v1/identify" : "v1/search";
+  return patiently(() => inTime(path, token, { ...options, spectra }, signal), signal);
 }
 
 /** The labs that hold a peptide. A late answer is dropped. */
@@ -66,9 +86,9 @@ export function lookUp(token, peptide, deadline_ms) {
 }
 
 /** For the winners of a whole file, in their order. */
-export async function qValuesOf(token, winners) {
-  const request = { method: "POST", body: JSON.stringify({ winners }) };
-  return (await call("v1/q-values", token, TRAVEL_TIME_MS, request)).results;
+export async function qValuesOf(token, winners, signal) {
+  const request = { method: "POST", body: JSON.stringify({ winners }), signal };
+  return (await patiently(() => call("v1/q-values", token, Q_VALUES_MS, request), signal)).results;
 }
 
 /** Whether the mesh has `generated_data`, and the page a `generated_example`. */

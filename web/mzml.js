@@ -18,6 +18,7 @@ const ZSTD = ["MS:1003780", SHUFFLED_ZSTD, "MS:1003783", "MS:1003784", "MS:10037
 const NARROW = ["MS:1000521", "MS:1000519"];
 const MAX_ARRAY_BYTES = 8_000_000;
 const DOCUMENT_START = /(?=<mzML[\s>])/;
+const CUT_OFF = "The file is cut off, or is not mzML: it lacks its proper end.";
 /** How a comment, an instruction and a section of plain text begin and end. */
 const ASIDES = { "<!--": "-->", "<?": "?>", "<![CDATA[": "]]>" };
 const plain = (Type) => (bytes) => Array.from(new Type(bytes.buffer), Number);
@@ -36,7 +37,7 @@ export async function* mzmlEntries(chunks) {
   let count = 0;
   let hasListEnded = false;
   let hasEnded = false;
-  for await (const chunk of cutBeforeDocuments(withoutAsides(chunks))) {
+  for await (const chunk of cutBeforeDocuments(wholeDocuments(withoutAsides(chunks)))) {
     text += chunk;
     // An index may follow, a packed file's checksum, and another document, as `cat` leaves it.
     if (hasEnded) {
@@ -44,6 +45,7 @@ export async function* mzmlEntries(chunks) {
       text = text.slice(start < 0 ? -"<mzML".length : start);
       if (start < 0) continue;
       hasListEnded = hasEnded = false;
+      groups.clear();
     }
     let end = 0;
     for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
@@ -64,7 +66,33 @@ export async function* mzmlEntries(chunks) {
     // Chromatograms may follow, and need not be kept.
     if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
-  if (!hasEnded) throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+  if (!hasEnded) throw new Error(CUT_OFF);
+}
+
+/** Every document of a joined file must be whole, with only white space after it. */
+async function* wholeDocuments(chunks) {
+  const open = [];
+  let isDeclared = false;
+  let isBetween = false;
+  let rest = "";
+  for await (const chunk of chunks) {
+    const text = rest + chunk;
+    let end = 0;
+    for (const { 0: tag, 1: opened, 2: closed, index } of text.matchAll(/<(indexedmzML|mzML|mzXML|declaration)[\s>]|<\/(indexedmzML|mzML)\s*>/g)) {
+      if (opened === "mzXML") throw new Error("It is mzXML, which the page does not read. “spectramesh search” does.");
+      const isInPlace = closed ? open.pop() === closed : open.length === 0 || (opened === "mzML" && open.join() === "indexedmzML");
+      const follows = isBetween && text.slice(end, index).trim();
+      if (!isInPlace || follows || (isDeclared && opened === "declaration")) throw new Error(CUT_OFF);
+      isDeclared = opened === "declaration";
+      if (opened && !isDeclared) open.push(opened);
+      isBetween = Boolean(closed) && open.length === 0;
+      end = index + tag.length;
+    }
+    rest = /<\/?\w*\s*$|$/.exec(text.slice(end).slice(-64))[0];
+    if (isBetween && text.slice(end, text.length - rest.length).trim()) throw new Error(CUT_OFF);
+    yield chunk;
+  }
+  if (open.length > 0 || isDeclared || rest) throw new Error(CUT_OFF);
 }
 
 /** So that one document's end is seen before the next one's spectra. */
@@ -72,7 +100,7 @@ async function* cutBeforeDocuments(chunks) {
   for await (const chunk of chunks) yield* chunk.split(DOCUMENT_START);
 }
 
-/** What looks like a tag inside an aside is none. The text of CDATA stays, escaped. */
+/** What looks like a tag inside an aside is none. The text of CDATA stays, escaped, and an XML declaration leaves a mark. */
 async function* withoutAsides(chunks) {
   let rest = "";
   for await (const chunk of chunks) {
@@ -85,6 +113,7 @@ async function* withoutAsides(chunks) {
       if (end < 0) break;
       kept += rest.slice(0, opening.index);
       if (closing === "]]>") kept += rest.slice(start, end).replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+      if (closing === "?>" && /^xml\s/.test(rest.slice(start, end))) kept += "<declaration>";
       rest = rest.slice(end + closing.length);
     }
     // An aside, or its very opening, may go on in the next chunk.
@@ -92,6 +121,7 @@ async function* withoutAsides(chunks) {
     yield kept + rest.slice(0, unfinished);
     rest = rest.slice(unfinished);
   }
+  if (rest) throw new Error(CUT_OFF);
 }
 
 /** What lies between whole spectra must hold no half of one. */

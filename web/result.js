@@ -1,13 +1,12 @@
-// One query's result: its ranked hits, the plot of the chosen one, and the coverage.
+// One query's result: its ranked hits, and the plot of the chosen one.
 
-import { showCoverage } from "./coverage.js";
 import { byId, html, markCurrent } from "./dom.js";
 import { downloadPlot } from "./download.js";
 import { compositionOf, peaksOf } from "./gateway.js";
 import { annotate, ionsOf, residuesOf } from "./ions.js";
 import { offerLookup } from "./lookup.js";
 import { Plot, showSequence } from "./plot.js";
-import { bestPlaceOf, isConfident, verdictOf } from "./verdict.js";
+import { bestPlaceOf, gapOf, isConfident, verdictOf } from "./verdict.js";
 
 const ISOTOPE_STEP = 1.00335;
 
@@ -15,12 +14,12 @@ const plot = new Plot(byId("plot"));
 const rows = byId("hits").tBodies[0];
 /** Labs ration their peaks, so each hit's are asked for once. */
 const libraryPeaks = new WeakMap();
-/** The result on show, and the place of its chosen hit or null. */
+/** The result on show, its hits as they were then, and the place of the chosen one or null. */
 let chosen = null;
 
 /** Only a confident match is drawn on the spectrum unasked. */
 export function showResult(result) {
-  const { spectrum, hits, answer } = result;
+  const { spectrum, hits } = result;
   byId("welcome").hidden = true;
   byId("result").hidden = false;
   byId("query-id").textContent = spectrum.id;
@@ -30,17 +29,17 @@ export function showResult(result) {
     `${spectrum.mz.length} peaks`,
   ].join(" · ");
   rows.replaceChildren(...hits.map((hit, place) => rowOf(hit, place, result)));
-  showCoverage(answer, hits);
   plot.zoomTo(null);
   choose(result, isConfident(result) ? bestPlaceOf(result) : null);
 }
 
 export function showVerdict() {
-  const { result, place } = chosen;
-  const { label, reason, isBelieved } = verdictOf(result, place);
-  byId("verdict").replaceChildren(html("b", {}, `${label}. `), reason);
-  byId("result").classList.toggle("doubtful", !isBelieved);
-  const caption = [result.spectrum.id, label, result.hits[place]?.peptide].filter(Boolean).join(" · ");
+  const { result, hits, place } = chosen;
+  if (hits !== result.hits) return showResult(result);
+  const { label, reason, standing } = verdictOf(result, place);
+  byId("verdict").replaceChildren(html("b", {}, `${label}. `), [reason, gapOf(result)].filter(Boolean).join("\n"));
+  byId("result").className = standing;
+  const caption = [result.spectrum.id, label, hits[place]?.peptide, gapOf(result) && "partial coverage"].filter(Boolean).join(" · ");
   byId("download-plot").onclick = () => downloadPlot(byId("plot"), caption);
 }
 
@@ -54,30 +53,36 @@ function rowOf(hit, place, result) {
   const cells = [place + 1, hit.peptide, score, hit.charge, ppm.toFixed(1), hit.matched_peaks, hit.lab];
   const row = html("tr", { tabindex: 0 }, ...cells.map((cell) => html("td", {}, ...[cell].flat())));
   row.onclick = () => choose(result, place);
-  row.onkeydown = (event) => event.key === "Enter" && row.click();
+  row.onkeydown = (event) => {
+    if (event.key === "Enter") row.click();
+  };
   return row;
 }
 
 async function choose(result, place) {
   const { spectrum, hits, answer, options, token } = result;
-  const [hit, mine] = [hits[place], (chosen = { result, place })];
-  // Without its peptide's masses, the spectrum is still worth seeing.
-  const residues = hit ? await compositionOf(token, hit.peptide).then(residuesOf, () => []) : [];
-  if (chosen !== mine) return;
-  const ions = ionsOf(residues, hit?.charge ?? 1);
-  const reach = (mz) => options.fragment_da ?? (mz * options.fragment_ppm) / 1e6;
-  const query = annotate(spectrum, ions, reach);
+  const [hit, mine] = [hits[place], (chosen = { result, hits, place })];
+  // The last spectrum's plot must not stand under this one's title while the gateway is asked.
   markCurrent(rows, place);
   showVerdict();
-  showSequence(byId("sequence"), residues, query);
-  plot.show(query, null);
+  showSequence(byId("sequence"), [], annotate(spectrum, [], () => 0));
+  plot.show(annotate(spectrum, [], () => 0), null);
   offerLookup(hit, result);
   byId("mirror-note").textContent = "";
   byId("source").textContent = hit ? sourceOf(hit, answer.contacts?.[hit.lab]) : "";
-  if (hits.length === 0) {
+  if (hits.length === 0 && answer.status === "complete") {
     byId("source").textContent = "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
   }
   if (!hit) return;
+
+  // Without its peptide's masses, the spectrum is still worth seeing.
+  const residues = await compositionOf(token, hit.peptide).then(residuesOf, () => []);
+  if (chosen !== mine) return;
+  const ions = ionsOf(residues, hit.charge);
+  const reach = (mz) => options.fragment_da ?? (mz * options.fragment_ppm) / 1e6;
+  const query = annotate(spectrum, ions, reach);
+  showSequence(byId("sequence"), residues, query);
+  plot.show(query, null);
 
   try {
     if (!libraryPeaks.has(hit)) libraryPeaks.set(hit, await peaksOf(token, hit));

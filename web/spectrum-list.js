@@ -1,11 +1,12 @@
-// The list of searched spectra, each with its verdict. It can be sorted, filtered and downloaded.
+// The list of searched spectra, each with its verdict. It can be sorted and filtered.
 
-import { byId, grouped, html } from "./dom.js";
-import { downloadTable } from "./download.js";
-import { bestHitOf, isConfident, labelOf } from "./verdict.js";
+import { byId, grouped, html, markCurrent } from "./dom.js";
+import { bestHitOf, isConfident, labelOf, tallyOf } from "./verdict.js";
 
 /** The same in every spectrum's id, and wider than the list. */
 const THERMO_PREFIX = "controllerType=0 controllerNumber=1 ";
+/** A whole run has too many spectra to draw. So many more come whenever the list is scrolled to its end. */
+const ITEMS_AT_ONCE = 200;
 
 const peptideOf = (result) => bestHitOf(result)?.peptide ?? "";
 const scoreOf = (result) => bestHitOf(result)?.score ?? 0;
@@ -20,43 +21,80 @@ const ORDERS = {
 
 export class SpectrumList {
   results = [];
-  #chosen = null;
+  chosen = null;
+  #drawn = [];
+  #mostDrawn = ITEMS_AT_ONCE;
   #onChoice;
 
   constructor(onChoice) {
+    const list = byId("spectra");
     this.#onChoice = onChoice;
-    byId("list-controls").oninput = () => this.draw();
+    byId("list-controls").oninput = () => this.#drawFromTop();
     byId("list-controls").onsubmit = (event) => event.preventDefault();
-    byId("download-table").onclick = () => downloadTable(this.#shown(), this.results);
+    list.onscroll = () => {
+      if (this.#drawn.length < this.#mostDrawn || list.scrollHeight - list.scrollTop > 3 * list.clientHeight) return;
+      this.#mostDrawn += ITEMS_AT_ONCE;
+      this.draw();
+    };
+    list.onkeydown = (event) => {
+      const next = { ArrowDown: event.target.nextElementSibling, ArrowUp: event.target.previousElementSibling }[event.key];
+      if (!next) return;
+      event.preventDefault();
+      next.focus();
+      next.click();
+    };
   }
 
-  clear() {
-    this.results = [];
-    this.#chosen = null;
-    this.draw();
+  /** `results` may grow. */
+  show(results) {
+    this.results = results;
+    this.chosen = null;
+    this.#drawFromTop();
   }
 
+  /** The first match, or else the best score. */
   chooseBest() {
-    this.choose([...this.results].sort(ORDERS.confidence)[0]);
+    const first = this.results.slice(0, ITEMS_AT_ONCE);
+    this.choose(first.find(isConfident) ?? first.sort(ORDERS.score)[0]);
     const list = byId("spectra");
     list.scrollTop = (list.querySelector("[aria-current=true]")?.offsetTop ?? 0) - list.clientHeight / 2;
   }
 
   choose(result) {
-    this.#chosen = result;
-    const shown = this.#shown();
-    [...byId("spectra").children].forEach((item, i) => item.setAttribute("aria-current", shown[i] === result));
+    this.chosen = result;
+    this.#markChosen();
     this.#onChoice(result);
   }
 
   draw() {
-    const shown = this.#shown();
-    byId("spectra").replaceChildren(...shown.map((result) => this.#itemOf(result)));
-    const count = (test) => grouped(this.results.filter(test).length);
-    const identified = this.results.some((result) => result.qValues?.identified)
-      ? `, ${count((result) => result.qValues?.identified)} identified at 1% FDR`
-      : "";
-    byId("counts").textContent = `${count(isConfident)} confident${identified}; ${grouped(shown.length)} shown.`;
+    const [list, shown] = [byId("spectra"), this.#shown()];
+    const focused = this.#drawn[[...list.children].indexOf(document.activeElement)];
+    const wanted = shown.slice(0, this.#mostDrawn);
+    // An item that stays keeps its element, so that a click during a search is not lost.
+    wanted.forEach((result, i) => {
+      const item = this.#itemOf(result);
+      if (i >= this.#drawn.length) list.append(item);
+      else if (this.#drawn[i] !== result || list.children[i].textContent !== item.textContent) list.children[i].replaceWith(item);
+    });
+    while (list.children.length > wanted.length) list.lastChild.remove();
+    this.#drawn = wanted;
+    this.#markChosen();
+    list.children[wanted.indexOf(focused)]?.focus({ preventScroll: true });
+    const listed = shown.length < this.results.length ? ` The filter leaves ${grouped(shown.length)}.` : "";
+    byId("counts").textContent = tallyOf(this.results) + listed;
+  }
+
+  #drawFromTop() {
+    this.#mostDrawn = ITEMS_AT_ONCE;
+    this.draw();
+    byId("spectra").scrollTop = 0;
+  }
+
+  /** The list is one stop for the tab key, and the arrow keys move within it. */
+  #markChosen() {
+    const place = this.#drawn.indexOf(this.chosen);
+    markCurrent(byId("spectra"), place);
+    [...byId("spectra").children].forEach((item, i) => (item.tabIndex = i === Math.max(0, place) ? 0 : -1));
   }
 
   #shown() {
@@ -64,14 +102,14 @@ export class SpectrumList {
     const wanted = text.trim().toLowerCase();
     const textOf = (result) => [result.spectrum.id, peptideOf(result), bestHitOf(result)?.lab].join("\n");
     return this.results
-      .filter((result) => (!confident || isConfident(result)) && textOf(result).toLowerCase().includes(wanted))
+      .filter((result) => (!confident || isConfident(result)) && (!wanted || textOf(result).toLowerCase().includes(wanted)))
       .sort(ORDERS[order]);
   }
 
   #itemOf(result) {
-    const item = html("button", { title: result.spectrum.id, "aria-current": result === this.#chosen },
-      isConfident(result) ? html("span", {}, peptideOf(result)) : html("span", { class: "minor" }, labelOf(result)),
-      html("span", { class: isConfident(result) ? "strong" : "minor" }, bestHitOf(result)?.score.toFixed(3) ?? ""),
+    const item = html("button", { title: result.spectrum.id },
+      isConfident(result) ? html("span", {}, peptideOf(result), result.qValues?.identified ? "" : " ?") : html("span", { class: "minor" }, labelOf(result)),
+      html("span", { class: result.qValues?.identified ? "strong" : "minor" }, bestHitOf(result)?.score.toFixed(3) ?? ""),
       html("span", { class: "minor" }, result.spectrum.id.replace(THERMO_PREFIX, "")),
       html("span", { class: "partial" }, result.answer.status === "partial" ? "partial" : ""),
     );

@@ -1,6 +1,6 @@
 # F646: the web page does not notice every cut in concatenated mzML files
 
-Found by a tester of the fix of [F620](F620-page-reads-only-the-first-mzml.md), which did not cause it. It is open.
+Found by a tester of the fix of [F620](F620-page-reads-only-the-first-mzml.md), which did not cause it.
 
 ## How it shows
 
@@ -11,10 +11,11 @@ The command refuses both as cut off.
 
 `web/mzml.js` looks for a further `<mzML>` only once a document has ended, so the second one's end passes for the first's. It passes over all else that follows an end.
 
-## Why it is open
+## Fix
 
-It was found when there was no time left to test a fix, and none was tried.
+One pass of its own, `wholeDocuments`, follows the declarations and the roots' tags. Every document must end before the next begins, and only white space, comments
+and instructions may follow an end. That is the command's rule. Each document also starts without parameter groups, which is [F653](F653-joined-mzml-inherits-parameter-groups.md) on the page.
 
 ## Tests
 
-`probes/page_takes_a_cut_mzml_among_others.py` is expected to fail. It is staged only where Python has playwright.
+`probes/page_takes_a_cut_mzml_among_others.py`, and `test_the_page_reads_every_mzml_of_a_concatenated_file`, which joins whole and cut files in both orders, plain and indexed, in pieces of five sizes.

@@ -24,7 +24,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F640 | [A chimeric spectrum's second match gets a table with probabilities refused](F640-chimeric-match-refuses-the-table.md) |
 | F641 | [A run's own table with a few faulty matches can be refused as another run's](F641-own-table-is-taken-for-another-runs.md) |
 | F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
-| F646 | [The web page does not notice every cut in concatenated mzML files](F646-page-takes-a-cut-mzml-among-others.md) |
 | F650 | [A row that is right can be refused for a deamidation that its list seems to name](F650-true-row-is-refused-for-a-deamidation.md) |
 | F651 | [A listed deamidation is still lost beside another one, or in some notations](F651-deamidation-is-lost-in-other-notations.md) |
 | F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
@@ -265,6 +264,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F605 | [After a restore, `lab watch` left every new library that shared reference spectra with a forgotten one](F605-watch-leaves-new-runs-after-a-restore.md) |
 | F612 | [Withdrawn spectra came back if a live library's file had them, but its deposit did not](F612-skipped-entries-pass-for-published.md) |
 | F645 | [`lab watch` brought withdrawn spectra back if a live library had entries without peaks](F645-empty-entries-make-a-library-pass-for-whole.md) |
+| F646 | [The web page does not notice every cut in concatenated mzML files](F646-page-takes-a-cut-mzml-among-others.md) |
+| F770 | [The web page passed a part of a run for the whole](F770-page-passes-a-part-for-the-whole.md) |
 | F620 | [The web page searched only the first of two concatenated mzML files](F620-page-reads-only-the-first-mzml.md) |
 | F574 | [The web page searched a damaged mzML.gz without a word](F574-page-takes-a-damaged-packed-mzml.md) |
 | F585 | [A copy without scan numbers revived a withdrawn run, although it had lain beside it](F585-sorted-copy-revives-a-run.md) |

@@ -121,7 +121,7 @@ def test_the_page_and_its_table_show_partial_and_uneven_coverage(mesh, browser, 
     words = "101 of 101 searched, with partial coverage, not all against the same deposits"
     expect(page.locator("#progress")).to_have_text(words, timeout=4 * PATIENT)
     with page.expect_download() as table:
-        page.click("#download-table")
+        page.click("#download-matches")
     saved = pandas.read_csv(table.value.path(), sep="\t").set_index("id")
     assert list(saved.index[saved.stale_members]) == list(saved.index[saved.status == "partial"]) == [100]
     assert saved.uneven_coverage.all()

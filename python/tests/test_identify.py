@@ -132,6 +132,8 @@ def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(stud
     page.goto(f"{mesh.url}/#token={mesh.token}")
     page.locator("[name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
     page.set_input_files("#file", folder / "run.mgf")
+    page.click("#with-isotopes", timeout=60_000)
+    expect(page.locator("#download-matches")).to_be_visible()
     expect(page.locator("#counts")).to_contain_text(f"{psms.identified.sum()} identified")
     expect(page.locator("#verdict")).to_contain_text("Identified")
     expect(page.locator("#generated")).to_be_hidden()
@@ -149,10 +151,10 @@ def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(stud
     page.fill("#list-controls [name=text]", "")
     page.check("#list-controls [name=confident]")
     page.select_option("#list-controls [name=order]", "confidence")
-    with page.expect_download() as table:
-        page.click("#download-table")
-    saved = pandas.read_csv(table.value.path(), sep="\t", converters=EXACT)
     expected = psms[psms.confident].sort_values("margin", ascending=False, kind="stable")
-    columns = ["id", "peptide", "q_value", "identified", "margin"]
-    assert saved[columns].to_dict("list") == expected[columns].to_dict("list")
+    assert [item.get_attribute("title") for item in page.locator("#spectra button").all()[:50]] == list(expected.id[:50])
+    with page.expect_download() as table:
+        page.click("#download-matches")
+    saved, written = (pandas.read_csv(path, sep="\t", dtype=str) for path in [table.value.path(), folder / "psms.tsv"])
+    assert saved.drop(columns="file").equals(written.drop(columns=["file", "retention_time_s", "proteins"]))
     page.close()

@@ -89,7 +89,8 @@ def test_a_wrong_token_and_a_truncated_file_are_explained(page, queries, tmp_pat
     cut.write_text(queries.read_text()[:-10])
     page.fill("#token", "wrong")
     page.set_input_files("#file", cut)
-    expect(page.locator("#notice")).to_contain_text("cut off")
+    expect(page.locator("#error")).to_contain_text("cut off")
+    page.set_input_files("#file", queries)
     expect(page.locator("#error")).to_contain_text("token")
 
 
@@ -124,8 +125,11 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
 
 
 def test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same(page):
-    is_uneven = """async (eras) => (await import("/web/coverage.js")).isUneven(
-        eras.map((era) => ({ answer: { coverage: { covered: { hill: 2 }, era } } })))"""
+    is_uneven = """async (eras) => {
+        const run = new (await import("/web/run-coverage.js")).RunCoverage();
+        for (const era of eras) run.add({ coverage: { covered: { hill: 2 }, missing: {}, era } }, 1);
+        return run.isUneven;
+    }"""
     assert [page.evaluate(is_uneven, eras) for eras in (["a", "a"], ["a", "b"])] == [False, True]
 
 
@@ -193,7 +197,7 @@ def test_the_page_gives_every_whole_spectrum_before_the_cut_in_a_packed_mzml(pag
 def test_the_page_reads_past_a_long_index_to_the_checksum(page, tmp_path):
     text, path = (ODD_FOLDER / "renamed-terms.mzML").read_bytes(), tmp_path / "indexed.mzML.gz"
     index = base64.b64encode(random.Random(0).randbytes(400_000))
-    packed = bytearray(gzip.compress(text + b"<indexList>" + index + b"</indexList>"))
+    packed = bytearray(gzip.compress(text + b"<!--" + index + b"-->"))
     path.write_bytes(packed)
     assert len(entries_on(page, path)) == len(ODD_FILES["renamed-terms.mzML"])
     packed[-8] ^= 1
@@ -213,11 +217,15 @@ def test_the_page_reads_every_mzml_of_a_concatenated_file(page, tmp_path):
         for await (const { id } of mzmlEntries(text.match(new RegExp(`.{1,${size}}`, "gs")))) ids.push(id);
         return ids;
     }"""
-    text = text.decode()
-    for size in [1, 7, text.index("</mzML>") + 3, len(text) + text.index("<mzML") + 3, 3 * len(text)]:
-        assert page.evaluate(read, [text * 3, size]) == ids * 3
-        with pytest.raises(Error, match="cut off"):
-            page.evaluate(read, [text + text[: text.index("</spectrumList>")], size])
+    plain = text.decode()
+    indexed = f"<indexedmzML>{plain[plain.index('<mzML') :]}<indexList></indexList></indexedmzML>"
+    for text in [plain, indexed]:
+        cuts = [text[:10], text[: text.rindex("<spectrum ")], text[: text.index("</spectrumList>")], text.rstrip()[:-3]]
+        for size in [1, 7, text.index("</mzML>") + 3, len(text) + text.index("<mzML") + 3, 3 * len(text)]:
+            assert page.evaluate(read, [text * 3 + "\n<!-- the end -->\n", size]) == ids * 3
+            for broken in [text + "x", text + "<?xml version='1.0'?>", *cuts, *(text + cut for cut in cuts), *(cut + text for cut in cuts[1:])]:
+                with pytest.raises(Error, match="cut off"):
+                    page.evaluate(read, [broken, size])
 
 
 def test_the_page_reads_mzml_alike_wherever_its_pieces_end(page):

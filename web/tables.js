@@ -1,0 +1,120 @@
+// A run as the tables of the command line: that of `search`, and `psms.tsv` of `identify`.
+// Both hold the whole run in the order of its file, whatever the list shows.
+
+import { cellOf, inert } from "./download.js";
+
+/** @import { Run } from "./run.js" */
+/** @import { Hit, Match, Result } from "./types.js" */
+/** @typedef {Record<string, string | number | boolean | null | undefined>} Row */
+
+const NOT_SEARCHED = "not searched";
+const HIT_COLUMNS = ["file", "id", "query_mz", "query_charge", "rank", "score", "peptide", "charge", "precursor_mz",
+  "matched_peaks", "lab", "deposit", "index", "usi", "contact", "status", "labs_covered", "labs_missing", "batch", "coverage"];
+const MATCH_COLUMNS = ["file", "id", "peptide", "charge", "q_value", "identified", "confident", "verdict", "unproven_order",
+  "peptide_q_value", "margin", "evidence", "score", "matched_ions", "query_mz", "calculated_mz", "mass_error_ppm",
+  "isotope_error", "lab", "deposit", "index", "usi", "contact", "missing_lab_count", "status", "stale_members", "uneven_coverage"];
+
+/**
+ * A row for each hit, and one for each spectrum that has none or was not searched.
+ * @param {Run} run
+ */
+export function* hitTable(run) {
+  yield `${HIT_COLUMNS.join("\t")}\n`;
+  for (const [number, { first, answer }] of run.batches.entries()) {
+    const { covered, missing } = answer.coverage;
+    const batch = { status: answer.status, labs_covered: Object.keys(covered).length, labs_missing: Object.keys(missing).join(","), batch: number };
+    let coverage = JSON.stringify(answer.coverage);
+    for (const result of run.results.slice(first, first + answer.results.length)) {
+      const hits = result.hits.map((hit, place) => ({ ...hit, ...sourceOf(hit, result), rank: place + 1, score: hit.score.toFixed(6) }));
+      for (const hit of hits.length > 0 ? hits : [{}]) {
+        yield lineOf(HIT_COLUMNS, { ...queryOf(run, result.spectrum), ...hit, ...batch, coverage });
+        coverage = "";
+      }
+    }
+  }
+  for (const spectrum of run.source.spectra.slice(run.results.length)) {
+    yield lineOf(HIT_COLUMNS, { ...queryOf(run, spectrum), status: NOT_SEARCHED });
+  }
+}
+
+/**
+ * A row for each spectrum with a match. Its q-values need a finished run.
+ * @param {Run} run
+ */
+export function* matchTable(run) {
+  yield `${MATCH_COLUMNS.join("\t")}\n`;
+  for (const result of run.results) {
+    const { spectrum, hits, assessment, qValues, answer } = result;
+    if (!assessment?.target) continue;
+    const hit = hits[assessment.target.rank - 1];
+    yield lineOf(MATCH_COLUMNS, {
+      ...queryOf(run, spectrum),
+      ...hit,
+      ...figuresOf(assessment.target),
+      ...sourceOf(hit, result),
+      ...(qValues ?? { q_value: 1, identified: false, peptide_q_value: 1 }),
+      confident: assessment.verdict === "confident",
+      verdict: assessment.verdict,
+      unproven_order: assessment.unproven_order,
+      missing_lab_count: Object.keys(answer.coverage.missing).length,
+      status: answer.status,
+      stale_members: answer.coverage.stale_members ?? false,
+      uneven_coverage: run.coverage.isUneven,
+    });
+  }
+}
+
+/**
+ * The name says so if the table lacks a part of its file.
+ * @param {Run} run
+ * @param {string} table
+ */
+export function fileNameOf({ source, results }, table) {
+  const stem = source.name.replace(/\.gz$/i, "").replace(/\.[^.]*$/, "");
+  const cut = results.length < source.spectra.length ? `only-${results.length}-of-${source.spectra.length}` : "";
+  return [stem, cut, source.leftOut > 0 ? `${source.leftOut}-left-out` : "", table, "tsv"].filter(Boolean).join(".");
+}
+
+/**
+ * The flags with which a command searches as the page did.
+ * @param {Run} run
+ * @param {"search" | "identify"} command
+ */
+export function commandOf({ source, options }, command) {
+  /** @type {Record<string, unknown>} */
+  const defaults = { k: 10, distinct: "peptide", precursor_ppm: 20, fragment_da: 0.02, min_score: 0, deadline_ms: 1000,
+    isotope_errors: command === "search" ? "0" : "0,1,2" };
+  const flags = Object.entries(options)
+    .filter(([name, value]) => String(value) !== String(defaults[name]))
+    .map(([name, value]) => `--${name.replace("_", "-")}=${value}`);
+  return ["spectramesh", command, ...flags, ...(source.leftOut > 0 ? ["--skip-invalid"] : [])].join(" ");
+}
+
+/**
+ * @param {Run} run
+ * @param {Result["spectrum"]} spectrum
+ */
+const queryOf = (run, { id, precursor_mz, charge }) => ({ file: run.source.name, id, query_mz: precursor_mz, query_charge: charge });
+
+/**
+ * The text that a lab chose.
+ * @param {Hit} hit
+ * @param {Result} result
+ */
+const sourceOf = (hit, { answer }) => ({ peptide: inert(hit.peptide), usi: inert(hit.usi), contact: inert(answer.contacts?.[hit.lab]) });
+
+/** @param {Match} match */
+const figuresOf = (match) => ({
+  ...match,
+  margin: match.margin.toFixed(6),
+  evidence: match.evidence.toFixed(6),
+  score: match.score.toFixed(6),
+  calculated_mz: match.calculated_mz.toFixed(5),
+  mass_error_ppm: match.mass_error_ppm.toFixed(2),
+});
+
+/**
+ * @param {string[]} columns
+ * @param {Row} row
+ */
+const lineOf = (columns, row) => `${columns.map((column) => cellOf(row[column])).join("\t")}\n`;

@@ -1,0 +1,35 @@
+// The shapes that the page's modules share. Only the type checker reads this file.
+
+/**
+ * @typedef {{id: string, precursor_mz: number, charge: number | null, mz: number[], intensity: number[]}} Spectrum
+ *
+ * @typedef {{score: number, peptide: string, charge: number, precursor_mz: number, matched_peaks: number,
+ *   lab: string, deposit: number, index: number, usi?: string}} Hit
+ *
+ * @typedef {{cause: string, detail: string, labs: string[]}} Declined
+ *
+ * @typedef {{covered: Record<string, number>, missing: Record<string, string>, era?: string,
+ *   retired?: Record<string, number[]>, retired_omitted?: Record<string, {count: number}>,
+ *   declined?: Declined[], stale_members?: boolean}} Coverage
+ *
+ * @typedef {{rank: number, peptide: string, charge: number, score: number, matched_ions: number, evidence: number,
+ *   margin: number, calculated_mz: number, isotope_error: number, mass_error_ppm: number}} Match
+ *
+ * @typedef {{verdict: string, target: Match | null, unproven_order: string | null, winner: object | null}} Assessment
+ *
+ * @typedef {{q_value: number, identified: boolean, peptide_q_value: number}} QValues
+ *
+ * @typedef {{status: string, coverage: Coverage, contacts?: Record<string, string>}} Covering
+ *
+ * @typedef {Covering & {results: {hits: Hit[]}[], assessments?: Assessment[]}} Answer
+ *
+ * @typedef {{k: number, distinct: string, isotope_errors: number[], min_score: number, deadline_ms: number,
+ *   precursor_ppm?: number, precursor_da?: number, fragment_da?: number, fragment_ppm?: number}} Options
+ *
+ * @typedef {{spectrum: Spectrum, hits: Hit[], assessment?: Assessment, qValues?: QValues, answer: Answer,
+ *   options: Options, token: string}} Result
+ *
+ * @typedef {{name: string, spectra: Spectrum[], leftOut: number}} Source
+ */
+
+export {};
