@@ -27,6 +27,7 @@ fn view() -> View {
         contact,
         deposits: 1,
         retired,
+        history: Default::default(),
         is_confirmed: true,
     });
     view
@@ -75,6 +76,7 @@ pub fn down(bytes: &[u8]) {
     later(now).for_each(|now| check_readable(leaf.poll(now)));
 
     let state = SearchableState {
+        hashes: &[[0; 8]; 4096],
         through: 1,
         retired: &[],
         era: Some(Default::default()),

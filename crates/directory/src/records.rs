@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, LabId};
+use spectra::{Bins, History, LabId};
 
 use crate::{Cursor, Era, Reading, SealedRevocation};
 
@@ -126,6 +126,8 @@ pub struct LabUpdate {
     pub suspended: bool,
     /// How many it has published.
     pub deposits: u32,
+    /// Of those, or of more if the last of them lies inside a sealed volume.
+    pub history: History,
     /// The whole list, in order of retirement. It may name deposits that are not published yet.
     pub retired: Vec<u32>,
     /// To be added to the bins already known, which it may repeat.

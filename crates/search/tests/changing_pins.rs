@@ -34,7 +34,15 @@ impl Gateway {
         let (id, name, contact) = (LabId(lab), format!("lab-{lab}").into(), "".into());
         let retired = retired.into();
         self.view.add_bins(id, &Bins::all());
-        self.view.set_member(Member { id, name, contact, deposits, retired, is_confirmed: true });
+        self.view.set_member(Member {
+            id,
+            name,
+            contact,
+            deposits,
+            retired,
+            history: Default::default(),
+            is_confirmed: true,
+        });
     }
 
     fn batch(&self) -> Batch {
@@ -129,7 +137,10 @@ fn a_lab_that_is_ahead_is_asked_again_alone_and_while_another_is_still_awaited()
     let first = gateway.submit(gateway.batch());
     gateway.reply(
         &first,
-        &[(0, Outcome::Missing(Reason::Ahead(11))), (1, COVERED)],
+        &[
+            (0, Outcome::Missing(Reason::Ahead(spectra::History { deposits: 11, hash: [0; 8] }))),
+            (1, COVERED),
+        ],
         &[(1, 9), (1, 5)],
     );
     let second = gateway.next_request().unwrap();
@@ -149,7 +160,11 @@ fn a_look_up_keeps_the_counts_of_both_tries() {
     let params = BatchParams { work: Work::Lookup("PEPK".into()), ..BatchParams::default() };
     let batch = gateway.view.route(params, PackedBatch::for_lookup(), &Selection::default());
     let first = gateway.submit(batch);
-    let outcomes = [(0, Outcome::Missing(Reason::Ahead(11))), (1, COVERED)][..].into();
+    let outcomes = [
+        (0, Outcome::Missing(Reason::Ahead(spectra::History { deposits: 11, hash: [0; 8] }))),
+        (1, COVERED),
+    ][..]
+        .into();
     gateway.hear(Reply { id: first.id, outcomes, counts: vec![(1, 2)], ..Reply::default() });
     let (id, outcomes) = (gateway.next_request().unwrap().id, [(0, COVERED)].into());
     gateway.hear(Reply { id, outcomes, counts: vec![(0, 3)], ..Reply::default() });
@@ -160,7 +175,9 @@ fn a_look_up_keeps_the_counts_of_both_tries() {
 fn a_late_reply_for_a_pin_that_has_moved_brings_no_hit_and_costs_no_lab() {
     let mut gateway = Gateway::new();
     let first = gateway.submit(gateway.batch());
-    let outcomes = [(0, Outcome::Missing(Reason::Ahead(10)))].into();
+    let outcomes =
+        [(0, Outcome::Missing(Reason::Ahead(spectra::History { deposits: 10, hash: [0; 8] })))]
+            .into();
     let also_retired = vec![(0, vec![1])];
     gateway.hear(Reply { id: first.id, outcomes, also_retired, ..Reply::default() });
     let second = gateway.next_request().unwrap();
@@ -180,7 +197,11 @@ fn a_late_reply_for_a_pin_that_has_moved_brings_no_hit_and_costs_no_lab() {
 fn a_lab_that_is_ahead_and_then_covers_its_old_pin_costs_the_others_nothing() {
     let mut gateway = Gateway::new();
     let first = gateway.submit(gateway.batch());
-    gateway.reply(&first, &[(0, Outcome::Missing(Reason::Ahead(11)))], &[]);
+    gateway.reply(
+        &first,
+        &[(0, Outcome::Missing(Reason::Ahead(spectra::History { deposits: 11, hash: [0; 8] })))],
+        &[],
+    );
     gateway.next_request().unwrap();
     // A relay merges these two.
     gateway.reply(&first, &[(0, COVERED)], &[(0, 9)]);
@@ -193,7 +214,7 @@ fn a_lab_that_is_ahead_and_then_covers_its_old_pin_costs_the_others_nothing() {
 fn labs_that_vouch_include_one_that_the_latest_page_has_brought() {
     let mut gateway = Gateway::new();
     let first = gateway.view.roster()[0].clone();
-    gateway.view.note_ahead(&first, 11, &[]);
+    gateway.view.note_ahead(&first, spectra::History { deposits: 11, hash: [0; 8] }, &[]);
     gateway.set_lab(3, 1, &[]);
     let params = BatchParams { require_lease: true, ..BatchParams::default() };
     let batch = gateway.view.route(params, PackedBatch::new(&[]), &Selection::default());

@@ -25,7 +25,15 @@ fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
         (child, outcome)
     }));
     let (name, contact, retired) = ("lab".into(), "".into(), Default::default());
-    view.set_member(Member { id: LAB, name, contact, deposits: 0, retired, is_confirmed: true });
+    view.set_member(Member {
+        id: LAB,
+        name,
+        contact,
+        deposits: 0,
+        retired,
+        history: Default::default(),
+        is_confirmed: true,
+    });
     let batch = view.route(BatchParams::default(), one_query(), &Selection::default());
     gateway.submit(batch, now + 90 * TICK, now);
     loop {

@@ -197,6 +197,7 @@ fn a_standing_queue_is_not_taken_for_a_slip() {
 #[test]
 fn a_lab_reports_a_wait_and_forgets_it_when_told_that_a_clock_slipped() {
     let state = SearchableState {
+        hashes: &[[0; 8]; 4096],
         through: 0,
         retired: &[],
         era: None,

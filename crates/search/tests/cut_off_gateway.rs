@@ -26,6 +26,7 @@ impl Mesh {
             contact,
             deposits: 10,
             retired: none,
+            history: Default::default(),
             is_confirmed: true,
         });
         Mesh { view, deposits, retired: retired.into_iter().collect(), gains: 0 }
@@ -33,6 +34,7 @@ impl Mesh {
 
     fn lab_replies(&mut self, frame: Vec<Down>, now: Instant) -> Vec<Up> {
         let state = SearchableState {
+            hashes: &[[0; 8]; 4096],
             through: self.deposits,
             retired: &self.retired,
             era: Some(Default::default()),
@@ -157,5 +159,8 @@ fn nothing_is_excused_until_a_lab_has_named_all_its_retirements() {
     };
     let answer = answer_after(600);
     assert_eq!((answer.missing.len(), answer.roster[0].retired.len()), (0, 600));
-    assert_eq!(answer_after(3000).missing.get(&0), Some(&Reason::Ahead(11)));
+    assert_eq!(
+        answer_after(3000).missing.get(&0),
+        Some(&Reason::Ahead(spectra::History { deposits: 11, hash: [0; 8] }))
+    );
 }

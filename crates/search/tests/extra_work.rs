@@ -383,7 +383,15 @@ fn gateway(labs: u16) -> (Coordinator, View, Instant) {
     let labs = (0..labs).map(|lab| LabId(lab.into()));
     for id in labs.clone() {
         let ((contact, retired), name) = (Default::default(), format!("lab-{:02}", id.0).into());
-        view.set_member(Member { id, name, contact, deposits: 1, retired, is_confirmed: false });
+        view.set_member(Member {
+            id,
+            name,
+            contact,
+            deposits: 1,
+            retired,
+            history: Default::default(),
+            is_confirmed: false,
+        });
     }
     let child = gateway.add_child(ChildKind::Aggregator, now);
     let routes = labs.map(|lab| Route::new(lab, 0)).collect();

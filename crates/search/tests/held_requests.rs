@@ -36,7 +36,14 @@ impl Node {
         let (era, lease) = (Some(EraId::default()), Lease::without_peers(1));
         Node {
             link: LeafLink::new(LAB),
-            state: SearchableState { through: 1, era, lease, keeps_up: true, ..Default::default() },
+            state: SearchableState {
+                hashes: &[[0; 8]; 4096],
+                through: 1,
+                era,
+                lease,
+                keeps_up: true,
+                ..Default::default()
+            },
             access: Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) },
             now: Instant::now(),
         }
@@ -97,7 +104,10 @@ fn a_request_for_a_new_retirement_is_searched_when_the_node_has_heard_of_it() {
 fn a_node_names_a_count_that_it_has_yet_to_index() {
     let mut node = Node::new();
     node.state.lease = Lease::without_peers(2);
-    assert_eq!(outcomes(node.ask(request(1, true))), [Outcome::Missing(Reason::Ahead(2))]);
+    assert_eq!(
+        outcomes(node.ask(request(1, true))),
+        [Outcome::Missing(Reason::Ahead(spectra::History { deposits: 2, hash: [0; 8] }))]
+    );
 }
 
 #[test]
@@ -140,7 +150,10 @@ fn a_node_of_three_vouches_only_with_a_round_that_began_after_the_request_came()
     node.state.lease = Lease { published: Some(1), next_round: 7, heard: 5, tried: 5 };
     assert_eq!(outcomes(node.after(1)), [Outcome::Covered], "only the first was asked for");
     node.state.lease = Lease { published: Some(2), next_round: 7, heard: 6, tried: 5 };
-    assert_eq!(outcomes(node.after(1)), [Outcome::Missing(Reason::Ahead(2))]);
+    assert_eq!(
+        outcomes(node.after(1)),
+        [Outcome::Missing(Reason::Ahead(spectra::History { deposits: 2, hash: [0; 8] }))]
+    );
 }
 
 #[test]

@@ -30,7 +30,15 @@ fn reasons(children: &[(u8, Child)]) -> [Option<String>; 2] {
         (id, child)
     }));
     let (name, contact, retired) = ("lab".into(), "".into(), Default::default());
-    view.set_member(Member { id: LAB, name, contact, deposits: 0, retired, is_confirmed: true });
+    view.set_member(Member {
+        id: LAB,
+        name,
+        contact,
+        deposits: 0,
+        retired,
+        history: Default::default(),
+        is_confirmed: true,
+    });
     [(); 2].map(|()| {
         let peaks = [(200_000, 255)].into_iter().collect();
         let packed = PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }]);

@@ -14,6 +14,7 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         contact: "".into(),
         deposits: 10,
         retired: at_gateway.into(),
+        history: Default::default(),
         is_confirmed: false,
     });
     // So that the lab excuses what it has retired later.
@@ -23,8 +24,17 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
 
 /// What a node of the first era does, which has ten deposits and has retired `at_lab`.
 fn ask(view: &View, params: BatchParams, at_lab: &[u32]) -> FrameActions {
+    ask_for(view, params, &Selection::default(), at_lab)
+}
+
+fn ask_for(
+    view: &View,
+    params: BatchParams,
+    selection: &Selection,
+    at_lab: &[u32],
+) -> FrameActions {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let batch = view.route(params, PackedBatch::new(&[query]), &Selection::default());
+    let batch = view.route(params, PackedBatch::new(&[query]), selection);
     let request = Request {
         id: 1,
         budget_ms: 900,
@@ -34,6 +44,7 @@ fn ask(view: &View, params: BatchParams, at_lab: &[u32]) -> FrameActions {
         entries: QuerySubset::all(batch.packed),
     };
     let state = SearchableState {
+        hashes: &[[0; 8]; 4096],
         through: 10,
         retired: at_lab,
         era: Some(Default::default()),
@@ -61,9 +72,13 @@ fn a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_n
         contact,
         deposits: 9,
         retired,
+        history: Default::default(),
         is_confirmed: true,
     });
-    for (require_lease, reason) in [(false, Reason::Unproven), (true, Reason::Ahead(10))] {
+    for (require_lease, reason) in [
+        (false, Reason::Unproven),
+        (true, Reason::Ahead(spectra::History { deposits: 10, hash: [0; 8] })),
+    ] {
         let actions = ask(&view, BatchParams { require_lease, ..BatchParams::default() }, &[]);
         let [Up::Reply(reply)] = &actions.replies[..] else { panic!("it must refuse") };
         assert_eq!(reply.outcomes[..], [(0, Outcome::Missing(reason))]);
@@ -82,11 +97,59 @@ fn a_lab_does_not_leave_out_other_deposits_than_the_answer_will_list() {
 fn a_count_of_the_next_era_is_not_pinned_in_this_one() {
     let (mut view, id) = (View::default(), LabId(0));
     let (name, contact, retired) = ("lab".into(), "".into(), Vec::new().into());
-    view.set_member(Member { id, name, contact, deposits: 10, retired, is_confirmed: true });
-    view.note_recorded(id, EraId(1), 11);
+    view.set_member(Member {
+        id,
+        name,
+        contact,
+        deposits: 10,
+        retired,
+        history: Default::default(),
+        is_confirmed: true,
+    });
+    view.note_recorded(id, EraId(1), 11, spectra::History { deposits: 11, hash: [0; 8] });
     let as_of =
         Selection { as_of: Some([("lab".into(), 11)].into_iter().collect()), ..Default::default() };
     assert!(view.lags_behind(&as_of));
     view.set_era(EraId(1));
     assert!(!view.lags_behind(&as_of));
+}
+
+#[test]
+fn a_lab_searches_no_pin_of_other_files_even_under_as_of() {
+    for as_of in [None, Some([("lab".into(), 4)].into_iter().collect())] {
+        let selection = Selection { as_of, ..Selection::default() };
+        let is_searched = |hash| {
+            let (mut view, id) = (View::default(), LabId(0));
+            let (name, contact, retired) = ("lab".into(), "".into(), vec![2].into());
+            let history = spectra::History { deposits: 10, hash };
+            let is_confirmed = false;
+            view.set_member(Member {
+                id,
+                name,
+                contact,
+                deposits: 10,
+                history,
+                retired,
+                is_confirmed,
+            });
+            !ask_for(&view, BatchParams::default(), &selection, &[2]).searches.is_empty()
+        };
+        assert!(is_searched([0; 8]));
+        assert!(!is_searched([1; 8]));
+    }
+}
+
+#[test]
+fn a_labs_word_on_one_history_is_not_added_to_another() {
+    let history = |deposits, byte| spectra::History { deposits, hash: [byte; 8] };
+    let member = |history: spectra::History| {
+        let (name, contact, retired) = ("lab".into(), "".into(), Retirements::default());
+        let deposits = history.deposits;
+        Member { id: LabId(0), name, contact, deposits, history, retired, is_confirmed: false }
+    };
+    let mut view = View::default();
+    view.set_member(member(history(4, 1)));
+    view.set_member(member(history(4, 2)));
+    view.note_ahead(&member(history(4, 1)), history(5, 1), &[2]);
+    assert_eq!(view.roster()[0], member(history(4, 2)));
 }

@@ -112,8 +112,16 @@ fn retirements_follow_only_a_reply_with_a_lab_that_is_ahead() {
     let behind = Up::Reply(refusal(Reason::Behind));
     assert_eq!(wire::encode_up(std::slice::from_ref(&behind))[1..], [0, 1, 1, 3, 2, 4, 0, 0, 0]);
 
-    let ahead = Reply { also_retired: vec![(3, vec![8, 2])], ..refusal(Reason::Ahead(9)) };
-    let sent = [Up::Reply(ahead), behind, Up::Reply(refusal(Reason::Ahead(9))), Up::Heartbeat];
+    let ahead = Reply {
+        also_retired: vec![(3, vec![8, 2])],
+        ..refusal(Reason::Ahead(spectra::History { deposits: 9, hash: [0; 8] }))
+    };
+    let sent = [
+        Up::Reply(ahead),
+        behind,
+        Up::Reply(refusal(Reason::Ahead(spectra::History { deposits: 9, hash: [0; 8] }))),
+        Up::Heartbeat,
+    ];
     let received: Result<Vec<Up>, _> = wire::decode_from_lab(&wire::encode_up(&sent)).collect();
     assert_eq!(format!("{:?}", received.unwrap()), format!("{sent:?}"));
 }

@@ -4,6 +4,7 @@
 //! `docs/reference/api.md` is the specification, and [`round`] its one rounding rule.
 
 pub mod bins;
+mod history;
 mod hit;
 mod options;
 mod outline;
@@ -14,6 +15,7 @@ pub mod score;
 mod spectrum;
 
 pub use bins::Bins;
+pub use history::{History, HistoryHash};
 pub use hit::{Hit, HitRef, LabId, TopK};
 pub use options::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
 pub use outline::{Outline, Summary};

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use spectra::{History, HistoryHash};
 
 use crate::{Reading, RecordedDeposit, SealedName, extend_running_hash};
 
@@ -27,6 +28,9 @@ pub struct Deposits {
     /// Of the open and the loose records. A lab that lies may have a digest twice.
     #[serde(skip)]
     numbers: BTreeSet<([u8; 32], u32)>,
+    /// The hash up to each open record.
+    #[serde(skip)]
+    open_hashes: Vec<HistoryHash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,6 +74,28 @@ impl Deposits {
     pub fn rebuild_lookup(&mut self) {
         let at_hand = self.open.iter().chain(self.sealed.loose.values());
         self.numbers = at_hand.map(|each| (each.digest, each.number)).collect();
+        self.hash_open_records();
+    }
+
+    /// Returns the running hash after the last.
+    fn hash_open_records(&mut self) -> [u8; 32] {
+        let mut hash = self.sealed_hash();
+        let extend = |record: &RecordedDeposit| {
+            hash = extend_running_hash(&hash, &record.digest);
+            History::shorten(&hash)
+        };
+        self.open_hashes = self.open.iter().map(extend).collect();
+        hash
+    }
+
+    /// The shortest that has the first `count` records, and needs no volume's file.
+    pub fn history_with(&self, count: u32) -> History {
+        if let Some(place) = count.checked_sub(self.sealed_count() + 1) {
+            return History { deposits: count, hash: self.open_hashes[place as usize] };
+        }
+        let volumes = count.div_ceil(VOLUME);
+        let end = self.sealed.ends[..volumes as usize].last();
+        History { deposits: volumes * VOLUME, hash: end.map(History::shorten).unwrap_or_default() }
     }
 
     pub fn count(&self) -> u32 {
@@ -132,6 +158,7 @@ impl Deposits {
         self.open.push(RecordedDeposit { number, digest, name, reading });
         self.numbers.insert((digest, number));
         self.running_hash = extend_running_hash(&self.running_hash, &digest);
+        self.open_hashes.push(History::shorten(&self.running_hash));
     }
 
     /// For a record that is at hand.
@@ -178,6 +205,7 @@ impl Deposits {
             return;
         }
         let rest = self.open.split_off(full);
+        self.open_hashes.drain(..full);
         for records in std::mem::replace(&mut self.open, rest).chunks(VOLUME as usize) {
             for record in records {
                 if retired.contains(&record.number) {
@@ -201,6 +229,7 @@ impl Deposits {
         self.open.splice(..0, self.sealed.loose.split_off(&first).into_values());
         self.sealed.ends.pop();
         self.sealed.recent.remove(&self.volumes());
+        self.hash_open_records();
         true
     }
 
@@ -208,7 +237,7 @@ impl Deposits {
     pub fn truncate(&mut self, count: u32) -> Vec<RecordedDeposit> {
         let dropped = self.open.split_off((count - self.sealed_count()) as usize);
         dropped.iter().for_each(|record| _ = self.numbers.remove(&(record.digest, record.number)));
-        self.running_hash = running_hash(self.sealed_hash(), &self.open);
+        self.running_hash = self.hash_open_records();
         dropped
     }
 

@@ -170,6 +170,7 @@ impl Lab {
             contact: self.contact.clone(),
             suspended: self.suspended,
             deposits: step.deposits,
+            history: self.deposits.history_with(step.deposits),
             retired: self.retired[..step.retired as usize].to_vec(),
             new_bins: step.bins.clone(),
             is_confirmed: self.confirmed_at.is_some_and(|revision| revision <= step.revision),

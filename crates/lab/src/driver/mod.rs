@@ -12,6 +12,7 @@ use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
 use search::{EraId, Lease, Retirements};
+use spectra::HistoryHash;
 use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
@@ -29,6 +30,7 @@ pub struct Searchable {
     /// It may also hold deposits beyond `through`, which are not to be searched.
     pub snapshot: Arc<Snapshot>,
     pub through: u32,
+    pub hashes: Arc<Vec<HistoryHash>>,
     pub era: Option<EraId>,
     pub retired: Retirements,
     pub hinted: usize,
@@ -42,11 +44,14 @@ pub struct Searchable {
 impl Searchable {
     /// The `earlier` retirements are kept if they are still the same, which saves sorting them.
     fn new(snapshot: Arc<Snapshot>, status: SearchStatus, earlier: Retirements) -> Searchable {
-        let SearchStatus { through, era, retired, hinted, retired_at_least, health, .. } = status;
+        let SearchStatus {
+            through, hashes, era, retired, hinted, retired_at_least, health, ..
+        } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
         Searchable {
             snapshot,
             through,
+            hashes,
             era,
             retired: if *earlier.in_order() == retired { earlier } else { retired.into() },
             hinted,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use directory::{RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
+use spectra::{History, HistoryHash};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +25,8 @@ pub enum Fact {
 pub struct Ledger {
     /// Deposit `n` is at `n - 1`, with the running hash up to it.
     records: Vec<(RecordedDeposit, [u8; 32])>,
+    /// Those hashes as pins name them, which searches share.
+    hashes: Arc<Vec<HistoryHash>>,
     numbers: HashMap<Digest, u32>,
     /// The directory is known to have published so many of the records. The file does not say.
     published: u32,
@@ -101,6 +104,7 @@ impl Ledger {
                 let hash = extend_running_hash(&self.running_hash(), &record.digest);
                 self.numbers.insert(record.digest, record.number);
                 self.unsaved.push(Fact::Recorded(record.clone()));
+                Arc::make_mut(&mut self.hashes).push(History::shorten(&hash));
                 self.records.push((record, hash));
             }
             _ => return false,
@@ -123,6 +127,7 @@ impl Ledger {
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);
+        Arc::make_mut(&mut self.hashes).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped
     }
@@ -201,6 +206,10 @@ impl Ledger {
 
     pub fn running_hash(&self) -> [u8; 32] {
         self.records.last().map_or([0; 32], |(_, hash)| *hash)
+    }
+
+    pub fn hashes(&self) -> &Arc<Vec<HistoryHash>> {
+        &self.hashes
     }
 
     /// The running hash of the first `count` records, if there are so many.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use directory::RecordedDeposit;
 use search::EraId;
+use spectra::HistoryHash;
 
 /// What searches may rely on. It goes with the index of the latest [`Event::Index`].
 ///
@@ -13,6 +14,8 @@ pub struct SearchStatus {
     /// The index holds every deposit from 1 to this that is not retired. It falls when damage is
     /// found.
     pub through: u32,
+    /// For each record in the ledger, the hash up to it.
+    pub hashes: Arc<Vec<HistoryHash>>,
     /// The era of the directory in which these numbers mean the same, if that is known.
     pub era: Option<EraId>,
     /// In order of retirement.

@@ -156,6 +156,7 @@ impl Upkeep {
         let retired = self.hints.after(self.noticed.all());
         SearchStatus {
             through: if is_ready { inventory.through() } else { 0 },
+            hashes: inventory.ledger().hashes().clone(),
             era: era_of(services),
             retired: retired.clone(),
             hinted: retired.len() - self.noticed.all().len(),

@@ -111,6 +111,7 @@ impl Answerer {
         let searchable = lab.driver.searchable().borrow().clone();
         let state = SearchableState {
             through: searchable.through,
+            hashes: &searchable.hashes,
             era: searchable.era,
             retired: &searchable.retired,
             hinted: searchable.hinted,

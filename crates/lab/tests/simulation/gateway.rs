@@ -91,7 +91,12 @@ impl World {
         let (now, gateway) = (self.now, &mut self.gateways[id]);
         for lab in &delta.labs {
             gateway.view.add_bins(lab.id, &lab.new_bins);
-            gateway.view.note_recorded(lab.id, EraId(delta.cursor.era.number()), lab.deposits);
+            gateway.view.note_recorded(
+                lab.id,
+                EraId(delta.cursor.era.number()),
+                lab.deposits,
+                lab.history,
+            );
         }
         let settling = if gateway.is_younger_than(FRESH_FOR, now) { SETTLE } else { ms(0) };
         gateway.settled_at = gateway.settled_at.max(now + settling);
@@ -108,6 +113,7 @@ impl World {
                     name: lab.name.into(),
                     contact: lab.contact.into(),
                     deposits: lab.deposits,
+                    history: lab.history,
                     retired: lab.retired.into(),
                     is_confirmed: lab.is_confirmed,
                 };

@@ -125,9 +125,7 @@ fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
     }
 }
 
-/// F638, which is open.
 #[test]
-#[should_panic(expected = "an answer is not exact")]
 fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back() {
     run(7_835_581);
 }

@@ -200,6 +200,7 @@ impl World {
             self.nodes[id].running.as_mut().unwrap();
         let state = SearchableState {
             through: status.through,
+            hashes: &status.hashes,
             era: status.era,
             retired: &status.retired,
             hinted: status.hinted,

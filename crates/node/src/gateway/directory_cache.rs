@@ -145,11 +145,14 @@ impl DirectoryCache {
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
-            self.view.note_recorded(lab.id, era, lab.deposits);
+            self.view.note_recorded(lab.id, era, lab.deposits, lab.history);
             let (name, contact) = (lab.name.into(), lab.contact.into());
             let (id, deposits, is_confirmed) = (lab.id, lab.deposits, lab.is_confirmed);
             let is_revoked = lab.revoked || held.has_lab(id);
-            (Member { id, name, contact, deposits, retired, is_confirmed }, is_revoked)
+            (
+                Member { id, name, contact, deposits, history: lab.history, retired, is_confirmed },
+                is_revoked,
+            )
         });
         labs.chain(former).collect()
     }

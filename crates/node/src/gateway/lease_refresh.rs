@@ -44,13 +44,13 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
 pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
     for (&rank, first) in &answer.first_pinned {
         let last = &answer.roster[usize::from(rank)];
-        note_ahead(gateway, first, last.deposits, &last.retired[first.retired.len()..]);
+        note_ahead(gateway, first, last.history, &last.retired[first.retired.len()..]);
     }
     for (&rank, &reason) in &answer.missing {
         let member = &answer.roster[usize::from(rank)];
         match reason {
-            Reason::Ahead(deposits) => {
-                note_ahead(gateway, member, deposits, answer.also_retired_by(rank))
+            Reason::Ahead(history) => {
+                note_ahead(gateway, member, history, answer.also_retired_by(rank))
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
@@ -64,9 +64,9 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
     }
 }
 
-fn note_ahead(gateway: &Gateway, pinned: &Member, deposits: u32, next: &[u32]) {
+fn note_ahead(gateway: &Gateway, pinned: &Member, history: spectra::History, next: &[u32]) {
     let mut directory_cache = gateway.directory_cache.write();
-    directory_cache.view.note_ahead(pinned, deposits, next);
+    directory_cache.view.note_ahead(pinned, history, next);
     // Any lab may be ahead of a view that is only a moment old.
     if directory_cache.is_ageing() {
         directory_cache.last_ahead = Some(Instant::now());

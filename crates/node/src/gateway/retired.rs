@@ -94,7 +94,15 @@ mod tests {
     fn member(name: &str, deposits: u32, retired: u32) -> Member {
         let (id, name, contact) = (spectra::LabId(0), name.into(), "".into());
         let retired = Vec::from_iter((1..=retired).rev()).into();
-        Member { id, name, contact, deposits, retired, is_confirmed: true }
+        Member {
+            id,
+            name,
+            contact,
+            deposits,
+            retired,
+            history: Default::default(),
+            is_confirmed: true,
+        }
     }
 
     #[test]

@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use spectra::History;
+
 use crate::{Batch, Member, Reply, Target, Work};
 
 /// A lab's pin moves at most so often in one batch.
@@ -43,13 +45,13 @@ impl NextTries {
         self.by_ordinal.get(&ordinal).is_some_and(|tries| fanout <= tries.outdated_through)
     }
 
-    /// Pins a lab to the state that it has named: these `deposits`, and those `next` retired too.
+    /// Pins a lab to the state that it has named: this `history`, and those `next` retired too.
     /// Says whether it will be asked again.
     pub fn follow(
         &mut self,
         batch: &mut Batch,
         ordinal: u16,
-        deposits: u32,
+        history: History,
         next: &[u32],
         heard: Heard,
     ) -> bool {
@@ -58,7 +60,7 @@ impl NextTries {
         if tries.moves == MOST_MOVES || !had_to_vouch || batch.params.work == Work::LeaseRefresh {
             return false;
         }
-        let Some(before) = batch.move_pin(ordinal, deposits, next) else { return false };
+        let Some(before) = batch.move_pin(ordinal, history, next) else { return false };
         self.first_pinned.entry(ordinal).or_insert(before);
         *tries = Tries {
             moves: tries.moves + 1,
@@ -70,9 +72,9 @@ impl NextTries {
         true
     }
 
-    /// Pins a lab to the `deposits` that it has searched, unless another of its nodes has searched more.
-    pub fn extend(&mut self, batch: &mut Batch, ordinal: u16, deposits: u32) {
-        if let Some(before) = batch.move_pin(ordinal, deposits, &[]) {
+    /// Pins a lab to the `history` that it has searched, unless another of its nodes has searched more.
+    pub fn extend(&mut self, batch: &mut Batch, ordinal: u16, history: History) {
+        if let Some(before) = batch.move_pin(ordinal, history, &[]) {
             self.first_pinned.entry(ordinal).or_insert(before);
         }
     }
@@ -140,27 +142,30 @@ impl Batch {
         let before = (self.targets[place], self.roster[ordinal].clone());
         self.targets[place] = target;
         // The roster is shared with the view, and too long to be copied for nothing.
-        if before.1.deposits != member.deposits || !before.1.retired.is_same_as(&member.retired) {
+        if (before.1.deposits, before.1.history) != (member.deposits, member.history)
+            || !before.1.retired.is_same_as(&member.retired)
+        {
             Arc::make_mut(&mut self.roster)[ordinal] = member;
         }
         Some(before)
     }
 
     /// Returns the member as it was, if the lab's word was news and made sense.
-    fn move_pin(&mut self, ordinal: u16, deposits: u32, next: &[u32]) -> Option<Member> {
+    fn move_pin(&mut self, ordinal: u16, history: History, next: &[u32]) -> Option<Member> {
         let before = &self.roster[usize::from(ordinal)];
         let (mut target, mut member) = (self.target(ordinal)?, before.clone());
         if !next.is_empty() {
             member.retired = member.retired.followed_by(next)?;
         }
         if !self.params.as_of {
-            member.deposits = member.deposits.max(deposits);
+            member.deposits = member.deposits.max(history.deposits);
         }
+        member.history = member.history.or_longer(history);
         if member.deposits == before.deposits && next.is_empty() {
             return None;
         }
         (target.pin.deposits, target.pin.retired) = (member.deposits, member.retired.len() as u32);
-        target.retired_checksum = member.retired.checksum();
+        (target.history, target.retired_checksum) = (member.history, member.retired.checksum());
         self.replace_pin(target, member).map(|(_, before)| before)
     }
 }

@@ -165,8 +165,8 @@ impl PendingBatch {
             let count = self.counts.entry(ordinal).or_default();
             *count = spectra.max(*count);
         }
-        for (ordinal, deposits) in reply.extended {
-            self.next_tries.extend(&mut self.batch, ordinal, deposits);
+        for (ordinal, history) in reply.extended {
+            self.next_tries.extend(&mut self.batch, ordinal, history);
         }
         self.ceilings.extend(reply.ceilings);
         // A reply can call a lab missing and then cover it. The pin of such a lab must not move.
@@ -210,7 +210,7 @@ impl PendingBatch {
         }
         let (tries, batch) = (&mut self.next_tries, &mut self.batch);
         let is_asked_again = match reason {
-            Reason::Ahead(deposits) => tries.follow(batch, ordinal, deposits, &next, heard),
+            Reason::Ahead(history) => tries.follow(batch, ordinal, history, &next, heard),
             _ if may_lie_in_vouching(reason) => tries.fall_back(batch, ordinal, heard),
             _ => false,
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use spectra::{Bins, LabId};
+use spectra::{Bins, History, LabId};
 
 use crate::bin_index::BinIndex;
 use crate::{
@@ -20,6 +20,8 @@ pub struct Member {
     pub name: Arc<str>,
     pub contact: Arc<str>,
     pub deposits: u32,
+    /// The files that all these numbers stand for. It may go beyond `deposits`.
+    pub history: History,
     pub retired: Retirements,
     /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
     /// Until it has, it is asked for every batch, and must vouch for its pin.
@@ -28,7 +30,11 @@ pub struct Member {
 
 impl Member {
     fn knows_all_of(&self, other: &Member) -> bool {
-        self.deposits >= other.deposits && self.retired.starts_with(&other.retired)
+        let has_other_files =
+            self.history.deposits == other.history.deposits && self.history != other.history;
+        !has_other_files
+            && self.deposits >= other.deposits
+            && self.retired.starts_with(&other.retired)
     }
 }
 
@@ -75,7 +81,7 @@ pub struct View {
     bin_indexes: Vec<BinIndex>,
     /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's,
     /// and then of a later era.
-    recorded: FxHashMap<LabId, (EraId, u32)>,
+    recorded: FxHashMap<LabId, (EraId, u32, History)>,
     /// How many retirements of each lab the directory has told of.
     recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
@@ -97,8 +103,8 @@ impl View {
 
     /// Another gateway may pin batches to this count a moment before this one does, and its
     /// researchers may then come here with the count in `as_of`. The bins must have been added.
-    pub fn note_recorded(&mut self, lab: LabId, era: EraId, deposits: u32) {
-        self.recorded.insert(lab, (era, deposits));
+    pub fn note_recorded(&mut self, lab: LabId, era: EraId, deposits: u32, history: History) {
+        self.recorded.insert(lab, (era, deposits, history));
     }
 
     pub fn set_suspended(&mut self, lab: LabId, is_suspended: bool) {
@@ -200,12 +206,17 @@ impl View {
         rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
     }
 
-    /// A lab that was `pinned` so is [`Reason::Ahead`]: it has these `deposits`, and retired those `next`.
-    pub fn note_ahead(&mut self, pinned: &Member, deposits: u32, next: &[u32]) {
+    /// A lab that was `pinned` so is [`Reason::Ahead`]: it has this `history`, and retired those `next`.
+    pub fn note_ahead(&mut self, pinned: &Member, history: History, next: &[u32]) {
         let recorded = self.recorded_retirements.get(&pinned.id).copied().unwrap_or(0);
         let has_room = pinned.retired.len() + next.len() <= recorded + MAX_UNRECORDED_RETIREMENTS;
         for member in self.entries_to_correct(pinned.id) {
-            member.deposits = member.deposits.max(deposits);
+            // Otherwise the lab may have spoken of other files than the view does by now.
+            if member.history != pinned.history && member.history != history {
+                continue;
+            }
+            member.deposits = member.deposits.max(history.deposits);
+            member.history = member.history.or_longer(history);
             if has_room
                 && !next.is_empty()
                 && member.retired.is_same_as(&pinned.retired)
@@ -253,8 +264,8 @@ impl View {
         let (mut ruled_out, mut left_out) = (Vec::new(), Vec::new());
         for place in 0..roster.len() {
             let (member, ordinal) = (&roster[place], place as u16);
-            let pin = match self.pin(member, selection) {
-                Ok(pin) => pin,
+            let (pin, history) = match self.pin(member, selection) {
+                Ok(pinned) => pinned,
                 Err(reason) => {
                     left_out.push((ordinal, reason));
                     continue;
@@ -268,11 +279,13 @@ impl View {
             let retired_checksum = member.retired.checksum();
             list.push(Target {
                 is_in_doubt,
+                history,
                 retired_checksum,
                 ..Target::new(member.id, ordinal, pin)
             });
             if pin.deposits != member.deposits {
-                Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
+                let member = &mut Arc::make_mut(&mut roster)[place];
+                (member.deposits, member.history) = (pin.deposits, history);
             }
         }
         Batch {
@@ -290,17 +303,23 @@ impl View {
     pub fn lags_behind(&self, selection: &Selection) -> bool {
         let Some(counts) = &selection.as_of else { return false };
         self.roster.iter().any(|member| {
-            counts.get(&*member.name).is_some_and(|&count| !self.has_heard_of(member, count))
+            counts.get(&*member.name).is_some_and(|&count| self.history_of(member, count).is_none())
         })
     }
 
-    fn has_heard_of(&self, member: &Member, deposits: u32) -> bool {
-        let recorded = self.recorded.get(&member.id).filter(|(era, _)| *era == self.era);
-        deposits <= member.deposits || recorded.is_some_and(|&(_, count)| deposits <= count)
+    /// One that has at least so many deposits, if this view has heard of them.
+    fn history_of(&self, member: &Member, deposits: u32) -> Option<History> {
+        if deposits <= member.deposits {
+            return Some(member.history);
+        }
+        let &(era, count, history) = self.recorded.get(&member.id)?;
+        // What is kept of an unconfirmed member may be the retirements of other files.
+        let may_mix = !member.is_confirmed && !member.retired.is_empty();
+        (era == self.era && deposits <= count && !may_mix).then_some(history)
     }
 
     /// What to search of one member, or why it is not searched.
-    fn pin(&self, member: &Member, selection: &Selection) -> Result<Pin, Reason> {
+    fn pin(&self, member: &Member, selection: &Selection) -> Result<(Pin, History), Reason> {
         if !selection.includes(&member.name) {
             return Err(Reason::Excluded);
         }
@@ -312,10 +331,8 @@ impl View {
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);
-        if !self.has_heard_of(member, deposits) {
-            return Err(Reason::Behind);
-        }
+        let history = self.history_of(member, deposits).ok_or(Reason::Behind)?;
         let after = selection.after.get(&*member.name).copied().unwrap_or(0);
-        Ok(Pin { deposits, retired: member.retired.len() as u32, after })
+        Ok((Pin { deposits, retired: member.retired.len() as u32, after }, history))
     }
 }

@@ -152,8 +152,9 @@ impl LeafLink {
         count: usize,
         now: Instant,
     ) {
-        if let Some(deposits) = state.extension(self.lab, &waiting.request, waiting.round) {
-            waiting.request.targets[0].pin.deposits = deposits;
+        if let Some(history) = state.extension(self.lab, &waiting.request, waiting.round) {
+            let target = &mut waiting.request.targets[0];
+            (target.pin.deposits, target.history) = (history.deposits, history);
         }
         let verdict = self.admit(&waiting, state, access);
         if let Err(obstacle) = verdict {

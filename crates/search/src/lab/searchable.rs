@@ -1,15 +1,17 @@
 //! What a lab's node has, and whether that lets it answer for a request's pin.
 
-use spectra::LabId;
+use spectra::{History, HistoryHash, LabId};
 
 use crate::protocol::retirements::retired_checksum;
-use crate::{EraId, Pin, Reason, Request};
+use crate::{EraId, Pin, Reason, Request, Target};
 
 /// What a lab's node can search at the moment.
 #[derive(Clone, Copy, Default)]
 pub struct SearchableState<'a> {
     /// The node holds every deposit from 1 to this that is not retired.
     pub through: u32,
+    /// For each deposit that the node knows a number of, the hash up to it.
+    pub hashes: &'a [HistoryHash],
     /// The era in which the node's numbers are known to mean the same as the directory's.
     pub era: Option<EraId>,
     /// In order of retirement.
@@ -90,10 +92,10 @@ impl SearchableState<'_> {
             (target.pin, is_of_another_era || target.requires_lease(&request.params));
         // A gateway that asks the lab to vouch is told below what it has missed.
         let at_least = if requires_lease { 0 } else { self.retired_at_least };
-        // A hint is of the node's era, and says nothing of another.
-        let can_leave_out =
-            at_least..=self.retired.len() - if is_of_another_era { self.hinted } else { 0 };
-        if self.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
+        let can_leave_out = at_least..=self.retired.len();
+        let own_history = History::among(self.hashes, target.history.deposits);
+        let lacks_records = self.through < pin.deposits || own_history.is_none();
+        if lacks_records || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if self.damaged {
                 Obstacle::Lasting(Reason::Damaged)
             } else if self.keeps_up && at_least <= pin.retired as usize {
@@ -102,47 +104,50 @@ impl SearchableState<'_> {
                 Obstacle::Lasting(Reason::Behind)
             });
         }
-        if retired_checksum(&self.retired[..pin.retired as usize]) != target.retired_checksum {
+        if own_history != Some(target.history)
+            || retired_checksum(&self.retired[..pin.retired as usize]) != target.retired_checksum
+        {
             return Err(Obstacle::Lasting(Reason::Behind));
         }
         if !requires_lease {
             return Ok(());
         }
-        let deposits = self.vouched_count(round)?;
-        // Another era may have given the numbers that were not published to other files.
-        if deposits < pin.deposits && is_of_another_era {
-            return Err(Obstacle::Lasting(Reason::Behind));
-        }
+        let vouched = self.vouched_history(round)?;
         let is_excused =
             request.params.has_fresh_pins && pin.retired as usize >= self.retired_at_least;
         // With `as_of` the researcher chose the count, so only the retirements must be current.
-        let lacks_deposits = !request.params.as_of && deposits > pin.deposits;
+        let lacks_deposits = !request.params.as_of && vouched.deposits > pin.deposits;
         if !is_excused && (lacks_deposits || !self.retired_beyond(pin).is_empty()) {
             // If only this node has to vouch, another of the lab can answer for the pin as it is.
             let must_all_vouch = target.requires_lease(&request.params);
-            let reason = if must_all_vouch { Reason::Ahead(deposits) } else { Reason::Unproven };
+            let reason = if must_all_vouch { Reason::Ahead(vouched) } else { Reason::Unproven };
             return Err(Obstacle::Lasting(reason));
         }
         Ok(())
     }
 
-    /// The count for which the node can answer at once, if it is ahead of the pin only by deposits.
-    pub(super) fn extension(&self, lab: LabId, request: &Request, round: u64) -> Option<u32> {
-        if !request.params.allows_extension() || self.era != Some(request.params.era) {
+    /// The history for which the node can answer at once, if it is ahead of the pin only by deposits.
+    pub(super) fn extension(&self, lab: LabId, request: &Request, round: u64) -> Option<History> {
+        let has_longer_history = |it: &Target| it.history.deposits > it.pin.deposits;
+        if !request.params.allows_extension()
+            || self.era != Some(request.params.era)
+            || request.targets.iter().any(has_longer_history)
+        {
             return None;
         }
-        let Err(Obstacle::Lasting(Reason::Ahead(deposits))) = self.check(lab, request, round)
-        else {
+        let Err(Obstacle::Lasting(Reason::Ahead(history))) = self.check(lab, request, round) else {
             return None;
         };
         let has_retired_more = !self.retired_beyond(request.targets[0].pin).is_empty();
-        (deposits <= self.through && !has_retired_more).then_some(deposits)
+        (history.deposits <= self.through && !has_retired_more).then_some(history)
     }
 
     /// No deposit beyond it was acknowledged before `round` began. It need not be indexed yet.
-    fn vouched_count(&self, round: u64) -> Result<u32, Obstacle> {
+    fn vouched_history(&self, round: u64) -> Result<History, Obstacle> {
         match self.lease {
-            Lease { published: Some(count), heard, .. } if heard >= round => Ok(count),
+            Lease { published: Some(count), heard, .. } if heard >= round => {
+                History::among(self.hashes, count).ok_or(Obstacle::Lasting(Reason::Unproven))
+            }
             Lease { published: Some(_), tried, .. } if tried < round => Err(Obstacle::PeerIsAsked),
             _ => Err(Obstacle::Lasting(Reason::Unproven)),
         }

@@ -69,7 +69,15 @@ mod tests {
     fn a_lab_is_told_ahead_of_the_retirements_that_the_view_lacks() {
         let member = |retired: &[u32]| {
             let (name, contact, retired) = ("lab".into(), "".into(), retired.into());
-            Member { id: LabId(1), name, contact, deposits: 9, retired, is_confirmed: true }
+            Member {
+                id: LabId(1),
+                name,
+                contact,
+                deposits: 9,
+                history: Default::default(),
+                retired,
+                is_confirmed: true,
+            }
         };
         let mut view = View::default();
         view.set_member(member(&[4]));

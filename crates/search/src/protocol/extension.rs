@@ -2,6 +2,8 @@
 //!
 //! Invariant: that word is in every reply which has hits or a count of such a search.
 
+use spectra::History;
+
 use crate::{BatchParams, Outcome, Reply, Request, Work};
 
 impl BatchParams {
@@ -16,7 +18,9 @@ impl Reply {
     /// have extended.
     pub fn covering(request: &Request) -> Reply {
         let targets = request.targets.iter().filter(|_| request.params.allows_extension());
-        let extended = targets.map(|target| (target.ordinal, target.pin.deposits)).collect();
+        // A history beyond the pin means that the pin has not moved.
+        let targets = targets.filter(|target| target.history.deposits == target.pin.deposits);
+        let extended = targets.map(|target| (target.ordinal, target.history)).collect();
         Reply { extended, ..Reply::saying(request, Outcome::Covered) }
     }
 
@@ -24,7 +28,7 @@ impl Reply {
         self.outcomes.iter().any(|(_, outcome)| *outcome == Outcome::Covered)
     }
 
-    pub(crate) fn extension_of(&self, lab: u16) -> Option<u32> {
+    pub(crate) fn extension_of(&self, lab: u16) -> Option<History> {
         let place = self.extended.binary_search_by_key(&lab, |&(ordinal, _)| ordinal).ok()?;
         Some(self.extended[place].1)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use spectra::{LabId, Outline, SearchOptions};
+use spectra::{History, LabId, Outline, SearchOptions};
 
 use crate::{
     Backlog, CatchUpHint, EraId, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly,
@@ -170,6 +170,9 @@ pub struct Target {
     /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
     pub ordinal: u16,
     pub pin: Pin,
+    /// The files that the pin's numbers stand for. It has at least the pin's deposits, and more
+    /// under `as_of`, since a gateway knows only the latest hash.
+    pub history: History,
     /// A checksum of the deposits that the answer will list as retired. A lab that has
     /// gone back to a backup with the directory may have retired as many, but others.
     pub retired_checksum: u32,
@@ -184,7 +187,8 @@ impl Target {
     }
 
     pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {
-        Target { lab, ordinal, pin, retired_checksum: 0, is_in_doubt: false }
+        let history = History::default();
+        Target { lab, ordinal, pin, history, retired_checksum: 0, is_in_doubt: false }
     }
 }
 
@@ -278,9 +282,9 @@ pub struct Reply {
     #[serde(skip)]
     pub also_retired: Vec<(u16, Vec<u32>)>,
     /// For covered labs that [may](BatchParams::may_extend_pins) have searched beyond their pins, in
-    /// order: up to which deposit. On the wire it follows only a reply that covers a lab.
+    /// order: which deposits. On the wire it follows only a reply that covers a lab.
     #[serde(skip)]
-    pub extended: Vec<(u16, u32)>,
+    pub extended: Vec<(u16, History)>,
 }
 
 impl Reply {
@@ -325,14 +329,14 @@ pub enum Reason {
     Overloaded,
     /// It has not yet caught up with the deposits that the directory has recorded.
     Behind,
-    /// It has lost deposits, which its operator must restore.
+    /// It has lost deposits, or disagrees with the directory on a number. Its operator must act.
     Damaged,
     /// Without a directory, it cannot prove that it is current. Or the directory has been restored,
     /// and cannot yet say which of its deposits are retired.
     Unproven,
-    /// Without a directory, it vouches for this many deposits, and its pin lacks some of them or a
+    /// Without a directory, it vouches for these deposits, and its pin lacks some of them or a
     /// retirement.
-    Ahead(u32),
+    Ahead(History),
     /// It sent something that no honest lab would.
     Invalid,
     /// Its policy does not allow the search.

@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 23;
+const VERSION: u8 = 24;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -162,7 +162,7 @@ fn are_sane(options: &SearchOptions) -> bool {
 
 fn rough_head_size(message: &Down) -> usize {
     match message {
-        Down::Request(request) => 80 + 16 * request.targets.len(),
+        Down::Request(request) => 80 + 26 * request.targets.len(),
         _ => 16,
     }
 }
@@ -171,7 +171,7 @@ fn rough_size(message: &Up) -> usize {
     match message {
         Up::Reply(reply) => {
             let retired: usize = reply.also_retired.iter().map(|(_, next)| next.len()).sum();
-            let pairs = reply.counts.len() + reply.extended.len();
+            let pairs = reply.counts.len() + 2 * reply.extended.len();
             let numbers = reply.outcomes.len() + 2 * pairs + retired;
             32 + 4 * numbers + reply.hits.byte_count()
         }

@@ -212,11 +212,11 @@ impl Fanout {
 
     /// A lab that has extended its pin further than its query entries suit must be asked again.
     pub fn drop_if_overextended(&self, reply: &mut Reply, places: &[usize]) {
-        if let (&[place], &[(_, deposits)]) = (places, &reply.extended[..])
-            && deposits > self.slots[place].entries_suit_through
+        if let (&[place], &[(_, history)]) = (places, &reply.extended[..])
+            && history.deposits > self.slots[place].entries_suit_through
         {
             reply.drop_findings();
-            reply.outcomes[0].1 = Outcome::Missing(Reason::Ahead(deposits));
+            reply.outcomes[0].1 = Outcome::Missing(Reason::Ahead(history));
         }
     }
 
@@ -316,13 +316,14 @@ impl Fanout {
         };
         let (entries, options) = (self.packed.len(), &self.params.options);
         let extensions_are_plausible = reply.extended.is_sorted_by(|one, next| one.0 < next.0)
-            && reply.extended.iter().all(|&(lab, deposits)| {
+            && reply.extended.iter().all(|&(lab, history)| {
                 self.params.allows_extension()
-                    && pin_if_covered(lab).is_some_and(|pin| pin.deposits <= deposits)
+                    && pin_if_covered(lab).is_some_and(|pin| pin.deposits <= history.deposits)
             });
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
-            let extend =
-                |pin| reply.extension_of(hit.lab).map_or(pin, |deposits| Pin { deposits, ..pin });
+            let extend = |pin| {
+                reply.extension_of(hit.lab).map_or(pin, |it| Pin { deposits: it.deposits, ..pin })
+            };
             pin_if_covered(hit.lab).is_some_and(|pin| extend(pin).spans(hit.deposit))
                 && usize::from(number) < entries
                 && (options.floor..=score::PERFECT).contains(&hit.score)
@@ -366,10 +367,10 @@ impl Fanout {
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
         self.unsent.counts.append(&mut reply.counts);
         self.unsent.also_retired.append(&mut reply.also_retired);
-        for (ordinal, deposits) in reply.extended.drain(..) {
+        for (ordinal, history) in reply.extended.drain(..) {
             let pin = self.place_of(ordinal).map(|place| self.slots[place].target.pin);
-            if pin.is_some_and(|pin| pin.deposits < deposits) {
-                self.unsent.extended.push((ordinal, deposits));
+            if pin.is_some_and(|pin| pin.deposits < history.deposits) {
+                self.unsent.extended.push((ordinal, history));
             }
         }
         for (ordinal, ceilings) in reply.ceilings.drain(..) {

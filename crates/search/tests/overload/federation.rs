@@ -218,5 +218,13 @@ impl Federation {
 fn member(id: LabId) -> Member {
     let (contact, retired) = Default::default();
     let name = format!("lab-{:04}", id.0).into();
-    Member { id, name, contact, deposits: 1, retired, is_confirmed: true }
+    Member {
+        id,
+        name,
+        contact,
+        deposits: 1,
+        retired,
+        history: Default::default(),
+        is_confirmed: true,
+    }
 }

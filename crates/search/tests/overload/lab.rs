@@ -79,6 +79,7 @@ impl Lab {
         now: Instant,
     ) -> (Vec<Up>, Vec<(Search, Duration)>) {
         let state = SearchableState {
+            hashes: &[[0; 8]; 4096],
             through: 1,
             retired: &[],
             retired_at_least: 0,

@@ -94,7 +94,15 @@ impl Lab {
     /// The lab as a gateway's view has it.
     pub fn member(&self, deposits: u32, retired: &[u32]) -> Member {
         let (name, contact, retired) = (self.name.as_str().into(), "".into(), retired.into());
-        Member { id: self.id, name, contact, deposits, retired, is_confirmed: true }
+        Member {
+            id: self.id,
+            name,
+            contact,
+            deposits,
+            retired,
+            history: Default::default(),
+            is_confirmed: true,
+        }
     }
 
     fn spectra_at(&self, pin: Pin) -> impl Iterator<Item = &Stored> {

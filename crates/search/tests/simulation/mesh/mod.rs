@@ -281,6 +281,7 @@ impl Mesh {
         };
         let recorded = self.labs[lab].deposits;
         let state = SearchableState {
+            hashes: &[[0; 8]; 4096],
             through: held.deposits,
             retired: &self.labs[lab].retired[..held.retired as usize],
             era: Some(Default::default()),

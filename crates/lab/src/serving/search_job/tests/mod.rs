@@ -54,6 +54,7 @@ fn request(id: u64) -> Request {
             lab: LabId(1),
             ordinal: 0,
             pin,
+            history: spectra::History { deposits: pin.deposits, hash: [7; 8] },
             is_in_doubt: false,
             retired_checksum: 0,
         }]
@@ -156,6 +157,9 @@ fn a_reply_names_a_pin_that_may_have_been_extended() {
         let mut cancellations = Cancellations::default();
         let job = SearchJob::new(vec![request], context.clone(), &mut cancellations);
         search_plainly(&mut Searcher::plain(), &job, 0..job.entry_count());
-        assert_eq!(replies.try_recv().unwrap()[0].extended, [(0, 2)]);
+        assert_eq!(
+            replies.try_recv().unwrap()[0].extended,
+            [(0, spectra::History { deposits: 2, hash: [7; 8] })]
+        );
     }
 }
