@@ -24,3 +24,17 @@ impl DualClockInstant {
         self.monotonic.duration_since(earlier.monotonic).max(by_wall)
     }
 }
+
+impl std::ops::Sub for DualClockInstant {
+    type Output = Duration;
+
+    fn sub(self, earlier: DualClockInstant) -> Duration {
+        self.since(earlier)
+    }
+}
+
+impl From<DualClockInstant> for Instant {
+    fn from(time: DualClockInstant) -> Instant {
+        time.monotonic
+    }
+}

@@ -28,7 +28,10 @@ mod tuning;
 
 pub use aggregator::Aggregator;
 pub use gateway::coordinator::{BatchId, Coordinator};
+pub use gateway::freshness::{Freshness, Moment, Page, REFRESH_EVERY, TICK};
 pub use gateway::pending_batch::Answer;
+pub use gateway::pinning::{LateRead, LateStep, Members, Pinned, Pinning, PinningStep};
+pub use gateway::reads::{POLL, Read, Reads, Renewal, Wanted};
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
 pub use lab::access::{

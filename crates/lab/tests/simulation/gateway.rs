@@ -1,9 +1,10 @@
-//! A gateway: the real view and coordinator. It follows the directory as the real one does.
+//! A gateway: the real view, freshness, pinning and coordinator. Only its calls of the directory
+//! are a model.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use directory::{Cursor, Delta, DirectoryError};
+use directory::{Cursor, Delta, DirectoryError, LabUpdate};
 use rand::prelude::*;
 use search::*;
 use spectra::{Distinct, SearchOptions};
@@ -13,10 +14,32 @@ use crate::curators::ADA;
 use crate::files::{self, PRECURSORS};
 use crate::world::{Host, World, ms};
 
-const POLL: Duration = ms(500);
-const FRESH_FOR: Duration = ms(8000);
-const SETTLE: Duration = ms(1000);
 const DEADLINE: Duration = ms(930);
+
+/// How far a researcher's batch has come.
+enum Stage {
+    /// With its first wave, if that has begun.
+    Pinning(Box<Pinning>, Option<BatchId>),
+    Asking(BatchId, Option<LateRead>),
+    AwaitingRead(Answer, LateRead),
+    AskingAgain(BatchId, Answer),
+}
+
+/// What `ChangeFeed` and the gateway's reader keep.
+#[derive(Default)]
+struct Reader {
+    cursor: Cursor,
+    starts_over: bool,
+    /// Reads overlap, until one fails.
+    is_at_end: bool,
+    under_way: usize,
+    /// Rises when the reads that are under way are given up.
+    round: u64,
+    last_begun: Option<Instant>,
+    is_awaited: bool,
+    /// Pages reach the view in order.
+    settled_at: Option<Instant>,
+}
 
 pub struct Gateway {
     pub run: u64,
@@ -25,23 +48,32 @@ pub struct Gateway {
     /// The place in [`World::answers`] of the answer to its latest batch with spectra.
     pub last_answer: Option<usize>,
     view: View,
-    /// When the directory was asked for what the view has.
-    as_of: Option<Instant>,
-    /// Pages reach the view in order.
-    settled_at: Instant,
-    /// A lease refresh has no researcher.
-    pub batches: BTreeMap<BatchId, Option<Sent>>,
+    freshness: Freshness<Instant>,
+    reader: Reader,
+    searches: BTreeMap<u64, (Sent, Stage)>,
+    last_search: u64,
 }
 
 impl Gateway {
-    pub fn new(now: Instant) -> Gateway {
+    pub fn new(run: u64) -> Gateway {
         let coordinator = Coordinator::new(Tuning::default());
-        let (run, alarm, last_answer, view, as_of, batches) = Default::default();
-        Gateway { run, coordinator, alarm, last_answer, view, as_of, settled_at: now, batches }
+        let (alarm, last_answer, view, freshness, reader, searches, last_search) =
+            Default::default();
+        Gateway {
+            run,
+            coordinator,
+            alarm,
+            last_answer,
+            view,
+            freshness,
+            reader,
+            searches,
+            last_search,
+        }
     }
 
-    fn is_younger_than(&self, age: Duration, now: Instant) -> bool {
-        self.as_of.is_some_and(|as_of| now < as_of + age)
+    pub fn is_idle(&self) -> bool {
+        self.searches.is_empty()
     }
 }
 
@@ -51,9 +83,10 @@ impl World {
     }
 
     pub fn restart_gateway(&mut self, id: usize) {
-        self.gateways[id] = Gateway { run: self.gateways[id].run + 1, ..Gateway::new(self.now) };
+        self.gateways[id] = Gateway::new(self.gateways[id].run + 1);
         self.link_gateway(id);
-        self.follow_directory(id, Cursor::default(), false);
+        self.read_if_due(id);
+        self.count_ticks(id);
         self.refresh_leases(id);
     }
 
@@ -67,71 +100,96 @@ impl World {
         }
     }
 
-    fn follow_directory(&mut self, id: usize, cursor: Cursor, starts_over: bool) {
-        let (host, asked_at) = (Host::Gateway(id), self.now);
+    fn count_ticks(&mut self, id: usize) {
+        if self.gateways[id].freshness.tick() {
+            self.step_searches(id);
+        }
+        self.after(TICK, Host::Gateway(id), move |world| world.count_ticks(id));
+    }
+
+    fn read_if_due(&mut self, id: usize) {
+        let (now, host) = (self.now, Host::Gateway(id));
+        let Gateway { freshness, reader, .. } = &mut self.gateways[id];
+        let times = reader.last_begun.map(|begun| freshness.reads.next_after(begun));
+        let is_due =
+            times.is_none_or(|(soon, late)| now >= if reader.is_awaited { soon } else { late });
+        let room = if reader.is_at_end { Reads::MOST_AT_ONCE } else { 1 };
+        if reader.under_way >= room || reader.is_at_end && !is_due {
+            return;
+        }
+        let (read, cursor, round) = (freshness.reads.begin(now), reader.cursor, reader.round);
+        (reader.last_begun, reader.is_awaited) = (Some(now), false);
+        reader.under_way += 1;
         let serve = move |world: &mut World| match &world.directory.state {
             state if state.lacks(cursor) || world.directory.tails.have_replaced(cursor) => {
                 Err(DirectoryError::Rewound)
             }
             state => Ok(state.changes_since(cursor.revision, usize::MAX)),
         };
-        self.call_directory(host, serve, move |world, delta| match delta {
-            Err(DirectoryError::Rewound) => world.follow_directory(id, Cursor::default(), true),
-            Err(_) => world.follow_directory(id, cursor, starts_over),
-            Ok(delta) => {
-                let cursor = delta.cursor;
-                world.take_in(id, delta, asked_at, starts_over);
-                let pause = (asked_at + POLL).saturating_duration_since(world.now);
-                world.after(pause, host, move |world| world.follow_directory(id, cursor, false));
+        self.call_directory(host, serve, move |world, delta| {
+            if world.gateways[id].reader.round == round {
+                world.end_read(id, read, delta);
+                world.read_if_due(id);
             }
         });
+        self.after(POLL, host, move |world| world.read_if_due(id));
     }
 
-    fn take_in(&mut self, id: usize, delta: Delta, asked_at: Instant, starts_over: bool) {
-        let (now, gateway) = (self.now, &mut self.gateways[id]);
-        for lab in &delta.labs {
-            gateway.view.add_bins(lab.id, &lab.new_bins);
-            gateway.view.note_recorded(
-                lab.id,
-                EraId(delta.cursor.era.number()),
-                lab.deposits,
-                lab.history,
-            );
-        }
-        let settling = if gateway.is_younger_than(FRESH_FOR, now) { SETTLE } else { ms(0) };
-        gateway.settled_at = gateway.settled_at.max(now + settling);
-        let delay = gateway.settled_at - now;
-        self.after(delay, Host::Gateway(id), move |world| {
-            let Gateway { view, as_of, .. } = &mut world.gateways[id];
-            view.set_era(EraId(delta.cursor.era.number()));
-            if starts_over {
-                view.doubt_all();
+    fn end_read(&mut self, id: usize, read: Read<Instant>, delta: Result<Delta, DirectoryError>) {
+        let Gateway { freshness, reader, .. } = &mut self.gateways[id];
+        reader.under_way -= 1;
+        let cursor = reader.cursor;
+        let delta = match delta {
+            Ok(delta) if !reader.is_at_end => delta,
+            Ok(delta) if delta.cursor.era == cursor.era && delta.cursor > cursor => delta,
+            Ok(delta) if delta.cursor.era == cursor.era => Delta { cursor, ..Delta::default() },
+            Err(DirectoryError::Rewound) if !reader.is_at_end => {
+                return (reader.cursor, reader.starts_over) = (Cursor::default(), true);
             }
-            for lab in delta.labs {
-                let member = Member {
-                    id: lab.id,
-                    name: lab.name.into(),
-                    contact: lab.contact.into(),
-                    deposits: lab.deposits,
-                    history: lab.history,
-                    retired: lab.retired.into(),
-                    is_confirmed: lab.is_confirmed,
-                };
-                if lab.revoked { view.remove_member(member) } else { view.set_member(member) }
+            Err(_) if !reader.is_at_end || !freshness.reads.note_failed_glance(read) => return,
+            _ => {
+                (reader.is_at_end, reader.under_way, reader.round) = (false, 0, reader.round + 1);
+                return self.step_searches(id);
             }
-            *as_of = Some(asked_at);
-            view.forget_leased();
+        };
+        (reader.cursor, reader.is_at_end) = (delta.cursor, true);
+        self.take_in(id, delta, read);
+    }
+
+    fn take_in(&mut self, id: usize, delta: Delta, read: Read<Instant>) {
+        let (now, era) = (self.now, EraId(delta.cursor.era.number()));
+        let Gateway { view, freshness, reader, coordinator, .. } = &mut self.gateways[id];
+        let members = delta.labs.into_iter().map(|lab| {
+            let LabUpdate { id, deposits, history, is_confirmed, .. } = lab;
+            view.add_bins(id, &lab.new_bins);
+            view.note_recorded(id, era, deposits, history);
+            let (name, contact, retired) =
+                (lab.name.into(), lab.contact.into(), lab.retired.into());
+            (Member { id, name, contact, deposits, history, retired, is_confirmed }, lab.revoked)
         });
+        let (members, starts_over) = (members.collect(), std::mem::take(&mut reader.starts_over));
+        let page = Page { era, members, unplaced: [].into(), read: Some(read), starts_over };
+        let hints = page.members.iter().filter_map(|(member, _)| view.hint_ahead(era, member));
+        let hints = hints.inspect(|hint| coordinator.hint_ahead(hint, now)).count();
+        let due = freshness.note_page(&page, now).max(reader.settled_at.unwrap_or(now));
+        reader.settled_at = Some(due);
+        self.after(due - now, Host::Gateway(id), move |world| {
+            let Gateway { view, freshness, .. } = &mut world.gateways[id];
+            freshness.settle(page, view, world.now);
+            world.step_searches(id);
+        });
+        if hints > 0 {
+            self.poll_gateway(id);
+        }
     }
 
     fn refresh_leases(&mut self, id: usize) {
-        let gateway = &self.gateways[id];
-        if gateway.as_of.is_some() && !gateway.is_younger_than(FRESH_FOR / 2, self.now) {
-            let params =
-                BatchParams { require_lease: true, work: Work::LeaseRefresh, ..Default::default() };
-            self.submit(id, params, None);
+        let Gateway { view, freshness, coordinator, .. } = &mut self.gateways[id];
+        if let Some((batch, cut_off)) = freshness.lease_refresh(view, self.now) {
+            coordinator.submit(batch, cut_off, self.now);
+            self.poll_gateway(id);
         }
-        self.after(ms(1000), Host::Gateway(id), move |world| world.refresh_leases(id));
+        self.after(REFRESH_EVERY, Host::Gateway(id), move |world| world.refresh_leases(id));
     }
 
     /// For some precursors or all, and for the best hit or all.
@@ -145,55 +203,111 @@ impl World {
     }
 
     pub fn search_for(&mut self, id: usize, researcher: &'static str, precursors: &[u8], k: u16) {
-        if self.gateways[id].as_of.is_none() {
+        let (at, cut_off, gateway) = (self.now, self.now + DEADLINE, &mut self.gateways[id]);
+        if !gateway.freshness.is_ready() {
             return;
         }
-        let queries = precursors.iter().map(|&precursor| files::query(precursor, 100)).collect();
+        let queries =
+            Vec::from_iter(precursors.iter().map(|&precursor| files::query(precursor, 100)));
         let options = SearchOptions { k, distinct: Distinct::Spectrum, ..SearchOptions::default() };
-        let is_on_lease = !self.gateways[id].is_younger_than(FRESH_FOR, self.now);
         let params = BatchParams {
             options: options.clone(),
             researcher: researcher.into(),
-            require_lease: is_on_lease,
             ..Default::default()
         };
-        let (at, cut_off) = (self.now, self.now + DEADLINE);
-        self.submit(
-            id,
-            params,
-            Some(Sent { at, cut_off, researcher, queries, options, is_on_lease }),
-        );
+        let pinning = Pinning::new(params, PackedBatch::new(&queries), cut_off, at);
+        let sent = Sent { at, cut_off, researcher, queries, options, is_on_lease: false };
+        gateway.last_search += 1;
+        gateway.searches.insert(gateway.last_search, (sent, Stage::Pinning(pinning.into(), None)));
+        self.step_searches(id);
     }
 
-    fn submit(&mut self, id: usize, params: BatchParams, sent: Option<Sent>) {
-        let Gateway { view, coordinator, batches, .. } = &mut self.gateways[id];
-        let packed = PackedBatch::new(sent.as_ref().map_or(&[], |sent| &sent.queries));
-        let batch = view.route(params, packed, &Selection::default());
-        batches.insert(coordinator.submit(batch, self.now + DEADLINE, self.now), sent);
+    fn step_searches(&mut self, id: usize) {
+        for key in Vec::from_iter(self.gateways[id].searches.keys().copied()) {
+            self.step_search(id, key);
+        }
+    }
+
+    fn step_search(&mut self, id: usize, key: u64) {
+        let (now, host) = (self.now, Host::Gateway(id));
+        let Gateway { view, freshness, reader, coordinator, searches, .. } = &mut self.gateways[id];
+        let Some((mut sent, stage)) = searches.remove(&key) else { return };
+        let (stage, again_at) = match stage {
+            Stage::Pinning(mut pinning, begun) => {
+                match pinning.step(freshness, view, &Selection::default(), |_| Vec::new(), now) {
+                    PinningStep::Wait(until) => (Stage::Pinning(pinning, begun), Some(until)),
+                    PinningStep::WantsRead(first_wave) => {
+                        let begun =
+                            first_wave.and_then(|it| coordinator.begin(it, sent.cut_off, now));
+                        reader.is_awaited = true;
+                        let soon =
+                            reader.last_begun.map_or(now, |it| freshness.reads.next_after(it).0);
+                        let pause = soon.saturating_duration_since(now);
+                        self.after(pause, host, move |world| world.read_if_due(id));
+                        (Stage::Pinning(pinning, begun), Some(now))
+                    }
+                    PinningStep::Pinned(pinned) => {
+                        let Pinned { batch, late_read, .. } = *pinned;
+                        sent.is_on_lease = batch.params.require_lease;
+                        let batch = match begun {
+                            Some(begun) => coordinator.resume(begun, batch, sent.cut_off, now),
+                            None => coordinator.submit(batch, sent.cut_off, now),
+                        };
+                        (Stage::Asking(batch, late_read), None)
+                    }
+                    PinningStep::Waking => {
+                        begun.into_iter().for_each(|begun| coordinator.cancel(begun, now));
+                        return self.count("batches refused by a waking gateway");
+                    }
+                }
+            }
+            Stage::AwaitingRead(mut answer, mut late_read) => {
+                match late_read.step(&freshness.reads, view, &mut answer, now) {
+                    LateStep::Wait(until) => (Stage::AwaitingRead(answer, late_read), Some(until)),
+                    LateStep::Ask(batch) => {
+                        let batch = coordinator.submit(batch, sent.cut_off, now);
+                        self.count("second searches after a late read");
+                        (Stage::AskingAgain(batch, answer), None)
+                    }
+                    LateStep::Done => return self.deliver(id, sent, answer),
+                }
+            }
+            asking => return drop(searches.insert(key, (sent, asking))),
+        };
+        self.gateways[id].searches.insert(key, (sent, stage));
+        if let Some(time) = again_at {
+            self.after(time - now, host, move |world| world.step_search(id, key));
+        }
         self.poll_gateway(id);
     }
 
     pub fn finish_batch(&mut self, id: usize, batch: BatchId, answer: Answer) {
-        let Gateway { view, coordinator, batches, .. } = &mut self.gateways[id];
-        for (&ordinal, &reason) in &answer.missing {
-            let member = &answer.roster[usize::from(ordinal)];
-            match reason {
-                Reason::Ahead(deposits) => {
-                    view.note_ahead(member, deposits, answer.also_retired_by(ordinal));
-                }
-                Reason::Behind | Reason::Damaged => {
-                    if let Some(hint) = view.catch_up_hint(member.id) {
-                        coordinator.hint_catch_up(hint, self.now);
-                    }
-                }
-                Reason::Invalid => panic!("a lab has sent an invalid reply"),
-                _ => {}
+        let Gateway { view, freshness, coordinator, searches, .. } = &mut self.gateways[id];
+        let is_invalid = answer.missing.values().any(|reason| *reason == Reason::Invalid);
+        assert!(!is_invalid, "a lab has sent an invalid reply");
+        freshness.follow_labs_ahead(view, &answer, self.now);
+        for hint in answer.catch_up_hints(view) {
+            coordinator.hint_catch_up(hint, self.now);
+        }
+        let is_its = |_: &u64, (_, stage): &mut (Sent, Stage)| matches!(stage, Stage::Asking(own, _) | Stage::AskingAgain(own, _) if *own == batch);
+        // A lease refresh has no researcher.
+        let Some((key, (sent, stage))) = searches.extract_if(.., is_its).next() else { return };
+        match stage {
+            Stage::Asking(_, Some(late_read)) => {
+                searches.insert(key, (sent, Stage::AwaitingRead(answer, late_read)));
+                self.step_search(id, key);
             }
+            Stage::AskingAgain(_, mut first) => {
+                first.fill_in(answer, &sent.options);
+                self.deliver(id, sent, first);
+            }
+            _ => self.deliver(id, sent, answer),
         }
-        if let Some(sent) = batches.remove(&batch).expect("a batch is answered once") {
-            self.check_answer(&sent, &answer);
-            self.gateways[id].last_answer = Some(self.answers.len());
-            self.answers.push((sent, answer));
-        }
+    }
+
+    fn deliver(&mut self, id: usize, sent: Sent, answer: Answer) {
+        self.check_answer(&sent, &answer);
+        self.gateways[id].last_answer = Some(self.answers.len());
+        self.answers.push((sent, answer));
     }
 }

@@ -27,10 +27,7 @@ impl World {
         self.await_all(World::is_settled);
         self.await_all(|world, lab| world.takes_a_deposit(lab).and(world.is_covered(lab)));
         self.run_for(ms(1000));
-        assert!(
-            self.gateways.iter().all(|it| it.batches.values().all(Option::is_none)),
-            "a batch has no answer"
-        );
+        assert!(self.gateways.iter().all(|it| it.is_idle()), "a batch has no answer");
     }
 
     fn await_all(&mut self, test: fn(&mut World, usize) -> Result<(), &'static str>) {

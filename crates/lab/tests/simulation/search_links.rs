@@ -216,8 +216,7 @@ impl World {
         for request in actions.searches.iter().flatten() {
             let (Target { ordinal, pin, .. }, options) =
                 (request.targets[0], &request.params.options);
-            let outcomes = [(ordinal, Outcome::Covered)].into();
-            let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
+            let mut reply = Reply::covering(request);
             let left_out = &status.retired[..pin.retired as usize];
             for entry in request.entries.pack().iter() {
                 let query = entry.query.unpack();

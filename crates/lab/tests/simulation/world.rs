@@ -95,7 +95,7 @@ impl World {
             began: now,
             now,
             directory: DirectoryHost::new(labs.len()),
-            gateways: vec![Gateway::new(now), Gateway::new(now)],
+            gateways: vec![Gateway::new(0), Gateway::new(0)],
             tier: Tier::default(),
             promises: labs.iter().map(|_| Promises::default()).collect(),
             answers: Vec::new(),

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use api::{Problem, SearchRequest};
-use search::{Answer, Batch, BatchParams, PackedBatch, Selection, Work};
+use search::{Answer, Batch, BatchParams, PackedBatch, Pinned, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::answer::ViewFacts;
 use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
-use super::freshness::{self, HeadStart, Pinned};
+use super::freshness::{self, HeadStart};
 use super::pacing::Turn;
 use super::resource_shares::out_of_memory;
 use super::retired::RetiredLists;
@@ -79,7 +79,7 @@ pub(super) async fn search(
         work,
         ..BatchParams::default()
     };
-    let Pinned { batch, head_start, members, late_read } =
+    let (Pinned { batch, members, late_read }, census, head_start) =
         freshness::pin_batch(gateway, params, packed, &selection, cut_off).await?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = selection == Selection::default();
@@ -90,7 +90,7 @@ pub(super) async fn search(
     let search = async {
         let mut answer = ask_labs(gateway, caller, batch, head_start, turn, cut_off).await?;
         if let Some(late_read) = late_read
-            && let Some(batch) = late_read.route_unproven(gateway, &mut answer, cut_off).await
+            && let Some(batch) = freshness::route_unproven(gateway, late_read, &mut answer).await
             && let Ok(later) =
                 ask_labs(gateway, caller, batch, HeadStart::none(gateway), None, cut_off).await
         {
@@ -98,7 +98,8 @@ pub(super) async fn search(
         }
         Ok::<_, Problem>(answer)
     };
-    let (answer, is_fresh) = members.check_beside(gateway, search).await;
+    let (answer, is_fresh) =
+        freshness::check_members_beside(gateway, (members, census), search).await;
     let (answer, is_stale) = (answer?, !is_fresh);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::deadline::{Deadline, refuse_after, too_late};
 use super::fair_share::Claim;
 use super::resource_shares::{self, out_of_memory};
-use super::{Gateway, request_body, waking};
+use super::{Gateway, freshness, request_body};
 
 const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
@@ -60,7 +60,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
     let answering = taken_back.run_until_cancelled(answer(caller, body));
     let response =
         while_allowed(check_token, answering).await?.ok_or_else(resource_shares::taken_back)??;
-    waking::refuse_if_so(&gateway.directory_cache.read())?;
+    freshness::refuse_if_waking(&gateway.directory_cache.read())?;
     // The read that ended the waking may have come just now.
     check_token().map(|()| response)
 }
@@ -131,7 +131,7 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
     let token = net::http::bearer_token(headers)
         .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
     let directory_cache = gateway.directory_cache.read();
-    if !directory_cache.is_ready() {
+    if !directory_cache.freshness.is_ready() {
         return Err(Problem::unavailable(
             "this gateway has not yet heard from the directory; try again, or use another gateway",
         ));

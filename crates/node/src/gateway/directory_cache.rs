@@ -1,9 +1,6 @@
-//! Following the directory.
-//!
-//! No clock can tell how old a view is, since any machines may have been frozen with their clocks.
-//! So each batch waits for a read that began after it came, which goes into the view at once.
+//! Following the directory: its labs go into the view, and its researchers into tables.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,34 +9,21 @@ use directory::{
     Census, ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations,
 };
 use net::{DualClockInstant, Endpoint};
-use search::{EraId, Member, Retirements, View};
-use spectra::LabId;
+use search::{EraId, Freshness, Member, POLL, Page, Retirements, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use super::directory_reads::{POLL, Read, Reader};
+use super::directory_reads::Reader;
 use super::lost_numbers::LostNumbers;
-use super::waking::Grace;
-
-/// The promise is ten seconds; the rest is slack for clocks that run at different rates.
-const FRESH_FOR: Duration = Duration::from_secs(8);
-/// A lab that missed the directory's last words can be covered only in the era that it knows. So a new
-/// one waits this long, in which each lab tries the directory again. Batches go on as in an outage.
-const SETTLE_NEW_ERA: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct DirectoryCache {
     pub view: View,
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
-    as_of: Option<DualClockInstant>,
+    pub freshness: Freshness<DualClockInstant>,
     /// The labs that the directory has named, up to the last read that is wholly in the view.
     pub census: Census,
-    /// The view has some pages of a later read.
-    pub is_mid_read: bool,
-    /// Since when a majority of the replicas has agreed with that each time that it was asked.
-    pub agreed_since: Option<Instant>,
-    pub grace: Grace,
     /// Each with the time at which the token ends, if it does.
     names_by_token: HashMap<[u8; 32], (Arc<str>, Option<Duration>)>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
@@ -48,42 +32,15 @@ pub struct DirectoryCache {
     unlisted: HashSet<Arc<str>>,
     /// The labs that have been read, and are not yet in the view.
     arriving: HashSet<String>,
-    /// When a lab was last found ahead of its pin.
-    pub last_ahead: Option<Instant>,
 }
 
 impl DirectoryCache {
-    /// False until the directory has been read once.
-    pub fn is_ready(&self) -> bool {
-        self.as_of.is_some()
-    }
-
     pub fn is_fresh(&self) -> bool {
-        self.as_of.is_some_and(|timestamp| timestamp.age() < FRESH_FOR)
+        self.freshness.is_fresh(DualClockInstant::now())
     }
 
-    /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
-        self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
-    }
-
-    /// The view has expired before the gateway could try for long to renew it.
-    pub fn is_waking(&self) -> bool {
-        !self.is_fresh() && !self.grace.is_over()
-    }
-
-    /// To be called when a read is wholly in the view.
-    pub fn note_read(&mut self, asked_at: DualClockInstant) {
-        self.as_of = Some(asked_at);
-        // Otherwise a slow directory would pass for a pause.
-        if !self.is_ageing() {
-            self.grace = Grace::WHOLE;
-        }
-    }
-
-    /// Labs go on changing, and only they tell of it: this gateway alone is cut off.
-    pub fn is_outpaced(&self) -> bool {
-        self.last_ahead.is_some_and(|then| then.elapsed() < FRESH_FOR)
+        self.freshness.is_ageing(DualClockInstant::now())
     }
 
     pub fn has_heard_of(&self, lab: &str) -> bool {
@@ -158,19 +115,8 @@ impl DirectoryCache {
     }
 }
 
-/// One page of changes, on its way into the view.
-struct Settling {
-    due: Instant,
-    census: Census,
-    /// Each with whether it has been revoked.
-    members: Vec<(Member, bool)>,
-    /// The labs that must not be searched from this page on.
-    unplaced: BTreeSet<LabId>,
-    /// Set on the last page of a read.
-    read: Option<Read>,
-    /// Set on the first page after the directory went back.
-    starts_over: bool,
-}
+/// A page, when it is due in the view, and the census up to it.
+type Settling = (Page<DualClockInstant>, Instant, Census);
 
 pub(super) async fn follow(
     gateway: Arc<Gateway>,
@@ -186,7 +132,7 @@ pub(super) async fn follow(
     let (mut starts_over, mut has_warned) = (false, false);
     let mut lost_numbers = LostNumbers::default();
     loop {
-        let (read, delta) = match reader.next_page(&gateway.directory_reads).await {
+        let (read, delta) = match reader.next_page(&gateway).await {
             Ok(page) => page,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
@@ -210,23 +156,20 @@ pub(super) async fn follow(
         has_warned = false;
         lost_numbers.on_page(&delta.labs, &directory);
         let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
-        let is_new_era = gateway.latest_era.send_if_modified(note_era);
-        let awaits_labs = is_new_era
-            && gateway.directory_cache.read().is_ready()
-            && delta.labs.iter().any(|lab| !lab.is_confirmed && !lab.revoked);
+        gateway.latest_era.send_if_modified(note_era);
 
         held.merge(&delta.revocations);
         let (era, read) = (EraId(delta.cursor.era.number()), delta.complete.then_some(read));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
-        read.inspect(|&read| gateway.directory_reads.note_whole(read));
-        let due = Instant::now() + if awaits_labs { SETTLE_NEW_ERA } else { Duration::ZERO };
-        let starts_over = std::mem::take(&mut starts_over);
         hint_ahead(&gateway, era, &members);
-        let (census, unplaced) = (reader.feed.census(), reader.feed.unplaced_labs());
-        if queue.send(Settling { due, census, members, unplaced, read, starts_over }).await.is_err()
-        {
+        let (starts_over, unplaced) =
+            (std::mem::take(&mut starts_over), reader.feed.unplaced_labs());
+        let page = Page { era, members, unplaced, read, starts_over };
+        let due = gateway.directory_cache.write().freshness.note_page(&page, Instant::now());
+        gateway.directory_reads.pages.send_replace(());
+        if queue.send((page, due, reader.feed.census())).await.is_err() {
             return;
         }
     }
@@ -242,33 +185,18 @@ fn hint_ahead(gateway: &Gateway, era: EraId, members: &[(Member, bool)]) {
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    while let Some(Settling { due, census, members, unplaced, read, starts_over }) =
-        queue.recv().await
-    {
+    while let Some((page, due, census)) = queue.recv().await {
         if Instant::now() < due {
             tokio::time::sleep_until(due.into()).await;
         }
-        let mut directory_cache = gateway.directory_cache.write();
-        directory_cache.is_mid_read = read.is_none();
-        if read.is_some() {
-            directory_cache.census = census;
-        }
-        directory_cache.view.set_era(EraId(census.cursor.era.number()));
-        directory_cache.view.set_unplaced(unplaced);
-        if starts_over {
-            directory_cache.view.doubt_all();
-        }
-        for (member, is_revoked) in members {
-            directory_cache.arriving.remove(&*member.name);
-            if is_revoked {
-                directory_cache.view.remove_member(member);
-            } else {
-                directory_cache.view.set_member(member);
+        {
+            let cache = &mut *gateway.directory_cache.write();
+            if page.read.is_some() {
+                cache.census = census;
             }
+            page.members.iter().for_each(|(member, _)| _ = cache.arriving.remove(&*member.name));
+            cache.freshness.settle(page, &mut cache.view, DualClockInstant::now());
         }
-        if let Some(read) = read.filter(|&read| gateway.directory_reads.note_in_view(read)) {
-            directory_cache.note_read(read.asked_at);
-            directory_cache.view.forget_leased();
-        }
+        gateway.directory_reads.changes.send_replace(());
     }
 }

@@ -1,4 +1,4 @@
-//! When a gateway reads the directory, and waiting for a read that is newer than a request.
+//! Reads the directory when [`search::Reads`] says so, and waits for reads.
 
 use std::time::{Duration, Instant};
 
@@ -7,156 +7,53 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use net::DualClockInstant;
-use parking_lot::Mutex;
+use search::{POLL, Reads};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
-pub(super) const POLL: Duration = Duration::from_millis(500);
-/// However many requests wait, the directory is not read more often than this.
-const SHORTEST_POLL: Duration = Duration::from_millis(20);
-/// So many reads overlap, so that a batch waits for little more than its own.
-const OVERLAP: u32 = 8;
+use super::Gateway;
+
 /// Glances take turns on so many connections, so that a lost packet holds up few of them.
 const LANES: usize = 4;
 
-/// Reads are numbered from 1, so that their order rests on no clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct ReadNumber(u64);
+type Read = search::Read<DualClockInstant>;
 
-/// A request's wish for a read that begins after this one.
-#[derive(Clone, Copy)]
-pub(super) struct Wanted(ReadNumber);
-
-#[derive(Clone, Copy)]
-pub(super) struct Read {
-    number: ReadNumber,
-    pub asked_at: DualClockInstant,
-}
-
+/// What the reader and the requests wake each other with. Nobody sends while holding the cache.
 #[derive(Default)]
 pub(super) struct DirectoryReads {
-    progress: Mutex<Progress>,
-    /// When the last read began that has reached the directory's end.
-    last_begun: watch::Sender<Option<Instant>>,
-    /// The last read that is wholly in the view.
-    in_view: watch::Sender<ReadNumber>,
-    /// Until the view is renewed, reads go the long way round, and no batch waits for them.
-    is_detoured: watch::Sender<bool>,
-    is_awaited: Notify,
+    /// Something has happened that a batch may wait for.
+    pub changes: watch::Sender<()>,
+    /// A page has come, which the view may not have yet.
+    pub pages: watch::Sender<()>,
+    pub is_awaited: Notify,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Progress {
-    latest: ReadNumber,
-    /// Since when the gateway has been trying to renew its view.
-    trying_since: Option<Instant>,
-    /// How long a read takes. One slow read raises it only a little.
-    usual: Duration,
+fn ask<T>(gateway: &Gateway, question: impl FnOnce(&Reads) -> T) -> T {
+    question(&gateway.directory_cache.read().freshness.reads)
 }
 
-impl DirectoryReads {
-    /// Returns once the gateway has heard of all that the directory held at `moment`.
-    pub async fn begun_after(&self, moment: Instant) {
-        let mut last_begun = self.last_begun.subscribe();
-        self.is_awaited.notify_one();
-        let _ = last_begun.wait_for(|begun| *begun >= Some(moment)).await;
-    }
+/// Returns once the gateway has heard of all that the directory held at `moment`.
+pub(super) async fn begun_after(gateway: &Gateway, moment: Instant) {
+    let mut pages = gateway.directory_reads.pages.subscribe();
+    gateway.directory_reads.is_awaited.notify_one();
+    let _ = pages.wait_for(|()| ask(gateway, |reads| reads.has_read_since(moment))).await;
+}
 
-    /// Asks for a read with all that the directory holds now.
-    pub fn want_one(&self) -> Wanted {
-        let latest = self.progress.lock().latest;
-        self.is_awaited.notify_one();
-        Wanted(latest)
-    }
+/// Waits until a read that begins after this call is in the view, however earlier ones have fared.
+pub(super) async fn renew_within(gateway: &Gateway, patience: Duration) -> bool {
+    let mut changes = gateway.directory_reads.changes.subscribe();
+    let wanted = ask(gateway, Reads::want_one);
+    gateway.directory_reads.is_awaited.notify_one();
+    let is_renewed = changes.wait_for(|()| ask(gateway, |reads| reads.is_in_view(wanted)));
+    timeout(patience, is_renewed).await.is_ok()
+}
 
-    /// Waits until that read is in the view, and says whether that was within `patience`. There is
-    /// nothing to wait for if the directory is known to take longer.
-    pub fn renewal(
-        &self,
-        Wanted(latest): Wanted,
-        patience: Duration,
-    ) -> Option<impl Future<Output = bool> + use<>> {
-        let Progress { trying_since, usual, .. } = *self.progress.lock();
-        let is_late =
-            usual > patience || trying_since.is_some_and(|since| since.elapsed() > patience);
-        if is_late || *self.is_detoured.borrow() {
-            return None;
-        }
-        let (mut in_view, give_up) = (self.in_view.subscribe(), Instant::now() + patience);
-        let mut is_detoured = self.is_detoured.subscribe();
-        Some(async move {
-            tokio::select! {
-                biased;
-                _ = in_view.wait_for(|read| *read > latest) => true,
-                _ = is_detoured.wait_for(|&is_detoured| is_detoured) => false,
-                () = sleep_until(give_up.into()) => false,
-            }
-        })
-    }
-
-    /// Likewise, for as long as a directory that is well may take.
-    pub async fn late_renewal(&self, wanted: Wanted) -> bool {
-        if *self.in_view.borrow() > wanted.0 {
-            return true;
-        }
-        let Some(renewal) = self.renewal(wanted, 3 * self.usual_time()) else { return false };
-        renewal.await
-    }
-
-    /// Waits until a read that begins after this call is in the view, however earlier ones have fared.
-    pub async fn renew_within(&self, patience: Duration) -> bool {
-        let (Wanted(latest), mut in_view) = (self.want_one(), self.in_view.subscribe());
-        timeout(patience, in_view.wait_for(|read| *read > latest)).await.is_ok()
-    }
-
-    /// Whether a batch had better begin while it waits for its read.
-    pub fn are_slow(&self) -> bool {
-        self.usual_time() > SHORTEST_POLL
-    }
-
-    pub fn usual_time(&self) -> Duration {
-        self.progress.lock().usual
-    }
-
-    /// Says whether no later read is in the view already.
-    pub fn note_in_view(&self, read: Read) -> bool {
-        self.progress.lock().trying_since = None;
-        self.is_detoured.send_if_modified(std::mem::take);
-        let Read { number, .. } = read;
-        self.in_view.send_if_modified(|last| std::mem::replace(last, number.max(*last)) < number)
-    }
-
-    /// To be called before each page is asked for.
-    fn begin(&self) -> Read {
-        let (mut progress, asked_at) = (self.progress.lock(), DualClockInstant::now());
-        progress.trying_since.get_or_insert(asked_at.monotonic);
-        progress.latest.0 += 1;
-        Read { number: progress.latest, asked_at }
-    }
-
-    fn is_overtaken(&self, read: Read) -> bool {
-        *self.last_begun.borrow() > Some(read.asked_at.monotonic)
-    }
-
-    /// Where reads are slow, an ordinary one takes more time than a batch has.
-    fn note_failed_glance(&self) {
-        self.is_detoured.send_replace(self.are_slow());
-    }
-
-    /// To be called once the gateway has taken in a read's last page.
-    pub fn note_whole(&self, read: Read) {
-        let (begun, mut progress) = (read.asked_at.monotonic, self.progress.lock());
-        progress.usual = begun.elapsed().min(progress.usual * 5 / 4 + SHORTEST_POLL);
-        self.last_begun.send_modify(|last| *last = Some(begun).max(*last));
-    }
-
-    /// Returns when the next read is due.
-    async fn pause_after(&self, begun: Instant) {
-        let shortest = (self.usual_time() / OVERLAP).clamp(SHORTEST_POLL, POLL);
-        sleep_until((begun + shortest).into()).await;
-        let _ = timeout_at((begun + POLL).into(), self.is_awaited.notified()).await;
-    }
+/// Returns when the next read is due.
+async fn pause_after(gateway: &Gateway, begun: Instant) {
+    let (if_awaited, otherwise) = ask(gateway, |reads| reads.next_after(begun));
+    sleep_until(if_awaited.into()).await;
+    let _ = timeout_at(otherwise.into(), gateway.directory_reads.is_awaited.notified()).await;
 }
 
 /// Reads page after page up to the directory's end. From there on it glances, until that fails.
@@ -186,34 +83,31 @@ impl Reader {
         }
     }
 
-    pub async fn next_page(
-        &mut self,
-        reads: &DirectoryReads,
-    ) -> Result<(Read, Delta), DirectoryError> {
-        let (read, page) = match self.next_glance(reads).await {
+    pub async fn next_page(&mut self, gateway: &Gateway) -> Result<(Read, Delta), DirectoryError> {
+        let (read, page) = match self.next_glance(gateway).await {
             Some(glimpsed) => glimpsed,
             None => {
                 self.glances.clear();
-                (self.begin(reads), self.feed.next_page().await?)
+                (self.begin(gateway), self.feed.next_page().await?)
             }
         };
         self.is_at_end = page.complete;
         Ok((read, page))
     }
 
-    async fn next_glance(&mut self, reads: &DirectoryReads) -> Option<(Read, Delta)> {
+    async fn next_glance(&mut self, gateway: &Gateway) -> Option<(Read, Delta)> {
         std::mem::take(&mut self.is_at_end).then_some(())?;
         if self.failures > 1 && !self.has_passed_trial() {
-            reads.pause_after(self.last_begun).await;
+            pause_after(gateway, self.last_begun).await;
             return None;
         }
         loop {
-            let has_room = self.glances.len() < 2 * OVERLAP as usize;
+            let has_room = self.glances.len() < Reads::MOST_AT_ONCE;
             tokio::select! {
-                () = reads.pause_after(self.last_begun), if has_room => {
+                () = pause_after(gateway, self.last_begun), if has_room => {
                     self.lanes.rotate_left(1);
                     let glance = self.feed.glance(self.lanes[0].clone())?;
-                    let read = self.begin(reads);
+                    let read = self.begin(gateway);
                     self.glances.push(Box::pin(async move { (read, glance.await) }));
                 }
                 Some((read, page)) = self.glances.next() => {
@@ -222,11 +116,14 @@ impl Reader {
                             self.failures = 0;
                             return Some((read, self.feed.take(page)?));
                         }
-                        None if reads.is_overtaken(read) => {}
                         None => {
-                            self.failures = self.failures.saturating_add(1);
-                            reads.note_failed_glance();
-                            return None;
+                            let mut cache = gateway.directory_cache.write();
+                            if cache.freshness.reads.note_failed_glance(read) {
+                                drop(cache);
+                                self.failures = self.failures.saturating_add(1);
+                                gateway.directory_reads.changes.send_replace(());
+                                return None;
+                            }
                         }
                     }
                 }
@@ -254,36 +151,9 @@ impl Reader {
         false
     }
 
-    fn begin(&mut self, reads: &DirectoryReads) -> Read {
-        let read = reads.begin();
+    fn begin(&mut self, gateway: &Gateway) -> Read {
+        let read = gateway.directory_cache.write().freshness.reads.begin(DualClockInstant::now());
         self.last_begun = read.asked_at.monotonic;
         read
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_later_read_renews_the_view_and_it_is_awaited_although_a_glance_has_failed() {
-        let reads = DirectoryReads::default();
-        let earlier = reads.begin();
-        let (is_renewed, _) =
-            tokio::join!(biased; reads.renew_within(POLL), async { reads.note_in_view(earlier) });
-        assert!(!is_renewed);
-        reads.is_detoured.send_replace(true);
-        let later = async { reads.note_in_view(reads.begin()) };
-        assert!(tokio::join!(biased; reads.renew_within(POLL), later).0);
-    }
-
-    #[tokio::test]
-    async fn a_late_read_counts_only_if_it_began_after_it_was_wanted() {
-        let reads = DirectoryReads::default();
-        let (earlier, wanted) = (reads.begin(), reads.want_one());
-        reads.note_in_view(earlier);
-        assert!(!reads.late_renewal(wanted).await);
-        reads.note_in_view(reads.begin());
-        assert!(reads.late_renewal(wanted).await);
     }
 }

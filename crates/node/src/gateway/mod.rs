@@ -22,7 +22,6 @@ mod search_endpoint;
 mod selection;
 mod top_hit_counts;
 mod waiters;
-mod waking;
 mod web;
 
 use std::sync::Arc;
@@ -106,7 +105,7 @@ pub async fn run(
         revocations.clone(),
     ));
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
-    tokio::spawn(waking::count_ticks(gateway.clone()));
+    tokio::spawn(freshness::count_ticks(gateway.clone()));
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());

@@ -11,7 +11,7 @@ use axum::http::HeaderMap;
 use search::{PeaksFetch, PeaksReply};
 
 use super::caller::authenticate;
-use super::{Gateway, waking};
+use super::{Gateway, directory_reads, freshness};
 
 /// Enough for an election in the directory.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
@@ -79,10 +79,10 @@ pub(super) async fn peaks(
 
 /// No lab vouches for a fetch, so only a read shows what has been withdrawn, suspended or revoked.
 async fn authenticate_anew(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
-    waking::wait(gateway, READ_TIMEOUT).await;
+    freshness::await_waking(gateway, READ_TIMEOUT).await;
     // A stranger must not make the gateway read.
     authenticate(gateway, headers)?;
-    if !gateway.directory_reads.renew_within(READ_TIMEOUT).await {
+    if !directory_reads::renew_within(gateway, READ_TIMEOUT).await {
         return Err(Problem::unavailable(
             "this gateway cannot read the directory, and shows no peaks until it can; try again, \
              or use another gateway",

@@ -6,7 +6,7 @@ use api::{Problem, SearchRequest};
 use search::Selection;
 use tokio::time::timeout_at;
 
-use super::Gateway;
+use super::{Gateway, directory_reads};
 
 /// Moves those options out of the request.
 pub fn take(request: &mut SearchRequest) -> Selection {
@@ -32,7 +32,7 @@ pub async fn catch_up(
     };
     if is_worth_waiting {
         let give_up = arrival + cut_off.saturating_duration_since(arrival) / 2;
-        let _ = timeout_at(give_up.into(), gateway.directory_reads.begun_after(arrival)).await;
+        let _ = timeout_at(give_up.into(), directory_reads::begun_after(gateway, arrival)).await;
     }
 }
 
@@ -52,7 +52,7 @@ pub async fn check(
         selection.names().find(|(_, lab)| !directory_cache.view.knows(lab))
     };
     let Some((option, lab)) = unknown else { return Ok(()) };
-    let read = timeout_at(cut_off.into(), gateway.directory_reads.begun_after(arrival)).await;
+    let read = timeout_at(cut_off.into(), directory_reads::begun_after(gateway, arrival)).await;
     if read.is_ok() && !gateway.directory_cache.read().has_heard_of(lab) {
         return Err(Problem::bad_request(format!(
             "{option} names {lab:.64}, but the mesh has no lab of that name; the coverage of any \
