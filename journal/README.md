@@ -34,6 +34,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
+| [wire-versions.md](wire-versions.md) | How two nodes agree on a version, and what rolling upgrades still lack |
 
 | A lab's speed | |
 |---|---|

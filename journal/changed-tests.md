@@ -160,3 +160,8 @@ These were checked later, by reading:
 | `test_the_page_reads_every_mzml_of_a_concatenated_file` | It keeps its cases, and adds indexed files and 12 more cuts | Not yet checked |
 | `test_the_page_and_its_table_show_partial_and_uneven_coverage` | The same columns are now behind the second download | Not yet checked |
 | `test_the_page_draws_only_confident_matches_and_downloads_the_same_table` | It clicks for the isotope errors of `identify`. The download ignores the filter, so it compares every row and column as text, and checks the order in the list | Not yet checked |
+## Wire versions
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `another_wire_version_is_named`, `any_greeting_is_parsed_or_refused` | The parser is given the rule for versions | Not yet checked |

@@ -13,6 +13,7 @@ pub struct Connection {
     pub(crate) socket: TcpStream,
     pub(crate) link: Arc<Link>,
     pub(crate) service: Service,
+    pub(crate) version: u16,
     /// Then it is this end that must notice a dead path, and dial again.
     pub(crate) is_dialled: bool,
     /// What arrived together with the greeting.
@@ -31,6 +32,11 @@ impl Connection {
 
     pub fn service(&self) -> Service {
         self.service
+    }
+
+    /// The highest wire version that both ends speak.
+    pub fn version(&self) -> u16 {
+        self.version
     }
 
     /// A received frame over `max_frame` bytes ends the connection.

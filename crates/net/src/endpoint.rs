@@ -17,6 +17,7 @@ use crate::link::{Link, LinkEnd};
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
+use crate::versions::WireVersions;
 use crate::wan::{Route, Wan};
 use crate::{
     Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Signed,
@@ -43,6 +44,7 @@ enum Purpose {
 
 struct Shared {
     config: NetConfig,
+    versions: WireVersions,
     identity: Identity,
     tls: Mutex<Arc<Tls>>,
     wan: Option<Wan>,
@@ -82,10 +84,15 @@ impl Peers {
 
 impl Endpoint {
     pub fn new(config: &NetConfig) -> Result<Self> {
+        Self::speaking(WireVersions::SPOKEN, config)
+    }
+
+    pub(crate) fn speaking(versions: WireVersions, config: &NetConfig) -> Result<Self> {
         let tls = Tls::load(config)?;
         let wan = config.wan.as_ref().map(|wan| Wan::new(wan, &tls.identity.name)).transpose()?;
         let shared = Shared {
             config: config.clone(),
+            versions,
             identity: tls.identity.clone(),
             tls: Mutex::new(Arc::new(tls)),
             wan,
@@ -110,6 +117,7 @@ impl Endpoint {
     /// What every node's `/metrics` starts with.
     pub fn metrics(&self) -> Metrics {
         let mut metrics = Metrics::default();
+        metrics.build_info(self.0.versions);
         self.traffic().measure(&mut metrics);
         let expiry = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate ends.", expiry);
@@ -246,19 +254,23 @@ impl Endpoint {
             let mut secured = first.ok_or_else(|| unreachable("it has no address".into()))??;
             let peer = secured.session.peer()?;
             service.check(self.identity(), &peer)?;
-            secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
-            secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
-            Ok::<_, NetError>((secured, peer))
+            let (ours, site) = (self.0.versions, self.0.wan.as_ref().map(Wan::site));
+            secured.greet(ours.newest, &Hello { service, site }).await?;
+            let (version, welcome) =
+                secured.greeting::<Welcome>(|chosen| ours.accept(chosen)).await?;
+            welcome.map_err(NetError::Refused)?;
+            Ok::<_, NetError>((secured, peer, version))
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
-        let (secured, peer) =
+        let (secured, peer, version) =
             outcome.map_err(|_| unreachable("it did not answer in time".into()))??;
         self.held_back().await;
         let list: fn(&mut Peers) -> &mut _ = match self.1 {
             Purpose::Ordinary => |peers| &mut peers.dialled,
             Purpose::Hearing => |peers| &mut peers.asked,
         };
-        let connection = self.register(secured, peer, service, Route::default(), list)?;
+        let connection =
+            self.register(secured, peer, (service, version), Route::default(), list)?;
         Ok(Connection { is_dialled: true, ..connection })
     }
 
@@ -314,7 +326,10 @@ impl Endpoint {
         let mut secured = Secured::establish(socket, Session::acceptor(&self.tls())?).await?;
         let peer = secured.session.peer()?;
         slot.used_by(peer.name.as_str().into());
-        let hello = secured.greeting::<Hello>().await;
+        let ours = self.0.versions;
+        let greeting = secured.greeting::<Hello>(|theirs| ours.agree_with(theirs)).await;
+        let version = greeting.as_ref().map_or(ours.newest, |(version, _)| *version);
+        let hello = greeting.map(|(_, hello)| hello);
         let route = match (&self.0.wan, &hello) {
             (Some(wan), Ok(hello)) => wan.delay_handshake(&peer.name, hello.site.clone()).await,
             _ => Route::default(),
@@ -325,13 +340,15 @@ impl Endpoint {
         let hello = match hello.and_then(|hello| self.admit(&peer, hello)) {
             Ok(hello) => hello,
             Err(error) => {
-                secured.greet(&Welcome::Err(error.to_string())).await?;
+                secured.greet(version, &Welcome::Err(error.to_string())).await?;
                 return Err(error);
             }
         };
-        secured.greet(&Welcome::Ok(())).await?;
+        secured.greet(version, &Welcome::Ok(())).await?;
         let connection =
-            self.register(secured, peer, hello.service, route, |peers| &mut peers.accepted)?;
+            self.register(secured, peer, (hello.service, version), route, |peers| {
+                &mut peers.accepted
+            })?;
         self.break_surplus_links(connection.peer(), hello.service);
         if let Some(wan) = &self.0.wan {
             wan.attach(&connection.link);
@@ -369,7 +386,7 @@ impl Endpoint {
         &self,
         secured: Secured,
         peer: Identity,
-        service: Service,
+        (service, version): (Service, u16),
         route: Route,
         list: fn(&mut Peers) -> &mut Vec<Weak<Link>>,
     ) -> Result<Connection> {
@@ -385,6 +402,7 @@ impl Endpoint {
             socket: secured.socket,
             link,
             service,
+            version,
             is_dialled: false,
             early_plaintext: secured.plaintext,
         })

@@ -22,7 +22,7 @@ pub enum NetError {
     #[error("connection refused: {0}")]
     Refused(String),
     #[error("the peer speaks wire version {theirs} and this node {ours}; upgrade the older one")]
-    Version { ours: u16, theirs: u16 },
+    Version { ours: crate::WireVersions, theirs: u16 },
     #[error("the peer sent a frame of {length} bytes, and at most {limit} are allowed")]
     FrameTooLarge { length: usize, limit: usize },
     #[error("the peer broke the protocol: {0}")]

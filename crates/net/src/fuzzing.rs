@@ -64,7 +64,7 @@ pub fn certificate_seeds() -> Vec<Vec<u8>> {
 
 pub fn frames(bytes: &[u8]) {
     const LIMIT: usize = 1000;
-    let _ = (parse_greeting::<Hello>(bytes), parse_greeting::<Welcome>(bytes));
+    let _ = (parse_greeting::<Hello>(bytes, Ok), parse_greeting::<Welcome>(bytes, Ok));
     let mut decoder = Decoder::new(LIMIT);
     let _ =
         reads(bytes).try_for_each(|read| decoder.feed(read, |frame| assert!(frame.len() <= LIMIT)));

@@ -1,6 +1,7 @@
 //! From a TCP socket to a known peer: the TLS handshake, then one greeting each way.
 //!
-//! A greeting is the wire version and its body's length, both little-endian `u16`, then the body.
+//! A greeting is a [wire version](crate::versions) and its body's length, both little-endian `u16`,
+//! then the body. It is read before a version is agreed, so a body may only gain bytes at its end.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,6 @@ use crate::session::{HEADROOM, Session};
 use crate::wan::Site;
 use crate::{NetError, Result, Service};
 
-/// Covers every message between nodes. Raise it when any of them changes.
-const WIRE_VERSION: u16 = 15;
 const READ_SIZE: usize = 4096;
 
 /// The dialer's greeting.
@@ -46,21 +45,25 @@ impl Secured {
         }
     }
 
-    pub async fn greet(&mut self, greeting: &impl Serialize) -> Result<()> {
+    pub async fn greet(&mut self, version: u16, greeting: &impl Serialize) -> Result<()> {
         let body = postcard::to_stdvec(greeting).expect("greetings are plain data");
         let length =
             u16::try_from(body.len()).map_err(|_| NetError::Protocol("a long greeting"))?;
-        let message = [&WIRE_VERSION.to_le_bytes()[..], &length.to_le_bytes(), &body].concat();
+        let message = [&version.to_le_bytes()[..], &length.to_le_bytes(), &body].concat();
         let mut records = vec![0; Session::sealed_size(message.len())];
         let size = self.session.seal(&message, &mut records)?;
         Ok(self.socket.write_all(&records[..size]).await?)
     }
 
-    pub async fn greeting<T: DeserializeOwned>(&mut self) -> Result<T> {
+    /// `agree` turns the greeting's version into the link's.
+    pub async fn greeting<T: DeserializeOwned>(
+        &mut self,
+        agree: impl Fn(u16) -> Result<u16>,
+    ) -> Result<(u16, T)> {
         loop {
-            if let Some((greeting, size)) = parse_greeting(&self.plaintext)? {
+            if let Some((version, greeting, size)) = parse_greeting(&self.plaintext, &agree)? {
                 self.plaintext.drain(..size);
-                return Ok(greeting);
+                return Ok((version, greeting));
             }
             self.read_more().await?;
         }
@@ -84,17 +87,17 @@ impl Secured {
     }
 }
 
-/// The greeting at the start of `bytes` and its size, once all of it is there.
-pub(crate) fn parse_greeting<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
+/// The version, the greeting at the start of `bytes` and its size, once all of it is there.
+pub(crate) fn parse_greeting<T: DeserializeOwned>(
+    bytes: &[u8],
+    agree: impl Fn(u16) -> Result<u16>,
+) -> Result<Option<(u16, T, usize)>> {
     let Some((&[v0, v1, l0, l1], rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let theirs = u16::from_le_bytes([v0, v1]);
-    if theirs != WIRE_VERSION {
-        return Err(NetError::Version { ours: WIRE_VERSION, theirs });
-    }
+    let version = agree(u16::from_le_bytes([v0, v1]))?;
     let Some(body) = rest.get(..usize::from(u16::from_le_bytes([l0, l1]))) else { return Ok(None) };
     let greeting =
         postcard::from_bytes(body).map_err(|_| NetError::Protocol("a malformed greeting"))?;
-    Ok(Some((greeting, 4 + body.len())))
+    Ok(Some((version, greeting, 4 + body.len())))
 }
 
 #[cfg(test)]
@@ -102,20 +105,28 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::WireVersions;
 
     #[test]
     fn another_wire_version_is_named() {
-        let error = parse_greeting::<Hello>(&[9, 0, 0, 0]).err().unwrap();
-        assert!(matches!(error, NetError::Version { ours: WIRE_VERSION, theirs: 9 }));
+        let agree = |theirs| WireVersions::SPOKEN.agree_with(theirs);
+        let error = parse_greeting::<Hello>(&[9, 0, 0, 0], agree).err().unwrap();
+        assert!(matches!(error, NetError::Version { ours: WireVersions::SPOKEN, theirs: 9 }));
+    }
+
+    #[test]
+    fn what_a_later_release_adds_to_a_greeting_is_passed_over() {
+        let read = parse_greeting::<Hello>(&[99, 0, 4, 0, 0, 0, 7, 7, 1], Ok).unwrap();
+        assert!(matches!(read, Some((99, Hello { site: None, .. }, 8))));
     }
 
     proptest! {
         #[test]
         fn any_greeting_is_parsed_or_refused(body in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..64)) {
-            let header = [WIRE_VERSION.to_le_bytes(), (body.len() as u16).to_le_bytes()].concat();
+            let header = [WireVersions::SPOKEN.newest.to_le_bytes(), (body.len() as u16).to_le_bytes()].concat();
             let bytes = [header, body].concat();
-            prop_assert!(!matches!(parse_greeting::<Hello>(&bytes), Ok(None)));
-            prop_assert!(!matches!(parse_greeting::<Welcome>(&bytes), Ok(None)));
+            prop_assert!(!matches!(parse_greeting::<Hello>(&bytes, Ok), Ok(None)));
+            prop_assert!(!matches!(parse_greeting::<Welcome>(&bytes, Ok), Ok(None)));
         }
     }
 }

@@ -33,6 +33,7 @@ mod socket;
 pub mod striped;
 mod tls;
 mod traffic;
+mod versions;
 pub mod wan;
 
 pub use authority::{Authority, CertificateRequest, Credentials};
@@ -51,3 +52,4 @@ pub use sender::{FrameSender, SendError};
 pub use signed::Signed;
 pub use tls::provider as tls_provider;
 pub use traffic::{SimulatorLag, Traffic};
+pub use versions::WireVersions;

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use crate::WireVersions;
+
 #[derive(Default)]
 pub struct Metrics(String);
 
@@ -15,6 +17,14 @@ impl Metrics {
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
         self.describe(name, "gauge", help);
         self.sample(name, value);
+    }
+
+    pub(crate) fn build_info(&mut self, WireVersions { oldest, newest }: WireVersions) {
+        self.describe("build_info", "gauge", "The release, and the wire versions that it speaks.");
+        let version = env!("CARGO_PKG_VERSION");
+        let labels =
+            format!(r#"version="{version}",oldest_wire="{oldest}",newest_wire="{newest}""#);
+        self.sample(&format!("build_info{{{labels}}}"), 1);
     }
 
     /// `counts` has one for each bound, and then one for all beyond.

@@ -57,18 +57,33 @@ pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 
 /// Likewise, for a record written before its last fields existed. `missing` encodes those.
 pub fn take_older_record<T: DeserializeOwned>(bytes: &mut &[u8], missing: &[u8]) -> Option<T> {
-    let (length, rest) = bytes.split_first_chunk()?;
-    let (expected, rest) = rest.split_first_chunk()?;
-    let (encoded, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-    if checksum(encoded) != *expected {
-        return None;
-    }
+    let (encoded, rest) = split_record(bytes)?;
     let record = match missing {
         [] => postcard::from_bytes(encoded).ok()?,
         _ => postcard::from_bytes(&[encoded, missing].concat()).ok()?,
     };
     *bytes = rest;
     Some(record)
+}
+
+/// The first record's encoding and what follows it, if its checksum holds.
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (expected, rest) = rest.split_first_chunk()?;
+    let (encoded, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    (checksum(encoded) == *expected).then_some((encoded, rest))
+}
+
+/// For what is left when a record could not be taken. One that is whole is no damage, and dropping
+/// it could lose what was acknowledged.
+pub fn refuse_unknown_record(unread: &[u8], path: &Path) -> io::Result<()> {
+    match split_record(unread) {
+        None => Ok(()),
+        Some(_) => Err(io::Error::other(format!(
+            "{} holds a record that this release does not know; run the release that wrote it",
+            path.display()
+        ))),
+    }
 }
 
 pub fn read_if_present(path: &Path) -> io::Result<Vec<u8>> {

@@ -112,6 +112,7 @@ impl Log {
         while let Some(record) = file::take_record(&mut unread) {
             contents.apply(&record);
         }
+        file::refuse_unknown_record(unread, path)?;
         if version == 1 {
             // They were stored as plain text.
             contents.erase_names(|_, _| true);

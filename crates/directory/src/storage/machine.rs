@@ -55,6 +55,7 @@ impl Machine {
         let mut bytes = file::read_if_present(path)?;
         let applied = decode(&bytes)?;
         if applied.is_none() && !bytes.is_empty() {
+            file::refuse_unknown_record(file::body(&bytes)?.1, path)?;
             tracing::warn!("ignoring the directory's damaged snapshot");
         }
         if let Some(applied) = &applied

@@ -68,6 +68,19 @@ fn another_format_is_named_and_left_alone() {
 }
 
 #[test]
+fn a_whole_record_of_a_later_release_is_not_taken_for_damage() {
+    let mut bytes = file::header();
+    file::push_encoded(&mut bytes, &[99]);
+    for name in ["log", "snapshot"] {
+        let folder = TempDir::new().unwrap();
+        fs::write(folder.path().join(name), &bytes).unwrap();
+        let error = open(folder.path()).err().unwrap().to_string();
+        assert!(error.contains("run the release that wrote it"), "{error}");
+        assert_eq!(fs::read(folder.path().join(name)).unwrap(), bytes);
+    }
+}
+
+#[test]
 fn two_replicas_cannot_share_a_folder() {
     let folder = TempDir::new().unwrap();
     let _first = open(folder.path()).unwrap();

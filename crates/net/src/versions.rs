@@ -1,0 +1,87 @@
+//! Which version of the messages a link carries.
+//!
+//! The dialer names its newest version. The acceptor answers with the lower of that and its own
+//! newest, and each end refuses a version that is older than it can speak.
+
+use std::fmt;
+
+use crate::{NetError, Result};
+
+/// The versions that a node speaks. One number covers every message between nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WireVersions {
+    pub oldest: u16,
+    pub newest: u16,
+}
+
+impl WireVersions {
+    /// Raise `newest` when a release changes any message. Raise `oldest` with it, unless the
+    /// senders of that message look at [`Connection::version`](crate::Connection::version).
+    pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 15 };
+
+    /// The highest version that this node has in common with one whose newest is `theirs`, as far
+    /// as this node can tell. The other may find it too old.
+    pub(crate) fn agree_with(self, theirs: u16) -> Result<u16> {
+        match theirs < self.oldest {
+            true => Err(NetError::Version { ours: self, theirs }),
+            false => Ok(theirs.min(self.newest)),
+        }
+    }
+
+    /// The dialer's check of the acceptor's choice.
+    pub(crate) fn accept(self, chosen: u16) -> Result<u16> {
+        match (self.oldest..=self.newest).contains(&chosen) {
+            true => Ok(chosen),
+            false => Err(NetError::Version { ours: self, theirs: chosen }),
+        }
+    }
+}
+
+impl fmt::Display for WireVersions {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(out, "{}", self.newest),
+            false => write!(out, "{} to {}", self.oldest, self.newest),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Endpoint, Identity, Role, Service};
+
+    /// The version at both ends, or the dialer's error.
+    async fn link(dialer: (u16, u16), acceptor: (u16, u16)) -> Result<u16> {
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let node = |role, name: &str, (oldest, newest)| {
+            let credentials = authority.issue(&Identity::node(role, name), &[]).unwrap();
+            let config = credentials.save(&folder.path().join(name)).unwrap();
+            Endpoint::speaking(WireVersions { oldest, newest }, &config).unwrap()
+        };
+        let (dialer, acceptor) =
+            (node(Role::Gateway, "g", dialer), node(Role::Aggregator, "a", acceptor));
+        let mut listener = acceptor.listen("127.0.0.1:0").await?;
+        let dialled = dialer.dial(&listener.local_addr().to_string(), Service::Search).await?;
+        assert_eq!(listener.accept().await.version(), dialled.version());
+        Ok(dialled.version())
+    }
+
+    #[tokio::test]
+    async fn a_link_takes_the_highest_version_that_both_ends_have() {
+        for (one, other, common) in
+            [((15, 15), (15, 15), 15), ((15, 17), (15, 16), 16), ((15, 19), (17, 17), 17)]
+        {
+            assert_eq!(link(one, other).await.unwrap(), common);
+            assert_eq!(link(other, one).await.unwrap(), common);
+        }
+    }
+
+    #[tokio::test]
+    async fn ends_that_have_no_version_in_common_name_their_versions() {
+        let error = link((14, 15), (16, 17)).await.unwrap_err().to_string();
+        assert!(error.contains("wire version 17 and this node 14 to 15"), "{error}");
+        let error = link((16, 17), (14, 15)).await.unwrap_err().to_string();
+        assert!(error.contains("wire version 15 and this node 16 to 17"), "{error}");
+    }
+}
