@@ -9,7 +9,8 @@ pub struct DepositReceipt {
     pub lab: String,
     /// The deposit's number at this lab, from 1.
     pub deposit: u32,
-    /// The BLAKE3 hash of the file, in hexadecimal. It names the deposit even if backups are restored.
+    /// It names the deposit even if backups are restored. It is the BLAKE3 hash of the file, in
+    /// hexadecimal, unless the file was converted from `sources` or replaces a deposit.
     #[serde(default)]
     pub digest: String,
     /// How many spectra it holds.
@@ -26,6 +27,9 @@ pub struct DepositReceipt {
     /// Oddities of entries that were deposited all the same.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// The deposit that was withdrawn in favour of this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<u32>,
 }
 
 /// A majority of the directory has recorded that the deposit is withdrawn.
@@ -87,7 +91,13 @@ pub struct DepositRecord {
     /// The lab itself took it back, and erases it. It is `retired` too, once the directory has recorded that.
     #[serde(default)]
     pub withdrawn: bool,
-    /// Present if the node has lost this deposit, and says how. Depositing the file again mends it.
+    /// The revision of the readers that made its entries.
+    #[serde(default)]
+    pub revision: u16,
+    /// That is not the lab's current revision. Depositing its files again says whether they are now read otherwise.
+    #[serde(default)]
+    pub earlier_revision: bool,
+    /// Present if the node has lost this deposit, and says how. Depositing the file again mends it, if it is still read alike.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,
 }

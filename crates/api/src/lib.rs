@@ -11,6 +11,7 @@ mod openapi;
 mod peaks;
 mod policy;
 mod problem;
+mod question;
 mod renumbering;
 mod request;
 mod retired;
@@ -31,6 +32,7 @@ pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};
 pub use policy::{LabPolicy, Permission, PolicyChange, PolicyVersion};
 pub use problem::Problem;
+pub use question::{Answer, DepositName, Question, Replace};
 pub use renumbering::{Renumbered, RenumberedRequest};
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,

@@ -121,6 +121,11 @@ fn renumbered() {}
     params(
         ("name" = String, Query, description = "The file's name."),
         ("skip_invalid" = Option<bool>, Query, description = "Leave faulty entries out instead of refusing the file."),
+        ("replace" = Option<String>, Query, description = "If the file is now read otherwise, withdraw its deposit and make a new one. `known`, or that deposit's number."),
+        ("sources" = Option<String>, Query, description = "For a file that was converted from others: 64 hexadecimal digits that name those. The lab knows the deposit by them."),
+        ("revision" = Option<u16>, Query, description = "With sources: the revision of the readers that converted them."),
+        ("new" = Option<bool>, Query, description = "With sources: they are none of the deposits that a question calls possible."),
+        ("beside" = Option<String>, Query, description = "With sources: the numbers of deposits that stay although they have the same spectra, with commas between them."),
     ),
     request_body(content = String, content_type = "application/octet-stream",
         description = "MGF with SEQ, MSP, sptxt, mzSpecLib text or blib, gzipped or not."),
@@ -129,7 +134,7 @@ fn renumbered() {}
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),
         (status = 400, description = "The file is faulty; nothing was deposited.", body = Problem, content_type = "application/problem+json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
-        (status = 409, description = "These bytes are a deposit that was retired or withdrawn.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "The file is a deposit that was retired or withdrawn, or that it cannot restore. Or the curator must answer the problem's question. Nothing was kept.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -161,7 +166,7 @@ fn withdraw() {}
 
 /// Withdraw a file for good, even if a restore has made the lab forget its deposit.
 ///
-/// The lab refuses the file from then on, and withdraws its deposit if it has one. It is safe to retry.
+/// The lab refuses the file from then on, and withdraws its deposit, or the one that has replaced it. It is safe to retry.
 #[utoipa::path(delete, path = "/v1/files/{digest}", tag = "lab",
     params(("digest" = String, Path, description = "All 64 digits of the file's digest.")),
     responses(

@@ -7,6 +7,8 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Question;
+
 /// Why a request was not served, and what to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -21,6 +23,9 @@ pub struct Problem {
     /// Seconds to wait before trying again; the same as the `Retry-After` header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after: Option<u32>,
+    /// With a 409 for a deposit: what the curator must decide.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub question: Option<Box<Question>>,
 }
 
 impl Problem {
@@ -34,6 +39,7 @@ impl Problem {
             status: status.as_u16(),
             detail: detail.into(),
             retry_after: is_refusal.then_some(1),
+            question: None,
         }
     }
 

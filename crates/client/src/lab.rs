@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use api::{
-    Departure, DepositList, DepositReceipt, FileWithdrawal, LabPolicy, PolicyChange, SearchLog,
-    Withdrawal,
+    Answer, Departure, DepositList, DepositReceipt, FileWithdrawal, LabPolicy, PolicyChange,
+    SearchLog, Withdrawal,
 };
 use futures::{Stream, TryStreamExt};
 use reqwest::Method;
@@ -39,6 +39,27 @@ pub struct Upload<'a> {
     pub name: &'a str,
     /// Leave faulty entries out instead of refusing the file.
     pub skip_invalid: bool,
+    /// If the file was converted from others: the digest of those, in hexadecimal.
+    pub sources: Option<&'a str>,
+    /// To the lab's [question](api::Question), if it has asked one.
+    pub answer: &'a Answer,
+}
+
+impl Upload<'_> {
+    fn parameters(&self) -> Vec<(&'static str, String)> {
+        let Answer { new, beside, replace } = self.answer;
+        let beside = Vec::from_iter(beside.iter().map(u32::to_string)).join(",");
+        let all = [
+            ("name", Some(self.name.to_owned())),
+            ("skip_invalid", self.skip_invalid.then(|| true.to_string())),
+            ("sources", self.sources.map(str::to_owned)),
+            ("revision", self.sources.map(|_| spectra::Revision::CURRENT.0.to_string())),
+            ("new", new.then(|| true.to_string())),
+            ("beside", Some(beside).filter(|numbers| !numbers.is_empty())),
+            ("replace", replace.map(|which| which.to_string())),
+        ];
+        all.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+    }
 }
 
 impl Lab {
@@ -147,14 +168,11 @@ impl Lab {
         let (progress, sent) = watch::channel(0);
         let chunks = chunks_of(file)
             .inspect_ok(move |chunk| progress.send_modify(|sent| *sent += chunk.len() as u64));
-        let mut post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
-            .query(&[("name", upload.name)])
+        let post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
+            .query(&upload.parameters())
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, metadata.len())
             .body(reqwest::Body::wrap_stream(chunks));
-        if upload.skip_invalid {
-            post = post.query(&[("skip_invalid", true)]);
-        }
         tokio::select! {
             receipt = exchange(&attempt.url, post) => receipt,
             () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(AttemptError::TimedOut),

@@ -102,11 +102,15 @@ impl Iterator for LibraryReader<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         let record = self.records.next()?;
         let is_read_anew = record.as_ref().is_ok_and(|record| record.is_read_anew);
+        let is_verbatim = self.records.format == Format::Mgf
+            && record.as_ref().is_ok_and(|record| record.is_verbatim);
         let item = record.and_then(|record| self.records.library_item(record));
         let since = match &item {
             _ if is_read_anew => Revision::CURRENT,
-            // The first revision differed only in modifications, and in what it left out.
-            Ok(LibraryItem::Entry(entry)) if !entry.peptide.contains('[') => Revision::FIRST,
+            // The first revision differed only in how it understood modifications, and in what it left out.
+            Ok(LibraryItem::Entry(entry)) if is_verbatim || !entry.peptide.contains('[') => {
+                Revision::FIRST
+            }
             _ => Revision::SECOND,
         };
         self.read_alike_since = self.read_alike_since.max(since);

@@ -74,6 +74,8 @@ pub(crate) struct Record {
     /// The second revision of the readers made something else of this entry, or may have. So a
     /// deposit that has no digest of its entries cannot be restored from this file.
     pub is_read_anew: bool,
+    /// The file has the peptide in its canonical spelling.
+    pub is_verbatim: bool,
     /// An oddity that leaves the entry usable.
     pub warning: Option<Fault>,
 }
@@ -97,6 +99,7 @@ impl Record {
             PeptideError::Several => Fault::SeveralPeptides,
             error => Fault::Peptide { text: excerpt(text), error },
         });
+        self.is_verbatim = parsed.as_ref().is_ok_and(|peptide| peptide.proforma() == text);
         match &self.peptide {
             None => self.peptide = Some(parsed),
             Some(earlier) if *earlier == parsed => {}

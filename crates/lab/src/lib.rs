@@ -104,7 +104,9 @@ pub async fn run(
     let lab = Lab::new(id, config, driver.clone(), board, access.clone(), searches.clone());
     tokio::spawn(lab.clone().follow_notices());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
-    let api = CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone());
+    let settled = chores::old_uploads::watch(driver.clone(), data_dir);
+    let api =
+        CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone(), settled);
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 

@@ -29,6 +29,10 @@ pub use log::file::Manifest;
 /// Identifies a deposit within its lab. For most, it is the BLAKE3 hash of the file that was sent.
 pub type Digest = [u8; 32];
 
+pub fn short_from_hex(digits: &str) -> Option<spectra::ShortDigest> {
+    u128::from_str_radix(digits, 16).ok().map(u128::to_be_bytes)
+}
+
 pub fn hex(digest: &[u8]) -> String {
     digest.iter().map(|byte| format!("{byte:02x}")).collect()
 }

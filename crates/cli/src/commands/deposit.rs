@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::ensure;
+use api::{Answer, Replace};
 use serde_json::json;
 
-use crate::depositor::{LabChoice, Selection, blames_the_file, describe};
+use crate::depositor::{LabChoice, Selection, blames_the_file, describe, question};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,6 +21,18 @@ pub struct Arguments {
     identifications: Option<PathBuf>,
     #[command(flatten)]
     selection: Selection,
+    /// If a FILE was deposited before and is now read otherwise, withdraw that deposit and make a
+    /// new one. Give its NUMBER if it was withdrawn or retired, or if the lab cannot tell which it is.
+    #[arg(long, value_name = "NUMBER", num_args = 0..=1, require_equals = true,
+        default_missing_value = "known")]
+    replace: Option<Replace>,
+    /// Answers the lab, if it cannot tell whether 0.2.0 or an earlier release deposited the FILEs:
+    /// they were never deposited.
+    #[arg(long)]
+    new: bool,
+    /// Answers the lab, if this deposit of 0.2.0 or earlier has spectra of a FILE: keep both.
+    #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
+    beside: Vec<u32>,
     /// End with one JSON object.
     #[arg(long)]
     json: bool,
@@ -27,13 +41,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { new, ref beside, replace, .. } = arguments;
+    ensure!(
+        arguments.files.len() == 1 || !matches!(replace, Some(Replace::Deposit(_))),
+        "--replace=NUMBER takes one FILE"
+    );
+    let answer = Answer { new, beside: beside.clone(), replace };
     let (runtime, lab) = arguments.lab.connect()?;
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
         let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
-        let sending = async { prepared?.send(&lab).await };
+        let sending = async { prepared?.send(&lab, &answer).await };
         match runtime.block_on(sending) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
@@ -43,7 +63,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             Err(error) => {
                 eprintln!("error: {error:#}");
-                failed.push(json!({"file": name, "error": format!("{error:#}")}));
+                let mut failure = json!({"file": name, "error": format!("{error:#}")});
+                if let Some(question) = question(&error) {
+                    failure["question"] = json!(question);
+                }
+                failed.push(failure);
                 if !blames_the_file(&error) {
                     eprintln!("{name} is not confirmed. It is safe to run this command again.");
                     break;

@@ -1,20 +1,22 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
+mod sources;
+
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use api::DepositReceipt;
+use api::{Answer, DepositReceipt, Question};
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
-    FileError, FixedModification, Format, Identifications, LibraryItem, PeptideRules, Problem,
-    Summary, open,
+    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, open,
 };
 use tokio::runtime::Runtime;
 
+use self::sources::Spelt;
 use crate::connection::Connection;
 use crate::output::{say, warn};
 
@@ -41,12 +43,13 @@ pub struct FixedModifications {
     /// A modification that the file leaves out, and its sites: Carbamidomethyl@C, TMT6plex@K,N-term
     /// or +57.021464@C. It is added wherever the file has no other. Repeat the flag for several.
     #[arg(long, value_name = "NAME@SITES", allow_hyphen_values = true)]
-    fixed_modification: Vec<FixedModification>,
+    fixed_modification: Vec<Spelt>,
 }
 
 impl FixedModifications {
     pub fn rules(&self) -> PeptideRules {
-        PeptideRules { fixed: self.fixed_modification.clone(), ..PeptideRules::default() }
+        let fixed = self.fixed_modification.iter().map(|it| it.modification.clone()).collect();
+        PeptideRules { fixed, ..PeptideRules::default() }
     }
 }
 
@@ -96,21 +99,32 @@ impl Selection {
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
-            return Ok(Prepared { file, name, skip_invalid, left_out, account });
+            return Ok(Prepared { file, name, skip_invalid, sources: None, left_out, account });
         }
         let table = identifications.map(Input::open).transpose()?;
         let spectra = Input::open(path)?;
         self.rewrite(&spectra, &name, table.as_ref())
     }
 
-    /// A deposit is its bytes, so whatever changes its content is done before they are sent.
-    /// The same files and flags give the same bytes, so that depositing them again adds nothing.
+    /// The flags that say which of the files' data is deposited, and so count among its sources.
+    /// One that says how to read the files does not, since a later release may need it.
+    fn choices(&self, has_table: bool) -> anyhow::Result<Vec<String>> {
+        let max_q = self.max_q()?.filter(|_| has_table).map(|max_q| format!("max-q={max_q}"));
+        let fixed = self.fixed.fixed_modification.iter().map(|it| format!("fixed={}", it.text));
+        Ok(max_q.into_iter().chain(fixed).collect())
+    }
+
+    /// Converts the files into the MGF that the lab gets in their place.
     fn rewrite(
         &self,
         spectra: &Input<'_>,
         name: &str,
         table: Option<&Input<'_>>,
     ) -> anyhow::Result<Prepared> {
+        let inputs = [spectra].into_iter().chain(table).map(Input::rewound);
+        let inputs = inputs.collect::<io::Result<Vec<_>>>()?;
+        let sources = sources::digest(inputs, &self.choices(table.is_some())?)
+            .with_context(|| format!("cannot read {name} or its identifications"))?;
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
@@ -124,6 +138,7 @@ impl Selection {
             file,
             name: name.to_owned(),
             skip_invalid: false,
+            sources: Some(sources.to_string()),
             left_out: Some(left_out),
             account,
         })
@@ -190,6 +205,8 @@ pub struct Prepared {
     pub file: File,
     name: String,
     skip_invalid: bool,
+    /// The digest of the curator's files and choices, if they were converted.
+    sources: Option<String>,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
@@ -197,22 +214,37 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    /// In hexadecimal, as the lab lists it.
+    /// In hexadecimal, as the lab lists a new deposit of it. A receipt may name another.
     pub fn digest(&self) -> anyhow::Result<String> {
+        if let Some(sources) = &self.sources {
+            return Ok(sources.clone());
+        }
         let (mut hasher, mut file) = (blake3::Hasher::new(), &self.file);
         let hashed = hasher.update_reader(file).and_then(|_| file.rewind());
         hashed.with_context(|| format!("cannot read {}", self.name))?;
         Ok(hasher.finalize().to_string())
     }
 
-    pub async fn send(self, lab: &Lab) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, left_out, account } = self;
+    /// If it fails with a [`question`], it can be sent again with the answer.
+    pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
+        let Self { file, name, skip_invalid, sources, left_out, account } = self;
         account.iter().for_each(say);
-        let saved = lab.deposit(Upload { file: &file, name: &name, skip_invalid }).await?;
-        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out else {
+        let (skip_invalid, sources) = (*skip_invalid, sources.as_deref());
+        let saved = lab.deposit(Upload { file, name, skip_invalid, sources, answer }).await?;
+        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out.clone()
+        else {
             return Ok(saved);
         };
+        let warnings = [&saved.warnings[..], &warnings].concat();
         Ok(DepositReceipt { decoys, skipped, problems, warnings, ..saved })
+    }
+}
+
+/// What the curator must decide before the lab takes a file. The error has it in words.
+pub fn question(error: &anyhow::Error) -> Option<&Question> {
+    match error.downcast_ref()? {
+        client::Error::Rejected(problem) => problem.question.as_deref(),
+        _ => None,
     }
 }
 
@@ -325,6 +357,9 @@ pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
     let file = path.display();
     let mut lines =
         vec![format!("{file}: saved at {lab} as deposit {deposit}, with {spectra} spectra")];
+    lines.extend(
+        receipt.replaced.map(|old| format!("it replaces deposit {old}, which is withdrawn")),
+    );
     lines.extend((*decoys > 0).then(|| format!("{decoys} decoys were left out")));
     lines.extend((*skipped > 0).then(|| format!("{skipped} faulty entries were left out")));
     lines.extend(receipt.problems.iter().map(|problem| printable(problem).into_owned()));

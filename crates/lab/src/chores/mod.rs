@@ -4,3 +4,4 @@ pub mod index;
 pub mod log_scrub;
 pub mod lost_records;
 pub mod names;
+pub mod old_uploads;

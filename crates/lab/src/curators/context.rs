@@ -1,21 +1,26 @@
 //! What all the endpoints share, and who may call them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use api::Problem;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::HeaderMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
+use super::sourceless::Samples;
 use super::upload_places::UploadPlaces;
 use crate::access::AccessStore;
 use crate::driver::Driver;
+use crate::machine::Refusal;
 use crate::search_log::SearchLog;
 
 /// Each takes a thread, and memory for a run of the index.
 const MAX_PARSERS: usize = 2;
+/// For so long a request waits for a node that has just started to read its deposits' names.
+const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 
 /// The hashes of the curators' tokens.
 pub struct Curators(Vec<blake3::Hash>);
@@ -34,6 +39,8 @@ pub struct CuratorApi {
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
     pub(super) parsers: Semaphore,
+    pub(super) samples: Samples,
+    pub(super) are_old_uploads_settled: watch::Receiver<bool>,
     curators: Curators,
 }
 
@@ -44,9 +51,26 @@ impl CuratorApi {
         driver: Arc<Driver>,
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
+        are_old_uploads_settled: watch::Receiver<bool>,
     ) -> Arc<CuratorApi> {
         let (uploads, parsers) = (UploadPlaces::new(), Semaphore::new(MAX_PARSERS));
-        Arc::new(CuratorApi { lab, driver, access, searches, uploads, parsers, curators })
+        Arc::new(CuratorApi {
+            lab,
+            driver,
+            access,
+            searches,
+            uploads,
+            parsers,
+            samples: Samples::default(),
+            are_old_uploads_settled,
+            curators,
+        })
+    }
+
+    pub(super) async fn await_names(&self) -> Result<(), Refusal> {
+        let mut has_names = self.driver.has_names().subscribe();
+        let named = tokio::time::timeout(WAIT_FOR_NAMES, has_names.wait_for(|it| *it));
+        named.await.map(drop).map_err(|_| Refusal::Unnamed)
     }
 
     /// Names a curator by the hash of their token.

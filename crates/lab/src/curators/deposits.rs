@@ -1,10 +1,10 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use api::{
-    Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem, Withdrawal,
+    Answer, Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem,
+    Withdrawal,
 };
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -13,17 +13,15 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use directory::MAX_DEPOSIT_NAME;
-use library::{Damage, Digest};
+use library::Digest;
 use serde::Deserialize;
+use spectra::Revision;
 
 use super::context::{CuratorApi, parameters};
-use super::error::DepositError;
-use super::parse::{self, DepositRequest, ParseReport};
+use super::parse::{Conversion, DepositRequest};
+use super::saving::save;
 use super::upload;
 use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response};
-
-/// For so long a list waits for a node that has just started to read its deposits' names.
-const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +30,37 @@ pub struct Parameters {
     // What `deposit --skip-invalid` sends. That flag says what it gains and why it is off.
     #[serde(default)]
     skip_invalid: bool,
+    sources: Option<String>,
+    revision: Option<u16>,
+    #[serde(default)]
+    new: bool,
+    beside: Option<String>,
+    replace: Option<String>,
+}
+
+impl Parameters {
+    fn conversion(&self) -> Result<Option<Conversion>, Problem> {
+        let sources = self.sources.as_ref().map(blake3::Hash::from_hex);
+        match (sources, self.revision.map(Revision)) {
+            (None, None) => Ok(None),
+            (Some(Ok(sources)), Some(revision)) if revision.has_digests() => {
+                Ok(Some(Conversion { sources: sources.into(), revision }))
+            }
+            _ => Err(Problem::bad_request(
+                "sources takes 64 hexadecimal digits, and goes with a revision of 3 or more",
+            )),
+        }
+    }
+
+    fn answer(&self) -> Result<Answer, Problem> {
+        let beside = self.beside.iter().flat_map(|numbers| numbers.split(',')).map(str::parse);
+        let beside = beside.collect::<Result<_, _>>().map_err(|_| {
+            Problem::bad_request("beside takes deposits' numbers, with commas between them")
+        })?;
+        let replace = self.replace.as_deref().map(str::parse).transpose();
+        let wrong = |_| Problem::bad_request("replace takes a deposit's number, or the word known");
+        Ok(Answer { new: self.new, beside, replace: replace.map_err(wrong)? })
+    }
 }
 
 pub async fn deposit(
@@ -42,7 +71,9 @@ pub async fn deposit(
 ) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
     upload::check_length(body.size_hint().lower())?;
     let curator = api.authorize(&headers)?;
-    let Parameters { name, skip_invalid } = parameters(query)?;
+    let given = parameters(query)?;
+    let (conversion, answer) = (given.conversion()?, given.answer()?);
+    let Parameters { name, skip_invalid, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
         let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
@@ -57,7 +88,8 @@ pub async fn deposit(
     let bytes = upload.file.written();
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
-        let saved = save(&api, DepositRequest { name, skip_invalid, upload }).await;
+        let request = DepositRequest { name, skip_invalid, upload, conversion, answer };
+        let saved = save(&api, request).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {
             tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
@@ -66,41 +98,6 @@ pub async fn deposit(
     let stopping = |_| Problem::unavailable("the lab is stopping; try again");
     let (receipt, is_new) = storage.unless_hung(bytes, saving).await?.map_err(stopping)??;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(receipt)))
-}
-
-/// Says too whether this node had not known these bytes by their number.
-async fn save(
-    api: &CuratorApi,
-    request: DepositRequest,
-) -> Result<(DepositReceipt, bool), DepositError> {
-    let (driver, digest) = (&api.driver, request.upload.digest);
-    let known = driver.query(|machine| machine.check_deposit(&digest))?;
-    let is_new = known.is_none();
-
-    let turn = api.parsers.acquire().await;
-    let staged =
-        driver.storage().blocking(|disk| parse::stage(&disk.library, request, known)).await;
-    drop(turn);
-    driver.note_file(digest);
-    let (manifest, ParseReport { decoys, skipped, problems, warnings }) = staged?;
-
-    let (spectra, provenance) = (manifest.spectra, manifest.provenance);
-    let described = driver.storage().describe(digest, manifest);
-    let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
-        unreachable!("a deposit is answered with its number")
-    };
-    // This node may not have known of the record. Sent again, the file is read by that record's rules.
-    if driver.query(|machine| {
-        machine.record_of(&digest).is_some_and(|it| it.reading.provenance != provenance)
-    }) {
-        return Err(library::Error::from(Damage::OtherReading).into());
-    }
-    tracing::info!(deposit, spectra, is_new, "saved a deposit");
-    let (lab, digest) = (api.lab.clone(), library::hex(&digest));
-    Ok((
-        DepositReceipt { lab, deposit, digest, spectra, decoys, skipped, problems, warnings },
-        is_new,
-    ))
 }
 
 pub async fn withdraw(
@@ -124,8 +121,15 @@ pub async fn withdraw_file(
     api.authorize(&headers)?;
     let wrong = |_| Problem::bad_request("name the file by all 64 digits of its digest");
     let digest = blake3::Hash::from_hex(digits).map_err(wrong)?.into();
-    let withdrawing = api.driver.request(Request::WithdrawFile(digest));
-    api.driver.storage().unless_hung(0, withdrawing).await??;
+    let withdraw = async |digest| {
+        let withdrawing = api.driver.request(Request::WithdrawFile(digest));
+        Ok::<_, Problem>(api.driver.storage().unless_hung(0, withdrawing).await??)
+    };
+    // That reads the directory, so the node then knows of any deposit that has replaced the file's.
+    withdraw(digest).await?;
+    for later in api.driver.query(|machine| Vec::from_iter(machine.readings_of(digest).skip(1))) {
+        withdraw(later).await?;
+    }
     Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
 }
 
@@ -173,9 +177,7 @@ pub async fn list(
     };
     // Whatever else stands in the way is said at once.
     api.driver.query(|machine| machine.begin_list())?;
-    let mut has_names = api.driver.has_names().subscribe();
-    let named = tokio::time::timeout(WAIT_FOR_NAMES, has_names.wait_for(|has_names| *has_names));
-    named.await.map(drop).map_err(|_| Refusal::Unnamed)?;
+    api.await_names().await?;
     // A year's list takes seconds to write, and this thread also serves the searches.
     let own = api.clone();
     let writing = move |_: &_| {
@@ -188,6 +190,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let storage = api.driver.storage();
     let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost }| {
         let name = storage.names.open(&record).or_else(|| storage.library.name_of(&record.digest));
+        let revision = record.reading.provenance.revision;
         DepositRecord {
             deposit: record.number,
             name: name.filter(|_| !is_withdrawn).unwrap_or_default(),
@@ -195,6 +198,8 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             digest: library::hex(&record.digest),
             retired: is_retired,
             withdrawn: is_withdrawn,
+            revision: revision.0,
+            earlier_revision: revision < Revision::CURRENT,
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
         }
     };

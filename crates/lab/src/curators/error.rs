@@ -1,6 +1,6 @@
 //! Why a deposit got no receipt, and the status that each refusal has.
 
-use api::Problem;
+use api::{Problem, Question};
 use axum::http::StatusCode;
 
 use crate::machine::Refusal;
@@ -21,12 +21,23 @@ pub enum DepositError {
         "{name} has no spectrum to deposit ({decoys} decoys and {skipped} faulty entries were left out){first}"
     )]
     Empty { name: String, decoys: u64, skipped: u64, first: String },
+    #[error("{0}")]
+    Asks(String, Question),
     #[error(
-        "this file is deposit {number} of {recorded} spectra, but this release reads {found} in \
-         it; restore it with the release that took it, or ask the administrator to run \
-         `spectramesh admin retire`"
+        "these files are deposit {0}, which was withdrawn or retired. To publish them all the \
+         same, as they are read now and under a new number, add --replace={0} (replace={0})"
     )]
-    ReadDifferently { number: u32, recorded: u64, found: u64 },
+    Removed(u32),
+    #[error(
+        "this file is deposit {number}, which is lost, but this release cannot read it: {reason}. \
+         Copy the deposit's file from a backup of log/, or withdraw the deposit"
+    )]
+    Unrestorable { number: u32, reason: String },
+    #[error(
+        "deposit {0} is not the one that these files made, so nothing was replaced or deposited; \
+         `spectramesh lab deposits` lists the numbers, and `spectramesh withdraw` takes one back"
+    )]
+    NotOfTheseFiles(u32),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -39,6 +50,7 @@ impl DepositError {
         match self {
             DepositError::Unreadable(_)
             | DepositError::FaultyEntry(_)
+            | DepositError::Unrestorable { .. }
             | DepositError::Empty { .. } => {
                 "the file is faulty, and its curator was told how".to_owned()
             }
@@ -55,7 +67,13 @@ impl From<DepositError> for Problem {
             | DepositError::FaultyEntry(_)
             | DepositError::Empty { .. }
             | DepositError::Library(library::Error::Inadmissible(_)) => StatusCode::BAD_REQUEST,
-            DepositError::ReadDifferently { .. } => StatusCode::CONFLICT,
+            DepositError::Asks(words, question) => {
+                let question = Some(Box::new(question));
+                return Problem { question, ..Problem::new(StatusCode::CONFLICT, words) };
+            }
+            DepositError::Removed(_)
+            | DepositError::Unrestorable { .. }
+            | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::Disk(_) | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, error.to_string())

@@ -3,9 +3,12 @@
 pub mod context;
 mod deposits;
 mod error;
+mod known_files;
 mod parse;
 mod policy;
+mod saving;
 mod searches;
+mod sourceless;
 mod upload;
 mod upload_places;
 

@@ -1,9 +1,9 @@
-//! From an uploaded file to a staged deposit. All of this blocks.
+//! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
-use directory::RecordedDeposit;
+use api::Answer;
 use formats::{FileError, LibraryItem, LibraryReader};
-use library::{Library, Manifest};
-use spectra::{Entry, Provenance};
+use library::{Digest, EntriesDigest, Library, Manifest};
+use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
 
 use super::error::DepositError;
 use super::upload::Upload;
@@ -15,6 +15,28 @@ pub struct DepositRequest {
     pub name: String,
     pub skip_invalid: bool,
     pub upload: Upload,
+    /// Present if a client has converted the curator's files into the upload.
+    pub conversion: Option<Conversion>,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy)]
+pub struct Conversion {
+    pub sources: Digest,
+    /// That of the client's readers.
+    pub revision: Revision,
+}
+
+impl DepositRequest {
+    /// That of a new deposit of this upload.
+    pub fn provenance(&self, replaces: Option<&Digest>) -> Provenance {
+        let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
+        Provenance {
+            converted: self.conversion.map(|_| shorten(&self.upload.digest)),
+            replaces: replaces.map(shorten),
+            ..Provenance::of(revision.min(Revision::CURRENT))
+        }
+    }
 }
 
 /// What the curator should know about a file: above all, the entries that are not in its deposit.
@@ -26,59 +48,72 @@ pub struct ParseReport {
     pub warnings: Vec<String>,
 }
 
-/// Makes the deposit durable here, unless it is already. Either way the file is read, so that a
-/// client which lost the first receipt learns from the second what was left out.
+/// What today's readers make of a file, less its faulty entries.
+pub struct Survey {
+    pub spectra: u64,
+    pub entries: ShortDigest,
+    /// See [`LibraryReader::read_alike_since`].
+    pub read_alike_since: Revision,
+    pub report: ParseReport,
+}
+
+/// Reads the file without keeping anything, and shows each entry to `visit`.
+pub fn survey(
+    request: &DepositRequest,
+    mut visit: impl FnMut(&Entry),
+) -> Result<Survey, DepositError> {
+    let mut entries = Entries::of(request, true)?;
+    let (mut spectra, mut digest) = (0, EntriesDigest::default());
+    for entry in &mut entries {
+        let entry = entry?;
+        spectra += 1;
+        digest.push(&entry);
+        visit(&entry);
+    }
+    let read_alike_since = entries.reader.read_alike_since();
+    Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
+}
+
+/// Makes the file's entries durable here, as the deposit with this digest.
 pub fn stage(
     library: &Library,
-    request: DepositRequest,
-    recorded: Option<RecordedDeposit>,
+    request: &DepositRequest,
+    (digest, provenance): (Digest, Provenance),
+    skip_invalid: bool,
 ) -> Result<(Manifest, ParseReport), DepositError> {
-    let held = match library.verify_and_sync(&request.upload.digest) {
-        Err(library::Error::Damaged(_)) => None,
-        secured => Some(secured?),
-    };
-    let DepositRequest { name, skip_invalid, upload } = &request;
-    let provenance =
-        recorded.as_ref().map_or(Provenance::default(), |record| record.reading.provenance);
-    let file = upload.file.read().map_err(library::Error::from)?;
-    let mut entries = Entries {
-        reader: formats::read_library_in(upload.file.folder(), file, name).map_err(|error| {
-            match error {
-                FileError::Disk { reason, .. } => DepositError::Disk(reason),
-                faulty => DepositError::Unreadable(faulty.to_string()),
-            }
-        })?,
-        // Bytes that were taken once are taken again, so nobody need recall the flags of old.
-        skip_invalid: *skip_invalid || recorded.is_some() || held.is_some(),
-        recorded,
-        found: 0,
-        report: ParseReport::default(),
-    };
-    let staged = match held {
-        Some(manifest) => Ok(entries.try_for_each(|entry| entry.map(drop)).map(|()| manifest)),
-        None => library.stage_as(provenance, name, upload.digest, &mut entries),
-    };
-    let ParseReport { decoys, skipped, problems, .. } = &entries.report;
+    let mut entries = Entries::of(request, skip_invalid)?;
+    let staged = library.stage_as(provenance, &request.name, digest, &mut entries);
+    let report = entries.report();
     if let Err(library::Error::Empty) = staged {
+        let ParseReport { decoys, skipped, problems, .. } = report;
         let first = problems.first().map(|first| format!(": {first}")).unwrap_or_default();
-        return Err(DepositError::Empty {
-            name: name.clone(),
-            decoys: *decoys,
-            skipped: *skipped,
-            first,
-        });
+        return Err(DepositError::Empty { name: request.name.clone(), decoys, skipped, first });
     }
-    entries.report.warnings = entries.reader.warnings().iter().map(ToString::to_string).collect();
-    Ok((staged??, entries.report))
+    Ok((staged??, report))
 }
 
 struct Entries {
     reader: LibraryReader<'static>,
     skip_invalid: bool,
-    /// What these bytes must come to, since a recorded number never changes its content.
-    recorded: Option<RecordedDeposit>,
-    found: u64,
     report: ParseReport,
+}
+
+impl Entries {
+    fn of(request: &DepositRequest, skip_invalid: bool) -> Result<Entries, DepositError> {
+        let file = &request.upload.file;
+        let source = file.read().map_err(library::Error::from)?;
+        let reader = formats::read_library_in(file.folder(), source, &request.name);
+        let reader = reader.map_err(|error| match error {
+            FileError::Disk { reason, .. } => DepositError::Disk(reason),
+            faulty => DepositError::Unreadable(faulty.to_string()),
+        })?;
+        Ok(Entries { reader, skip_invalid, report: ParseReport::default() })
+    }
+
+    fn report(self) -> ParseReport {
+        let warnings = self.reader.warnings().iter().map(ToString::to_string).collect();
+        ParseReport { warnings, ..self.report }
+    }
 }
 
 impl Iterator for Entries {
@@ -87,10 +122,7 @@ impl Iterator for Entries {
     fn next(&mut self) -> Option<Self::Item> {
         for item in &mut self.reader {
             match item {
-                Ok(LibraryItem::Entry(entry)) => {
-                    self.found += 1;
-                    return Some(Ok(entry));
-                }
+                Ok(LibraryItem::Entry(entry)) => return Some(Ok(entry)),
                 Ok(LibraryItem::Decoy { .. }) => self.report.decoys += 1,
                 Err(problem) if problem.of_disk => {
                     return Some(Err(DepositError::Disk(problem.message)));
@@ -109,12 +141,6 @@ impl Iterator for Entries {
                 }
             }
         }
-        let RecordedDeposit { number, reading, .. } = self.recorded.take()?;
-        let (recorded, found) = (reading.spectra(), self.found);
-        (found != recorded).then_some(Err(DepositError::ReadDifferently {
-            number,
-            recorded,
-            found,
-        }))
+        None
     }
 }

@@ -31,6 +31,7 @@ mod peers;
 mod policy;
 mod protocol;
 mod publisher;
+mod recognition;
 mod refill;
 mod refusal;
 mod requests;
@@ -57,9 +58,10 @@ pub use self::listing::Listing;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
+pub use self::recognition::{Recognised, Sourceless};
 pub use self::refusal::Refusal;
 use self::requests::admission::MAX_UNCOMMITTED;
-use self::requests::{Requests, commit, comparison};
+use self::requests::{Requests, comparison};
 use self::services::Services;
 pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
 pub use self::sync_message::SyncMessage;
@@ -234,12 +236,6 @@ impl LabMachine {
     /// The changes of policy that are in force at this node.
     pub fn policy_version(&self) -> &PolicyVersion {
         self.services.policy.in_force().version()
-    }
-
-    /// The record that a file has already, unless such a deposit would be refused.
-    pub fn check_deposit(&self, digest: &Digest) -> Result<Option<RecordedDeposit>, Refusal> {
-        commit::refuse_removed(digest, self.services.inventory.ledger())?;
-        Ok(self.record_of(digest).cloned())
     }
 
     pub fn record_of(&self, digest: &Digest) -> Option<&RecordedDeposit> {

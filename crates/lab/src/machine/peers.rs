@@ -131,6 +131,10 @@ impl Peers {
         self.all.iter().all(|peer| peer.settled >= ticket)
     }
 
+    pub fn have_all_settled_once(&self) -> bool {
+        self.all.iter().all(|peer| peer.settled > Ticket::default())
+    }
+
     /// Whether one that answered last time has yet to do so again.
     pub fn is_any_awaited(&self, ticket: Ticket) -> bool {
         self.all.iter().any(|peer| !peer.is_down && peer.answered < ticket)

@@ -3,12 +3,16 @@
 //! The key comes from the node's private key, which lies outside `data_dir`. So a node that has lost
 //! its disk can still read the names, and tell its operator which files to deposit again. The nodes
 //! of one lab tell each other these keys, and keep each other's only in memory.
+//!
+//! A name is the one part of a record that can be amended. So it also carries the digest of the
+//! entries for a deposit that was recorded without one, after a zero byte.
 
 use std::sync::Mutex;
 
 use directory::{RecordedDeposit, SealedName};
 use library::Digest;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use spectra::ShortDigest;
 
 /// A name is padded with zeros to a multiple of this, to hide its length.
 const PADDING: usize = 32;
@@ -53,7 +57,24 @@ impl EncryptedNames {
         SealedName([&nonce[..], &bytes].concat())
     }
 
+    pub fn seal_with_entries(
+        &self,
+        digest: &Digest,
+        name: &str,
+        entries: ShortDigest,
+    ) -> SealedName {
+        self.seal(digest, &format!("{name}\0{}", library::hex(&entries)))
+    }
+
     pub fn open(&self, record: &RecordedDeposit) -> Option<String> {
+        Some(self.decrypt(record)?.split('\0').next()?.to_owned())
+    }
+
+    pub fn noted_entries(&self, record: &RecordedDeposit) -> Option<ShortDigest> {
+        library::short_from_hex(self.decrypt(record)?.split_once('\0')?.1)
+    }
+
+    fn decrypt(&self, record: &RecordedDeposit) -> Option<String> {
         let (nonce, sealed) = record.name.0.split_first_chunk()?;
         let open_with = |key: &NameKey| {
             let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
@@ -81,7 +102,7 @@ mod tests {
         let (node, peer, digest) =
             (EncryptedNames::of_node("one\nkey\n"), EncryptedNames::of_node("other"), [1; 32]);
         let longest = "é".repeat(MAX_DEPOSIT_NAME / 2) + "x";
-        let name = node.seal(&digest, &longest);
+        let name = node.seal_with_entries(&digest, &longest, [0; 16]);
         assert!(name.0.len() <= MAX_SEALED_NAME);
         let record =
             RecordedDeposit { number: 1, digest, name, reading: directory::Reading::of(1) };
@@ -89,6 +110,7 @@ mod tests {
         assert_eq!(peer.open(&record), None);
         peer.add_peers_key(node.own_key);
         assert_eq!(peer.open(&record), Some(longest));
+        assert_eq!(peer.noted_entries(&record), Some([0; 16]));
         assert_eq!(node.open(&RecordedDeposit { digest: [2; 32], ..record }), None);
     }
 }

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use directory::{Reading, RecordedDeposit, SealedName};
-use library::{Digest, hex};
-use spectra::{LabId, Provenance, Revision, ShortDigest};
+use library::{Digest, hex, short_from_hex};
+use spectra::{LabId, Provenance, Revision};
 
 use crate::machine::Fact;
 use crate::synced_file;
@@ -130,17 +130,14 @@ fn words_of(provenance: Provenance) -> String {
 }
 
 fn provenance_in(words: &[&str]) -> Option<Provenance> {
-    let short = |digits| -> Option<ShortDigest> {
-        u128::from_str_radix(digits, 16).ok().map(u128::to_be_bytes)
-    };
     let mut provenance = Provenance::of(Revision::FIRST);
     for word in words {
         match word.split_once('=').unwrap_or((word, "")) {
             ("corrected", "") => provenance.revision = Revision::SECOND,
             ("revision", number) => provenance.revision = Revision(number.parse().ok()?),
-            ("entries", digits) => provenance.entries = Some(short(digits)?),
-            ("converted", digits) => provenance.converted = Some(short(digits)?),
-            ("replaces", digits) => provenance.replaces = Some(short(digits)?),
+            ("entries", digits) => provenance.entries = Some(short_from_hex(digits)?),
+            ("converted", digits) => provenance.converted = Some(short_from_hex(digits)?),
+            ("replaces", digits) => provenance.replaces = Some(short_from_hex(digits)?),
             _ => return None,
         }
     }

@@ -70,7 +70,7 @@ impl World {
         };
         self.request(node, Request::Admit, move |world, admitted| {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
-            if admitted.is_ok() && machine.check_deposit(&digest).is_ok() {
+            if admitted.is_ok() && machine.recognise(digest, None).removal.is_none() {
                 world.store_file(node, digest, save);
             }
         });

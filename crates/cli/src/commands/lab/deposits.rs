@@ -24,13 +24,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     println!("deposit     spectra  digest        name");
-    for DepositRecord { deposit, name, spectra, digest, retired, withdrawn, restore } in
-        &list.deposits
+    for DepositRecord {
+        deposit,
+        name,
+        spectra,
+        digest,
+        retired,
+        withdrawn,
+        restore,
+        earlier_revision,
+        ..
+    } in &list.deposits
     {
         let remark = match restore {
             _ if *withdrawn => "(withdrawn)".to_owned(),
             _ if *retired => "  (retired)".to_owned(),
             Some(reason) => format!("  (DEPOSIT THIS FILE AGAIN: {})", printable(reason)),
+            None if *earlier_revision => "  (read by an earlier revision)".to_owned(),
             None => String::new(),
         };
         let name = if name.is_empty() && !withdrawn { "(name unknown)" } else { name };
@@ -38,7 +48,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let live = list.deposits.iter().filter(|record| !record.retired);
     let spectra: u64 = live.clone().map(|record| record.spectra).sum();
-    println!("{} has {spectra} spectra in {} deposits.", list.lab, live.count());
+    println!("{} has {spectra} spectra in {} deposits.", list.lab, live.clone().count());
+    let earlier = live.filter(|record| record.earlier_revision).count();
+    if earlier > 0 {
+        println!(
+            "An earlier revision of the readers made {earlier} of them. `spectramesh deposit \
+             --replace` makes a deposit again if its files are now read otherwise."
+        );
+    }
     if list.unchecked > 0 {
         println!("{} are still to be checked for corruption; ask again later.", list.unchecked);
     }

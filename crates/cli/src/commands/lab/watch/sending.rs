@@ -104,7 +104,7 @@ async fn send(
     state: &mut State,
 ) -> Result<DepositReceipt, Failure> {
     state.note_unanswered(digest, true).map_err(Failure::Passing)?;
-    let answer = prepared.send(lab).await.map_err(Failure::from);
+    let answer = prepared.send(lab, &Default::default()).await.map_err(Failure::from);
     if let Ok(receipt) = &answer {
         state.note_saved(&receipt.lab, digest);
     }

@@ -1,0 +1,37 @@
+//! What a converted run is known by, so that a corrected reader makes no second deposit of it.
+
+use std::io;
+use std::str::FromStr;
+
+use formats::{FixedModification, FixedModificationError};
+
+/// With the very words of the flag, whose meaning a later release may correct.
+#[derive(Clone)]
+pub struct Spelt {
+    pub text: String,
+    pub modification: FixedModification,
+}
+
+impl FromStr for Spelt {
+    type Err = FixedModificationError;
+
+    fn from_str(text: &str) -> Result<Spelt, FixedModificationError> {
+        Ok(Spelt { text: text.to_owned(), modification: text.parse()? })
+    }
+}
+
+/// The digest of the `files` and of the `choices` that say which of their data is deposited. Their
+/// names do not count. Labs keep these digests for good, so what is hashed must never change.
+pub fn digest(
+    files: impl IntoIterator<Item = impl io::Read>,
+    choices: &[String],
+) -> io::Result<blake3::Hash> {
+    let mut sources = blake3::Hasher::new_derive_key("spectramesh sources 1");
+    for file in files {
+        sources.update(blake3::Hasher::new().update_reader(file)?.finalize().as_bytes());
+    }
+    for choice in choices {
+        sources.update(choice.as_bytes()).update(&[0]);
+    }
+    Ok(sources.finalize())
+}

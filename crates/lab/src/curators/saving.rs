@@ -1,0 +1,135 @@
+//! From an upload to its receipt.
+//!
+//! A replacement is saved before the deposit that it replaces is withdrawn, and its record names
+//! that one. So an interruption loses nothing, and sending the files again finishes the work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{DepositReceipt, Replace};
+use library::{Damage, Digest};
+use spectra::{ShortDigest, shorten};
+use tokio::time::timeout;
+
+use super::context::CuratorApi;
+use super::error::DepositError;
+use super::known_files::{self, Staged};
+use super::parse::{DepositRequest, ParseReport};
+use super::sourceless::Doubts;
+use crate::machine::{Recognised, Refusal, Request, Response};
+
+/// For so long a converted run waits for a node that has just started to hear from its peers.
+const WAIT_FOR_PEERS: Duration = Duration::from_secs(3);
+
+/// Says too whether this node had not known the deposit by its number.
+pub async fn save(
+    api: &Arc<CuratorApi>,
+    request: DepositRequest,
+) -> Result<(DepositReceipt, bool), DepositError> {
+    let driver = &api.driver;
+    let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
+    let is_new = known != Some(digest);
+    let (spectra, provenance) = (manifest.spectra, manifest.provenance);
+    let described = driver.storage().describe(digest, manifest);
+    let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
+        unreachable!("a deposit is answered with its number")
+    };
+    // This node may not have known of the record. Sent again, the file is compared with it.
+    let recorded = driver.query(|machine| Some(machine.record_of(&digest)?.reading.provenance));
+    if recorded.is_some_and(|recorded| recorded != provenance) {
+        return Err(library::Error::from(Damage::OtherReading).into());
+    }
+    tracing::info!(deposit, spectra, is_new, "saved a deposit");
+    let replaced = match provenance.replaces {
+        Some(replaced) => withdraw(api, replaced).await?,
+        None => None,
+    };
+    let ParseReport { decoys, skipped, problems, warnings } = report;
+    let (lab, digest) = (api.lab.clone(), library::hex(&digest));
+    let receipt = DepositReceipt {
+        lab,
+        deposit,
+        digest,
+        spectra,
+        decoys,
+        skipped,
+        problems,
+        warnings,
+        replaced,
+    };
+    Ok((receipt, is_new))
+}
+
+/// With the digest of the recorded deposit that the files were, if any.
+async fn stage(
+    api: &Arc<CuratorApi>,
+    request: DepositRequest,
+) -> Result<(Staged, Option<Digest>), DepositError> {
+    let (driver, sources) = (&api.driver, request.conversion.map(|it| it.sources));
+    let recognise = || driver.query(|machine| machine.recognise(request.upload.digest, sources));
+    let mut found = recognise();
+    let mut has_unheard_node = false;
+    if sources.is_some() && !found.is_known && !request.answer.new {
+        let mut are_settled = api.are_old_uploads_settled.clone();
+        has_unheard_node = timeout(WAIT_FOR_PEERS, are_settled.wait_for(|it| *it)).await.is_err();
+        found = recognise();
+    }
+    // The digest of an old deposit's entries is kept with its name.
+    let is_old = found.record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
+    if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest) {
+        api.await_names().await?;
+        found = recognise();
+    }
+    check_replaced(api, &request, &found)?;
+    let sourceless = (sources.is_some() && !found.is_known)
+        .then(|| driver.query(|machine| machine.sourceless()));
+
+    let known = found.record.as_ref().map(|record| record.digest);
+    let touched = [found.digest, found.next];
+    let (turn, own) = (api.parsers.acquire().await, api.clone());
+    let staging = driver.storage().blocking(move |disk| match sourceless {
+        _ if found.is_known || found.removal.is_some() => {
+            known_files::stage(disk, &request, &found)
+        }
+        Some(sourceless) => {
+            let doubts =
+                Doubts::about(&request, &sourceless, has_unheard_node, (disk, &own.samples));
+            let replaced = doubts?.settle(&request)?;
+            Staged::anew(disk, &request, found.digest, replaced.as_ref())
+        }
+        None => Staged::anew(disk, &request, found.digest, None),
+    });
+    let staged = staging.await;
+    drop(turn);
+    touched.into_iter().for_each(|digest| driver.note_file(digest));
+    Ok((staged?, known))
+}
+
+/// A mistyped number must withdraw nothing. A converted run that is unknown is checked by [`Doubts`].
+fn check_replaced(
+    api: &CuratorApi,
+    request: &DepositRequest,
+    found: &Recognised,
+) -> Result<(), DepositError> {
+    let Some(Replace::Deposit(number)) = request.answer.replace else { return Ok(()) };
+    let named = api.driver.query(|machine| {
+        Some(shorten(&machine.records_after(number.checked_sub(1)?).next()?.digest))
+    });
+    let fits = match &found.record {
+        Some(record) => {
+            record.number == number
+                || named.is_some() && record.reading.provenance.replaces == named
+        }
+        // An interrupted replacement may not have its record yet.
+        None => found.is_known || request.conversion.is_some(),
+    };
+    if fits { Ok(()) } else { Err(DepositError::NotOfTheseFiles(number)) }
+}
+
+/// Gives its number. It has none if a restore has made the lab forget it.
+async fn withdraw(api: &CuratorApi, replaced: ShortDigest) -> Result<Option<u32>, Refusal> {
+    let record = api.driver.query(|machine| machine.record_by_short_digest(replaced).cloned());
+    let Some(record) = record else { return Ok(None) };
+    api.driver.request(Request::WithdrawFile(record.digest)).await?;
+    Ok(Some(record.number))
+}

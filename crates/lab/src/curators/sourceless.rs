@@ -1,0 +1,174 @@
+//! Telling a converted run from the deposits of releases that recorded no sources.
+//!
+//! Those releases converted the same files into other bytes. The lab looks for the run's spectra
+//! in the deposits that it holds, and asks the curator about the rest. All of this blocks.
+
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Mutex;
+
+use api::{DepositName, Question, Replace};
+use library::Digest;
+use spectra::Entry;
+
+use super::error::DepositError;
+use super::known_files::name_of;
+use super::parse::{self, DepositRequest};
+use crate::machine::{ListedDeposit, Sourceless};
+use crate::storage::Storage;
+
+/// Of each deposit. A corrected reader leaves out some spectra, but hardly so many in a row.
+const SAMPLED_ENTRIES: usize = 64;
+const MAX_NUMBERS_SHOWN: usize = 20;
+
+/// The peaks of each deposit's first entries, hashed. A file is read once for each start.
+#[derive(Default)]
+pub struct Samples(Mutex<HashMap<Digest, Vec<u64>>>);
+
+impl Samples {
+    /// Nothing if the deposit's entries are not to be had.
+    fn of(&self, disk: &Storage, deposit: &ListedDeposit) -> Option<Vec<u64>> {
+        let digest = &deposit.record.digest;
+        if deposit.is_withdrawn || !disk.library.holds(digest) {
+            return None;
+        }
+        if let Some(sample) = self.0.lock().unwrap().get(digest) {
+            return Some(sample.clone());
+        }
+        let entries = disk.library.first_entries(digest, SAMPLED_ENTRIES).ok()?;
+        let sample = Vec::from_iter(entries.iter().map(hash_of_peaks));
+        self.0.lock().unwrap().insert(*digest, sample.clone());
+        Some(sample)
+    }
+}
+
+fn hash_of_peaks(entry: &Entry) -> u64 {
+    let (mut hasher, spectrum) = (DefaultHasher::new(), &entry.spectrum);
+    spectrum.mz.iter().chain(&spectrum.intensity).for_each(|it| hasher.write_u64(it.to_bits()));
+    hasher.finish()
+}
+
+/// The deposits that an upload may be.
+pub struct Doubts<'a> {
+    /// They have some of its spectra.
+    same: Vec<&'a ListedDeposit>,
+    /// The lab no longer has their spectra, or they have its name.
+    possible: Vec<&'a ListedDeposit>,
+    unrecorded: &'a [Digest],
+    /// A node that has not answered since the upgrade may hold one.
+    has_unheard_node: bool,
+}
+
+impl<'a> Doubts<'a> {
+    pub fn about(
+        request: &DepositRequest,
+        sourceless: &'a Sourceless,
+        has_unheard_node: bool,
+        (disk, samples): (&Storage, &Samples),
+    ) -> Result<Doubts<'a>, DepositError> {
+        let (mut holders, mut possible) = (HashMap::<u64, Vec<usize>>::new(), BTreeSet::new());
+        for (place, deposit) in sourceless.recorded.iter().enumerate() {
+            let (sample, record) = (samples.of(disk, deposit), &deposit.record);
+            let name = || disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
+            if sample.is_none() || name().is_some_and(|name| name == request.name) {
+                possible.insert(place);
+            }
+            sample.into_iter().flatten().for_each(|it| holders.entry(it).or_default().push(place));
+        }
+        let mut same = BTreeSet::new();
+        if !holders.is_empty() {
+            let note = |entry: &Entry| {
+                same.extend(holders.remove(&hash_of_peaks(entry)).unwrap_or_default());
+            };
+            parse::survey(request, note)?;
+        }
+        let deposit_at = |place: &usize| &sourceless.recorded[*place];
+        Ok(Doubts {
+            possible: possible.difference(&same).map(deposit_at).collect(),
+            same: same.iter().map(deposit_at).collect(),
+            unrecorded: &sourceless.unrecorded,
+            has_unheard_node,
+        })
+    }
+
+    /// Gives the deposit that is to be replaced, if the curator's answer leaves no doubt.
+    pub fn settle(mut self, request: &DepositRequest) -> Result<Option<Digest>, DepositError> {
+        let answer = &request.answer;
+        self.same.retain(|deposit| !answer.beside.contains(&deposit.record.number));
+        let replaced = match (answer.replace, &self.same[..]) {
+            (Some(Replace::Deposit(number)), _) => {
+                let mut all = self.same.iter().chain(&self.possible);
+                let named = all.find(|deposit| deposit.record.number == number);
+                Some(&named.ok_or(DepositError::NotOfTheseFiles(number))?.record)
+            }
+            (Some(Replace::Known), [only]) if !only.is_retired => Some(&only.record),
+            _ => None,
+        };
+        self.same.retain(|deposit| Some(&deposit.record) != replaced);
+        let names =
+            |all: &[&ListedDeposit]| Vec::from_iter(all.iter().map(|it| name_of(&it.record)));
+        let mut question = Question { same: names(&self.same), ..Question::default() };
+        // Files that are one deposit are none of the others.
+        if !answer.new && replaced.is_none() {
+            let unrecorded = self.unrecorded.iter().map(|digest| library::hex(digest));
+            let unnumbered = unrecorded.chain(self.has_unheard_node.then(String::new));
+            question.possible = names(&self.possible);
+            question.possible.extend(unnumbered.map(|digest| DepositName { deposit: 0, digest }));
+        }
+        match question == Question::default() {
+            true => Ok(replaced.map(|record| record.digest)),
+            false => Err(DepositError::Asks(self.in_words(), question)),
+        }
+    }
+
+    fn in_words(&self) -> String {
+        if let [first, others @ ..] = &self.same[..] {
+            let number = first.record.number;
+            let replace = match others.is_empty() && !first.is_retired {
+                true => "--replace".to_owned(),
+                false => format!("--replace={number}"),
+            };
+            return format!(
+                "these files have spectra of {}, which an earlier release made, so nothing was \
+                 deposited. To withdraw deposit {number} and deposit the files as they are read \
+                 now, add {replace}. To keep it and deposit them too, add --beside {number}",
+                list(&self.same)
+            );
+        }
+        let mut all = Vec::from_iter((!self.possible.is_empty()).then(|| list(&self.possible)));
+        all.extend(self.unrecorded.first().map(|_| "a withdrawn file without a number".to_owned()));
+        all.extend(
+            self.has_unheard_node
+                .then(|| "an upload on a node that has not answered since the upgrade".to_owned()),
+        );
+        let mut words = format!(
+            "the lab cannot tell whether an earlier release has deposited these files, so nothing \
+             was deposited. They may be {}. If they were never deposited, add --new",
+            all.join(", or ")
+        );
+        if let Some(first) = self.possible.first() {
+            words += &format!(
+                ". If they are deposit {0}, and are to be published in its place, add --replace={0}",
+                first.record.number
+            );
+        }
+        words
+    }
+}
+
+fn list(deposits: &[&ListedDeposit]) -> String {
+    let describe = |deposit: &&ListedDeposit| {
+        let state = match deposit {
+            ListedDeposit { is_withdrawn: true, .. } => " (withdrawn)",
+            ListedDeposit { is_retired: true, .. } => " (retired)",
+            ListedDeposit { is_lost: true, .. } => " (lost)",
+            _ => "",
+        };
+        format!("{}{state}", deposit.record.number)
+    };
+    let shown = Vec::from_iter(deposits.iter().take(MAX_NUMBERS_SHOWN).map(describe)).join(", ");
+    match deposits.len().saturating_sub(MAX_NUMBERS_SHOWN) {
+        0 => format!("deposit {shown}"),
+        more => format!("deposit {shown} and {more} more"),
+    }
+}

@@ -1,0 +1,118 @@
+//! Which deposit an upload is, as far as the ledger tells.
+//!
+//! A file is known by its digest, and a run that a client has converted by the digest of its
+//! sources. A digest never gets a second number, so a new reading of the same files takes the
+//! [`successor`] of their last one.
+
+use std::collections::HashSet;
+
+use directory::RecordedDeposit;
+use library::Digest;
+use spectra::{ShortDigest, shorten};
+
+use super::requests::commit::refuse_removed;
+use super::{LabMachine, ListedDeposit, Refusal};
+
+/// Stored deposits go by these digests, so this must never change.
+fn successor(digest: &Digest) -> Digest {
+    blake3::derive_key("spectramesh replacement 1", digest)
+}
+
+pub struct Recognised {
+    /// The deposit that these files are, or that they become if they are unknown.
+    pub digest: Digest,
+    pub is_known: bool,
+    pub record: Option<RecordedDeposit>,
+    /// Why that deposit cannot be saved.
+    pub removal: Option<Refusal>,
+    /// No node of the lab has its file.
+    pub is_lost: bool,
+    /// The digest that a replacement gets.
+    pub next: Digest,
+}
+
+/// The deposits whose sources were not recorded, and that nothing has replaced.
+#[derive(Default)]
+pub struct Sourceless {
+    pub recorded: Vec<ListedDeposit>,
+    /// Withdrawn, and without a record that would say which release made them.
+    pub unrecorded: Vec<Digest>,
+}
+
+impl LabMachine {
+    /// `bytes` is the digest of what was sent.
+    pub fn recognise(&self, bytes: Digest, sources: Option<Digest>) -> Recognised {
+        let inventory = &self.services.inventory;
+        let ledger = inventory.ledger();
+        let is_live = |digest: &Digest| refuse_removed(digest, ledger).is_ok();
+        let latest = |first| self.readings_of(first).last();
+        let own = latest(sources.unwrap_or(bytes));
+        // Other sources, or an earlier release, may have given the very same bytes.
+        let twin = || {
+            let has_bytes =
+                |it: &&RecordedDeposit| it.reading.provenance.converted == Some(shorten(&bytes));
+            let twins = ledger.records_after(0).filter(has_bytes).map(|record| record.digest);
+            twins.max_by_key(is_live)
+        };
+        let known = match sources {
+            None => own,
+            Some(_) if self.knows(&bytes) && is_live(&bytes) => Some(bytes),
+            Some(_) => own.or_else(|| latest(bytes)).or_else(twin),
+        };
+        let next = own.map_or(sources.unwrap_or(bytes), |own| successor(&own));
+        let digest = known.unwrap_or(next);
+        let record = self.record_of(&digest).cloned();
+        Recognised {
+            digest,
+            is_known: known.is_some(),
+            removal: refuse_removed(&digest, ledger).err(),
+            is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
+            record,
+            next,
+        }
+    }
+
+    /// The deposits that the files with this digest have been, from the first to the latest.
+    pub fn readings_of(&self, first: Digest) -> impl Iterator<Item = Digest> {
+        std::iter::successors(Some(first), |digest| Some(successor(digest)))
+            .take_while(|digest| self.knows(digest))
+    }
+
+    fn knows(&self, digest: &Digest) -> bool {
+        let (inventory, ledger) = (&self.services.inventory, self.services.inventory.ledger());
+        ledger.number_of(digest).is_some() || ledger.is_withdrawn(digest) || inventory.holds(digest)
+    }
+
+    pub fn record_by_short_digest(&self, short: ShortDigest) -> Option<&RecordedDeposit> {
+        self.records_after(0).find(|record| shorten(&record.digest) == short)
+    }
+
+    pub fn sourceless(&self) -> Sourceless {
+        let ledger = self.services.inventory.ledger();
+        let is_old = |it: &&RecordedDeposit| !it.reading.provenance.revision.has_digests();
+        let mut old = ledger.records_after(0).filter(is_old).peekable();
+        if old.peek().is_none() {
+            return Sourceless::default();
+        }
+        let replaced = ledger.records_after(0).filter_map(|it| it.reading.provenance.replaces);
+        let replaced = HashSet::<ShortDigest>::from_iter(replaced);
+        let listed = |record: &RecordedDeposit| ListedDeposit {
+            record: record.clone(),
+            is_retired: ledger.is_retired(record.number),
+            is_withdrawn: ledger.is_withdrawn(&record.digest),
+            is_lost: self.services.inventory.lost().contains(&record.number),
+        };
+        let recorded = old.filter(|it| !replaced.contains(&shorten(&it.digest))).map(listed);
+        let unrecorded = ledger.withdrawn().iter().filter(|it| ledger.number_of(it).is_none());
+        Sourceless { recorded: recorded.collect(), unrecorded: unrecorded.copied().collect() }
+    }
+
+    /// Whether this node holds no upload without a record, and each peer has said so of itself
+    /// since this node started.
+    pub fn has_seen_all_settled(&self) -> bool {
+        let services = &self.services;
+        self.status().is_ready
+            && services.inventory.uncommitted().is_empty()
+            && services.peers.have_all_settled_once()
+    }
+}
