@@ -104,6 +104,12 @@ async fn each_match_is_printed_once_and_an_absent_labs_when_it_is_back() {
 async fn a_rival_in_an_old_deposit_counts_until_it_is_withdrawn() {
     let federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
     let swapped = "LVNELETFAK";
+    // Without b6 and y4, which would show that the swapped peptide is wrong.
+    let (mut wanted, mut file) = (ions_of(WANTED[0]), Vec::new());
+    wanted.mz.retain(|mz| ![670, 494].contains(&(*mz as u32)));
+    wanted.intensity.truncate(wanted.mz.len());
+    formats::mgf::write_query(&mut file, WANTED[0], &wanted).unwrap();
+    std::fs::write(federation.mesh.folder.path().join("wanted.mgf"), file).unwrap();
     federation.deposit(0, library(WANTED[0], "first")).await;
     await_counts(&federation, &[1]).await;
     assert_eq!(round(&federation).await.1.len(), 1);
