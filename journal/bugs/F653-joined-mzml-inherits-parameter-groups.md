@@ -1,6 +1,6 @@
 # F653: joined mzML files share their parameter groups, so spectra can be left out
 
-Found by a tester. 8bd944f has it too. It is open.
+Found by a tester. 8bd944f has it too.
 
 ## How it shows
 
@@ -13,10 +13,11 @@ With an error, it also refuses plain arrays whose group said zlib in the first f
 
 `Groups` in `formats/src/mzml/mod.rs` appends to a group whose id it already has, and is not emptied when a new document begins.
 
-## Why it is open
+## Fix
 
-It was found when there was no time left to test a fix, and none was tried.
+Groups and instruments are forgotten at each `<mzML>`, and mzXML's at each `<msRun>`. Two neighbours of the fault were mended with it. A last file that was cut just after its declaration, and any other text
+after the last end tag, were passed over in silence, and are now errors. Python refused all joined files, and now reads them by the same rule.
 
 ## Tests
 
-`probes/joined_mzml_inherits_parameter_groups.py` is expected to fail.
+The four `joined*.mzML` in `testdata/odd-files`, to which all three readers are held, and `probes/joined_mzml_inherits_parameter_groups.py`. 0.2.0 misreads three of the four.

@@ -79,6 +79,7 @@ impl Parser for MzXml<'_> {
 impl Run {
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
         match element.name() {
+            "msRun" => *self = Self { scans: self.scans, ..Self::default() },
             "dataProcessing" => self.centroided |= element.flag("centroided")? == Some(true),
             "msInstrument" => {
                 self.instrument = excerpt(&*element.either("msInstrumentID", "id")?);

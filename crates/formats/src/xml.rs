@@ -23,6 +23,7 @@ pub(crate) struct Elements<'a> {
     reader: Reader<BufReader<Tracked<'a>>>,
     buffer: Vec<u8>,
     depth: usize,
+    /// Of the last document, where several were joined.
     has_root: bool,
 }
 
@@ -69,6 +70,13 @@ impl<'a> Elements<'a> {
                 self.depth = self.depth.saturating_sub(1);
                 Ok(Step::Close(Closing(end)))
             }
+            Ok(Event::Decl(_)) if self.depth == 0 => {
+                self.has_root = false;
+                Ok(Step::Other)
+            }
+            Ok(Event::Text(text)) if self.depth == 0 && self.has_root && !is_blank(&text) => {
+                Err(Fault::Xml("there is other text after the end of the document".into()))
+            }
             Ok(Event::Text(text)) => Ok(Step::Text(text.into_inner())),
             Ok(Event::CData(text)) => Ok(Step::Text(text.into_inner())),
             Ok(Event::Eof) if self.depth == 0 && self.has_root => Ok(Step::End),
@@ -82,6 +90,10 @@ impl<'a> Elements<'a> {
             }
         }
     }
+}
+
+fn is_blank(text: &str) -> bool {
+    text.chars().all(|letter| letter.is_whitespace() || letter == '\u{feff}')
 }
 
 /// A tag with an unbalanced quote runs to the end of the file too, but over other elements.

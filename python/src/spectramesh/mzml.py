@@ -38,6 +38,8 @@ _UNSUPPORTED = {"MS:1003089", "MS:1003090", "MS:1003782"}
 _MAX_ARRAY_BYTES = 8_000_000
 #: Some converters leave the `&` of a file's path unescaped.
 _BARE_AMPERSAND = re.compile(r"&(?!(?:amp|lt|gt|quot|apos|#[0-9]+|#x[0-9a-fA-F]+);)")
+_POSSIBLE_ROOT_END = re.compile(r"</(?:\w+:)?(?:indexed)?mzML\s*>")
+_BETWEEN_DOCUMENTS = re.compile(r"\A(?:[\s\ufeff]|<!--.*?-->|<\?(?!xml\s).*?\?>)+", re.DOTALL)
 
 #: Accessions and their values.
 _Terms = list[tuple[str, str]]
@@ -58,7 +60,9 @@ def entries(text: Iterable[str]) -> Iterator[dict[str, Any] | ValueError]:
     """Each MS2 spectrum, or what is wrong with it. Raises if the rest is out of reach."""
     groups: _Groups = {}
     for element in _elements(text):
-        if element.tag == "referenceableParamGroup":
+        if element.tag == "mzML":
+            groups.clear()
+        elif element.tag == "referenceableParamGroup":
             groups[element.get("id", "")] = _terms(element, groups)
         elif element.tag == "spectrum" and _is_ms2(element, groups):
             try:
@@ -89,19 +93,38 @@ def _elements(text: Iterable[str]) -> Iterator[Element]:
 
 
 def _events(text: Iterable[str]) -> Iterator[tuple[str, Element]]:
-    parser: Any = XMLPullParser(["start", "end"])
-    rest, has_begun = "", False
+    """Files that were joined with `cat` hold several documents. Each has a parser of its own."""
+    parser: Any = None
+    rest, depth = "", 0
     for piece in text:
-        # The parser allows nothing before the declaration.
-        piece = piece if has_begun else piece.lstrip(" \t\r\n")
-        has_begun |= bool(piece)
-        # An entity may go on in the next piece, but not past a tag's end.
-        whole, end, rest = (rest + piece).rpartition(">")
-        parser.feed(_BARE_AMPERSAND.sub("&amp;", whole + end))
+        rest += piece
+        while True:
+            if parser is None:
+                # The parser allows nothing before the declaration.
+                rest = _BETWEEN_DOCUMENTS.sub("", rest)
+                if ">" not in rest or rest.startswith("<!--"):
+                    break
+                parser = XMLPullParser(["start", "end"])
+            # An entity may go on in the next piece, but not past a tag's end.
+            root_end = _POSSIBLE_ROOT_END.search(rest)
+            cut = root_end.end() if root_end else rest.rfind(">") + 1
+            parser.feed(_BARE_AMPERSAND.sub("&amp;", rest[:cut]))
+            rest = rest[cut:]
+            if root_end and hasattr(parser, "flush"):
+                parser.flush()
+            for event, element in parser.read_events():
+                depth += 1 if event == "start" else -1
+                yield event, element
+            if not root_end:
+                break
+            if depth == 0:
+                parser.close()
+                parser = None
+    if parser or rest:
+        parser = parser or XMLPullParser(["start", "end"])
+        parser.feed(rest)
+        parser.close()
         yield from parser.read_events()
-    parser.feed(rest)
-    parser.close()
-    yield from parser.read_events()
 
 
 def _terms(element: Element | None, groups: _Groups) -> _Terms:

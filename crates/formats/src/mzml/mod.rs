@@ -59,6 +59,10 @@ impl<'a> MzMl<'a> {
                     let record = Record { index, title, position, ..Record::default() };
                     return Ok(Some(Scan { record, announces_peaks, ..Scan::default() }));
                 }
+                // Files that were joined with `cat` may use the same ids for other things.
+                Step::Open(element) if element.name() == "mzML" => {
+                    (self.groups, self.instruments) = Default::default();
+                }
                 Step::Open(element) => {
                     self.groups.open_element(&element)?;
                     self.instruments.open_element(&element)?;
