@@ -27,7 +27,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F650 | [A row that is right can be refused for a deamidation that its list seems to name](F650-true-row-is-refused-for-a-deamidation.md) |
 | F651 | [A listed deamidation is still lost beside another one, or in some notations](F651-deamidation-is-lost-in-other-notations.md) |
 | F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
-| F653 | [Joined mzML files share their parameter groups, so spectra can be left out](F653-joined-mzml-inherits-parameter-groups.md) |
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
@@ -310,6 +309,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F543 | [`status` called a healthy lab troubled, on the last word of a removed node](F543-status-blames-a-removed-node.md) |
 | F544 | [Revoking one lab's node by name shut out another lab's](F544-revoking-a-name-hits-another-lab.md) |
 | F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |
+| F653 | [Joined mzML files share their parameter groups, so spectra can be left out](F653-joined-mzml-inherits-parameter-groups.md) |
+| F735 | [PRIDE Cluster's MSP was refused, or had modifications on the wrong sites](F735-pride-cluster-sites.md) |
 | F730 | [Decoys matched real relatives, so a run could lose all its identifications](F730-decoys-match-real-relatives.md) |
 | F731 | [A variant passed for the peptide that a lab held](F731-variant-passes-for-the-held-peptide.md) |
 | F732 | [In a run with few true matches, the user was told to go by `confident`](F732-confident-was-called-reliable.md) |

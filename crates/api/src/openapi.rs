@@ -128,7 +128,7 @@ fn renumbered() {}
         ("beside" = Option<String>, Query, description = "With sources: the numbers of deposits that stay although they have the same spectra, with commas between them."),
     ),
     request_body(content = String, content_type = "application/octet-stream",
-        description = "MGF with SEQ, MSP, sptxt, mzSpecLib text or blib, gzipped or not."),
+        description = "MGF with SEQ, MSP, sptxt, mzSpecLib text, blib or a table of fragments, gzipped or not."),
     responses(
         (status = 201, description = "Saved.", body = DepositReceipt),
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),

@@ -44,7 +44,7 @@ const BY_ENDING: [(&[&str], &str); 16] = [
     (&[".dta", ".pkl", ".apl"], PEAK_LISTS),
     (&[".ms2", ".cms2", ".bms2"], MS2),
     (&[".splib", ".spidx", ".pepidx"], "it is part of a SpectraST library. Give its .sptxt file"),
-    (&[".speclib"], "it is a DIA-NN library. Convert it to blib with Skyline's BlibBuild"),
+    (&[".speclib"], "it is a DIA-NN library. Save it as TSV, or convert it to blib with BlibBuild"),
     (&[".sqt"], "it holds identifications as SQT. Have the search engine write pepXML"),
     (&[".pqp", ".osw", ".traml"], "it is a list of transitions. Give the library it was made from"),
     (&[".fasta", ".fa"], "it is a FASTA file, which holds proteins and no spectra"),

@@ -3,10 +3,11 @@
 use std::fmt;
 use std::io::Read;
 
-use crate::blib;
 use crate::fields::{is_comment, starts_with};
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::FileError;
+use crate::sheet::Header;
+use crate::{blib, transitions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -19,6 +20,8 @@ pub enum Format {
     MzSpecLib,
     /// BiblioSpec's and Skyline's.
     Blib,
+    /// The libraries of DIA-NN, Spectronaut and EasyPQP, with a row for each fragment.
+    Transitions,
 }
 
 impl fmt::Display for Format {
@@ -28,6 +31,7 @@ impl fmt::Display for Format {
             Self::MzMl => "mzml",
             Self::MzXml => "mzxml",
             Self::Blib => "blib",
+            Self::Transitions => "transitions",
             Self::Msp => "msp",
             Self::Sptxt => "sptxt",
             Self::MzSpecLib => "mzspeclib",
@@ -47,6 +51,7 @@ impl Format {
             Self::MzMl | Self::MzSpecLib => "a selected ion m/z",
             Self::MzXml => "precursorMz",
             Self::Blib => "precursorMZ",
+            Self::Transitions => "PrecursorMz",
             Self::Msp | Self::Sptxt => "PrecursorMZ or Parent",
         }
     }
@@ -56,6 +61,7 @@ impl Format {
             Self::Mgf => "SEQ, or the run's identifications with --identifications",
             Self::MzMl | Self::MzXml => "the run's identifications with --identifications",
             Self::Blib => "peptideModSeq",
+            Self::Transitions => "ModifiedPeptide",
             Self::Msp | Self::Sptxt => "it in Name",
             Self::MzSpecLib => "an analyte in ProForma",
         }
@@ -112,6 +118,13 @@ pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
         line if starts_with(line, "BEGIN IONS") => Some(Format::Mgf),
         line if starts_with(line, "Name:") && contains(head, "LibID:") => Some(Format::Sptxt),
         line if starts_with(line, "Name:") => Some(Format::Msp),
+        line if is_transitions_header(line) => Some(Format::Transitions),
         _ => None,
     })
+}
+
+fn is_transitions_header(line: &[u8]) -> bool {
+    // Most lines of other files are spared the parsing.
+    line.windows(9).any(|word| word.eq_ignore_ascii_case(b"precursor"))
+        && b"\t,;".iter().any(|&delimiter| transitions::is_header(&Header::of(line, delimiter)))
 }

@@ -44,6 +44,7 @@ mod record;
 mod sheet;
 mod text;
 mod transcoding;
+mod transitions;
 mod xml;
 
 pub use acquisition::Acquisition;

@@ -146,6 +146,13 @@ pub(crate) enum Fault {
          or add the line break if it is whole"
     )]
     EndMayBeCut,
+    #[error("{0}")]
+    Cell(String),
+    #[error(
+        "\"{0}\" has rows farther up too; sort the table by PrecursorMz, or deposit the libraries \
+         that were joined one by one"
+    )]
+    RowsApart(String),
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]
@@ -191,7 +198,12 @@ impl Fault {
     fn is_fatal(&self) -> bool {
         matches!(
             self,
-            Self::ZeroBytes | Self::Xml(_) | Self::Excess(_) | Self::Io(_) | Self::Disk(_)
+            Self::ZeroBytes
+                | Self::RowsApart(_)
+                | Self::Xml(_)
+                | Self::Excess(_)
+                | Self::Io(_)
+                | Self::Disk(_)
         )
     }
 

@@ -9,7 +9,7 @@ use spectra::Revision;
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
-use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
+use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml, transitions};
 
 const MAX_WARNINGS: usize = 100;
 
@@ -147,6 +147,7 @@ impl<'a> Records<'a> {
             Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
+            Format::Transitions => Box::new(transitions::Transitions::open(lines, file)?),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
         Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })

@@ -28,7 +28,7 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    fn of(line: &[u8], delimiter: u8) -> Self {
+    pub fn of(line: &[u8], delimiter: u8) -> Self {
         let cells = builder(delimiter).from_reader(line).into_byte_records().next();
         let cells = cells.and_then(Result::ok).unwrap_or_default();
         let written = Vec::from_iter(cells.iter().map(|cell| decode(cell).trim().to_owned()));

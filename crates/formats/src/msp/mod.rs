@@ -102,6 +102,7 @@ struct Header {
     modifications: Option<String>,
     /// How the tool counts whose mark the entry bears.
     writer: Option<Origin>,
+    is_pride_clusters: bool,
 }
 
 impl Header {
@@ -125,6 +126,8 @@ impl Header {
         } else if is(key, "SpectrumIdentifier") {
             // MS2PIP 4's mark.
             self.writer = Some(Origin::One);
+        } else if is(key, "ClusterId") {
+            (self.writer, self.is_pride_clusters) = (Some(Origin::Zero), true);
         } else if is(key, "ModString") {
             // Prosit's and ProteomeTools'.
             self.writer = Some(Origin::Zero);
@@ -179,6 +182,11 @@ impl Header {
             record.warning = Some(Fault::MisspeltResidue(excerpt(listed)));
             peptide = Ok(by_place);
         }
+        record.is_read_anew |= self.is_pride_clusters && listed.contains(',')
+            || [",^,", ",$,"].iter().any(|mark| listed.contains(mark))
+            || notation.starts_with('C') && listed.contains("Pyro-glu")
+            || ["0,Y,", "1,Y,"].iter().any(|site| listed.contains(site))
+                && peptide.as_ref().is_ok_and(|it| it.proforma().contains("]-Y"));
         record.add_peptide(notation, peptide);
         counting
     }

@@ -165,25 +165,28 @@ fn nist(list: &str, origins: &[Origin], placing: &mut Placing<'_>) -> Result<(),
     let from_one = |position| {
         if position == -1 { Some(Site::CTerminus) } else { counted_from_one(position, residues) }
     };
+    let suits = |name: &str, site, allows: Allows| {
+        matches!(resolve(name, site, residues, Termini::Conflated),
+            Ok((site, Modification::Known(known))) if allows(known, site.within(residues)))
+    };
     let sites_by =
         |count: &dyn Fn(i64) -> Option<Site>, forgiven: Option<Allows>| -> Option<Vec<Site>> {
             let agrees = |site: &Site, letter: u8| {
                 site.within(residues).residue == letter
                     || !matches!(site, Site::Residue(_)) && !is_residue(letter)
             };
-            let is_allowed = |name: &str, site| match (
-                resolve(name, site, residues, Termini::Conflated),
-                forgiven,
-            ) {
-                (Ok((site, Modification::Known(known))), Some(allows)) => {
-                    allows(known, site.within(residues))
-                }
-                _ => false,
-            };
+            let is_allowed =
+                |name: &str, site| forgiven.is_some_and(|allows| suits(name, site, allows));
             let site = |&(position, letter, name): &(i64, u8, &str)| match letter {
-                // PRIDE Cluster marks the termini by the letter alone.
-                b'[' | b'n' => Some(Site::NTerminus),
-                b']' | b'c' => Some(Site::CTerminus),
+                // PRIDE Cluster marks the termini by the letter alone. Its `$` is the last residue,
+                // unless the position lies beyond that and the modification can be there.
+                b'$' if position < residues.len() as i64
+                    || !suits(name, Site::CTerminus, Known::fits) =>
+                {
+                    Some(Site::Residue(residues.len() - 1))
+                }
+                b'[' | b'n' | b'^' => Some(Site::NTerminus),
+                b']' | b'c' | b'$' => Some(Site::CTerminus),
                 _ => count(position).filter(|site| agrees(site, letter) || is_allowed(name, *site)),
             };
             entries.iter().map(site).collect()
@@ -205,7 +208,17 @@ fn nist(list: &str, origins: &[Origin], placing: &mut Placing<'_>) -> Result<(),
     };
     let sites = sites.ok_or_else(|| misfit(list))?;
 
-    for (site, (_, _, name)) in sites.into_iter().zip(entries) {
+    let mut is_terminus_free = !sites.contains(&Site::NTerminus);
+    for (mut site, (_, _, name)) in sites.into_iter().zip(entries) {
+        // iTRAQ can label a tyrosine, but takes a free N-terminus first.
+        if is_terminus_free
+            && (site, residues[0]) == (Site::Residue(0), b'Y')
+            && suits(name, Site::NTerminus, Known::is_common_at)
+        {
+            (site, is_terminus_free) = (Site::NTerminus, false);
+        }
+        // PRIDE Cluster gives this name to any loss of ammonia.
+        let name = if (name, residues[0]) == ("Pyro-glu", b'C') { "Ammonia-loss" } else { name };
         placing.add_once(name, site, Termini::Conflated)?;
     }
     Ok(())

@@ -22,10 +22,12 @@ mod mzxml;
 mod odd_files;
 mod peptides;
 mod precursors;
+mod pride_cluster;
 mod real_files;
 mod run_names;
 mod samples;
 mod table_rows;
+mod transitions;
 
 use spectra::{Entry, Spectrum};
 use spectramesh_formats::{

@@ -1,0 +1,196 @@
+//! The libraries of DIA-NN, Spectronaut and EasyPQP: a table with a row for each fragment.
+//!
+//! A precursor's rows lie together. Only those of isomers may be mixed, as they are in a table that
+//! is sorted by the precursor's m/z and then the fragment's.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use crate::fields::Charge;
+use crate::lines::Lines;
+use crate::peptide::Peptide;
+use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
+use crate::proteins::are_decoy_proteins;
+use crate::record::{Parser, Record};
+use crate::sheet::{Header, Opened, Row, Sheet};
+use crate::text::excerpt;
+
+const PRECURSOR: &str = "precursormz";
+const FRAGMENT: &str = "productmz fragmentmz";
+/// Spectronaut leaves isotope labels out of `ModifiedPeptide`.
+const PEPTIDE: &str = "labeledpeptide labeledsequence modifiedpeptide modifiedpeptidesequence \
+    fullunimodpeptidename modifiedsequence";
+const INTENSITY: &str = "libraryintensity relativeintensity relativefragmentintensity";
+/// These tell two entries of one precursor apart.
+const NAMING: [&str; 3] = [
+    "transitiongroupid",
+    "filename referencerun",
+    "trrecalibrated irt normalizedretentiontime retentiontime",
+];
+/// Each is remembered in about 16 bytes.
+const MAX_PRECURSORS: usize = 14_000_000;
+const MAX_ISOMERS: usize = 20_000;
+
+pub(crate) fn is_header(header: &Header) -> bool {
+    header.column(PRECURSOR).is_some() && header.column(FRAGMENT).is_some()
+}
+
+struct Columns {
+    precursor: Option<usize>,
+    fragment: Option<usize>,
+    intensity: Option<usize>,
+    peptide: Option<usize>,
+    charge: Option<usize>,
+    decoy: Option<usize>,
+    proteins: Option<usize>,
+    naming: [Option<usize>; 3],
+}
+
+/// The entries of one precursor m/z, while their rows are read.
+#[derive(Default)]
+struct Isomers {
+    precursor: Vec<u8>,
+    records: Vec<Record>,
+    places: HashMap<u64, usize>,
+    rows: usize,
+}
+
+pub(crate) struct Transitions<'a> {
+    sheet: Box<Sheet<'a>>,
+    columns: Columns,
+    open: Isomers,
+    ready: VecDeque<Record>,
+    /// The keys of all entries so far.
+    seen: HashSet<u64>,
+}
+
+impl<'a> Transitions<'a> {
+    pub fn open(lines: Lines<'a>, file: &str) -> Result<Self, FileError> {
+        let opened = Sheet::open(lines, is_header);
+        let lacks = |column: &str| FileError::Unreadable {
+            file: file.to_owned(),
+            reason: format!("it is a library with a row for each fragment, but has no {column}"),
+        };
+        let sheet = match opened.map_err(|stop| FileError::unreadable(file, stop.fault))? {
+            Opened::Sheet(sheet) => sheet,
+            Opened::NoHeader(_) => return Err(lacks("header")),
+        };
+        let header = &sheet.header;
+        let required = |names, called| header.column(names).map(Some).ok_or_else(|| lacks(called));
+        let columns = Columns {
+            precursor: header.column(PRECURSOR),
+            fragment: header.column(FRAGMENT),
+            intensity: required(INTENSITY, "column LibraryIntensity or RelativeIntensity")?,
+            peptide: required(PEPTIDE, "column ModifiedPeptide")?,
+            charge: required("precursorcharge", "column PrecursorCharge")?,
+            decoy: header.column("decoy isdecoy"),
+            proteins: header.column("proteingroup proteingroups proteinid proteinname"),
+            naming: NAMING.map(|names| header.column(names)),
+        };
+        let (open, ready, seen) = Default::default();
+        Ok(Self { sheet, columns, open, ready, seen })
+    }
+
+    /// Adds a row to its entry. `false` at the end of the table.
+    fn read_row(&mut self) -> Result<bool, Finding> {
+        let row = match self.sheet.next() {
+            Ok(Some(row)) => row,
+            Ok(None) => return Ok(false),
+            // The last row is not used, and may be of any entry that is open.
+            Err(stop) if !stop.fault.ends_reading() && !self.open.records.is_empty() => {
+                for record in &mut self.open.records {
+                    record.may_be_cut = Some(stop.fault.clone());
+                    record.warning = Some(stop.fault.clone());
+                }
+                return Ok(true);
+            }
+            Err(stop) => return Err(stop),
+        };
+        let stop = |fault| Finding::between_entries(fault, Some(row.line));
+        let (columns, open) = (&self.columns, &mut self.open);
+        let precursor = row.bytes(columns.precursor).unwrap_or_default();
+        if precursor != open.precursor {
+            let next = Isomers { precursor: precursor.to_vec(), ..Isomers::default() };
+            self.ready.extend(std::mem::replace(open, next).records);
+        }
+        let key = columns.key_of(&row);
+        let place = *open.places.entry(key).or_insert(open.records.len());
+        if place == open.records.len() {
+            if !self.seen.insert(key) {
+                let peptide = row.bytes(columns.peptide).unwrap_or_default();
+                return Err(stop(Fault::RowsApart(excerpt(peptide))));
+            }
+            open.records.push(columns.begin(&row));
+        }
+        open.rows += 1;
+        if self.seen.len() > MAX_PRECURSORS {
+            return Err(stop(Fault::Excess(format!("there are over {MAX_PRECURSORS} precursors"))));
+        }
+        if open.rows > MAX_PEAKS || open.records.len() > MAX_ISOMERS {
+            return Err(stop(Fault::Excess("too many rows have one precursor m/z".into())));
+        }
+        let record = &mut open.records[place];
+        let outcome = columns.add_peak(&row, record);
+        record.note(outcome, Some(row.line));
+        Ok(true)
+    }
+}
+
+impl Parser for Transitions<'_> {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        while self.ready.is_empty() {
+            if !self.read_row()? {
+                self.ready.extend(std::mem::take(&mut self.open).records);
+                break;
+            }
+        }
+        Ok(self.ready.pop_front().map(|record| Record { index, ..record }))
+    }
+}
+
+impl Columns {
+    fn key_of(&self, row: &Row<'_>) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        let columns = [self.precursor, self.peptide, self.charge, self.decoy];
+        columns.iter().chain(&self.naming).for_each(|&at| row.bytes(at).hash(&mut hasher));
+        hasher.finish()
+    }
+
+    /// An entry without peaks, from the first of its rows.
+    fn begin(&self, row: &Row<'_>) -> Record {
+        let mut record = Record { line: Some(row.line), is_read_anew: true, ..Record::default() };
+        if let Some(text) = row.text(self.peptide) {
+            record.add_peptide(&text, Peptide::parse(&text));
+            let charge = row.text(self.charge).unwrap_or_default();
+            let name = text.trim_matches('_');
+            let name = &name[..name.floor_char_boundary(spectra::Entry::MAX_PEPTIDE_BYTES)];
+            record.title = Some(format!("{name}/{}", excerpt(&*charge)));
+        }
+        let outcome = self.describe(row, &mut record);
+        record.note(outcome, Some(row.line));
+        record
+    }
+
+    fn describe(&self, row: &Row<'_>, record: &mut Record) -> Result<(), Fault> {
+        let mark = row.text(self.decoy).unwrap_or_default().to_ascii_lowercase();
+        record.decoy = match &*mark {
+            "1" | "1.0" | "true" => true,
+            "" | "0" | "0.0" | "false" => row.bytes(self.proteins).is_some_and(are_decoy_proteins),
+            _ => return Err(Fault::Cell(row.complaint(self.decoy, "is neither 0 nor 1"))),
+        };
+        record.precursor_mz = row.number(self.precursor).map_err(Fault::Cell)?;
+        record.charge = Charge::parse(row.bytes(self.charge).unwrap_or_default())?;
+        Ok(())
+    }
+
+    fn add_peak(&self, row: &Row<'_>, record: &mut Record) -> Result<(), Fault> {
+        let number = |column| match row.number(column) {
+            Ok(Some(number)) if number.is_finite() => Ok(number),
+            _ => Err(Fault::Cell(row.complaint(column, "is not a finite number"))),
+        };
+        let (mz, intensity) = (number(self.fragment)?, number(self.intensity)?);
+        record.peaks.mz.push(mz);
+        record.peaks.intensity.push(intensity);
+        Ok(())
+    }
+}
