@@ -12,8 +12,11 @@ A far lab has 20,000 generated deposits. `up` says after 120 s that the mesh sto
 
 ## Fix
 
-A lab is missing from answers until all its deposits are recorded, so answers cannot show this progress. Every 10 s, `up` now also asks the directory how many of the generated deposits it has recorded,
-and a new highest count is progress. Only generated deposits count, so a curator who keeps depositing cannot make `up` wait for ever on a mesh that is stuck. The limit of 120 s without progress is unchanged.
+A lab is missing from answers until all its deposits are searchable, so answers cannot show this progress. Every 10 s, `up` now also counts the generated deposits that the directory has recorded,
+and those that each node has made searchable. A new highest sum is progress. Only generated deposits count, so a curator who keeps depositing cannot make `up` wait for ever on a mesh that is stuck. The limit of 120 s without progress is unchanged.
+
+The first fix counted only the records, and the probe still failed on a busy machine. With 30,000 deposits the lab was `unproven` for 100 s while it recorded them, and then `behind` for another 90 s while it made them searchable.
+The lab's own `deposits_recorded` is of no use here, since it stays at 0 until the last one is recorded.
 
 ## Tests
 

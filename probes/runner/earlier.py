@@ -1,15 +1,11 @@
 """Builds the binaries of earlier commits, once each, for the probes of upgrades."""
 
-import os
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
 from .catalogue import ROOT
-
-# Optimised, without the minutes that link-time optimisation takes.
-QUICKLY = {"CARGO_PROFILE_RELEASE_LTO": "false", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16", "CARGO_PROFILE_RELEASE_DEBUG": "false"}
 
 
 def binaries(commits: set[str], folder: Path) -> dict[str, Path]:
@@ -32,6 +28,6 @@ def build(commit: str, scratch: Path) -> Path:
     archive = subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout
     # With today's dates, or Cargo would take the crates that it built for another commit to be newer.
     subprocess.run(["tar", "--extract", "--touch"], cwd=source, input=archive, check=True)
-    command = ["cargo", "build", "--quiet", "--release", "--locked", "--package", "spectramesh", "--target-dir", str(scratch / "target")]
-    subprocess.run(command, cwd=source, env={**os.environ, **QUICKLY}, check=True)
-    return scratch / "target/release/spectramesh"
+    command = ["cargo", "build", "--quiet", "--profile", "quick", "--locked", "--package", "spectramesh", "--target-dir", str(scratch / "target")]
+    subprocess.run(command, cwd=source, check=True)
+    return scratch / "target/quick/spectramesh"

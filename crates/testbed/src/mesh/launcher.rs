@@ -197,13 +197,13 @@ impl Mesh {
             (Progress::default(), Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {
             self.ensure_all_running()?;
-            // The roster of a large mesh is long, so it is read seldom.
-            let mut recorded = None;
+            // Counting the steps asks every lab, so it is done seldom.
+            let mut steps = None;
             if told.elapsed() > Duration::from_secs(10) {
                 eprintln!("Waiting: {}", lack.description);
-                (recorded, told) = (readiness.recorded_deposits().await, Instant::now());
+                (steps, told) = (readiness.steps_of_deposits().await, Instant::now());
             }
-            if progress.advances(lack.amount, recorded)
+            if progress.advances(lack.amount, steps)
                 || self.running.keys().any(|node| is_filling(&self.folder, node))
             {
                 progressed = Instant::now();

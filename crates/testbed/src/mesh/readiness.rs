@@ -9,7 +9,7 @@ use futures::StreamExt;
 use generator::QueryMix;
 use net::{Endpoint, NetConfig};
 
-use super::LocalMesh;
+use super::{Duty, LocalMesh};
 
 const TIME_LIMIT: Duration = Duration::from_secs(5);
 
@@ -38,17 +38,17 @@ pub struct Lack {
 #[derive(Default)]
 pub struct Progress {
     least_lack: Option<u64>,
-    most_recorded: Option<u64>,
+    most_steps: Option<u64>,
 }
 
 impl Progress {
-    /// A lab is covered only once all its deposits are recorded, so until then its lack stays the same.
-    pub fn advances(&mut self, lack: u64, recorded: Option<u64>) -> bool {
+    /// A lab is covered only once all its deposits are searchable. Until then its lack stays the same.
+    pub fn advances(&mut self, lack: u64, steps: Option<u64>) -> bool {
         let lacks_less = self.least_lack.is_none_or(|least| lack < least);
-        let has_recorded_more = recorded > self.most_recorded;
+        let has_come_further = steps > self.most_steps;
         self.least_lack = if lacks_less { Some(lack) } else { self.least_lack };
-        self.most_recorded = self.most_recorded.max(recorded);
-        lacks_less || has_recorded_more
+        self.most_steps = self.most_steps.max(steps);
+        lacks_less || has_come_further
     }
 }
 
@@ -84,14 +84,29 @@ impl<'a> Readiness<'a> {
         self.former_labs = former.map(|lab| lab.name).collect();
     }
 
-    /// How many of the generated deposits the directory has recorded, if it answers.
-    pub async fn recorded_deposits(&self) -> Option<u64> {
+    /// How far the generated deposits have come, if the directory answers. Each takes one step when
+    /// it is recorded, and one at each local node that makes it searchable.
+    pub async fn steps_of_deposits(&self) -> Option<u64> {
+        let generated =
+            |lab: usize| Some(self.mesh.plan.labs.get(lab)?.collection.prefilled_deposits());
         let roster = self.mesh.directory().ok()?.roster().await.ok()?;
-        let counts = roster.labs.iter().filter_map(|lab| {
-            let planned = self.mesh.plan.labs.get(lab.id.0 as usize)?;
-            Some(u64::from(lab.deposits.min(planned.collection.prefilled_deposits())))
-        });
-        Some(counts.sum())
+        let recorded =
+            roster.labs.iter().map(|lab| Some(lab.deposits).min(generated(lab.id.0 as usize)));
+        let mut steps: u64 = recorded.flatten().map(u64::from).sum();
+        let mut questions = Vec::new();
+        for node in self.mesh.plan.local_nodes() {
+            let Duty::Lab { lab } = node.duty else { continue };
+            questions.push(async move {
+                let through =
+                    *self.mesh.metrics(&node.name).await?.get("deposits_searchable_through")?;
+                Some(through as u32).min(generated(lab))
+            });
+        }
+        let mut counts = futures::stream::iter(questions).buffer_unordered(64);
+        while let Some(searchable) = counts.next().await {
+            steps += searchable.map_or(0, u64::from);
+        }
+        Some(steps)
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
