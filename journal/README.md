@@ -30,6 +30,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
+| [watcher-asks.md](watcher-asks.md) | One rule for `lab watch`, and what a lab can prove to be new. It replaces the fixes on the watcher's older bug pages |
 | [digests-for-removals.md](digests-for-removals.md) | How a mesh knows that a number was given anew |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |

@@ -19,9 +19,13 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         old.kill(), old.wait(), (folder / f"{name}.mzML").unlink(), put("mgf")
         if name == "upgraded":
             state = json.loads((file := next(folder.glob(".spectramesh-watch-*"))).read_text())
-            file.write_text(json.dumps({"version": 1, "sent": state["sent"], "withdrawn": state["withdrawn"]}))
+            # Version 1 led from the digests of the run's bytes and of its name to the deposit.
+            links, deposit = state["links"], listed(mesh)[-1]["digest"]
+            (content,) = [it for it in links[deposit] if len(links[it]) > 1]
+            sent = {it: [deposit] for it in (content, *links[content]) if it != deposit}
+            file.write_text(json.dumps({"version": 1, "sent": sent, "withdrawn": []}))
         start_watch(mesh, folder, log, "--settle", 1)
-        need("the copy is dealt with", within(20, lambda: any(f"{name}.mgf{it}" in log.read_text() for it in (": saved", " is left"))))
+        need("the copy is dealt with", within(20, lambda: any(f"{name}.mgf{it}" in log.read_text() for it in (": saved", " is held"))))
         deposits[name] = sum(row["name"].startswith(name) for row in listed(mesh))
 print(deposits)
 need("control: with a state of its own it leaves the copy", deposits["control"] == 1)

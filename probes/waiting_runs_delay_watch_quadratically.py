@@ -14,7 +14,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         for number in range(count):
             (folder / f"2026_{number:05}.mzML").write_text(WRITERS["mzML"]([peptide_number(number)]))
         for ending in ("mzML", "tsv"):
-            (folder / f"2027.{ending}").write_text(WRITERS[ending]([peptide_number(count + 7)]))
+            (folder / f"2027_{count}.{ending}").write_text(WRITERS[ending]([peptide_number(count + 7)]))
         log, began = Path(scratch, f"{count}.log"), time.monotonic()
         watcher = start_watch(mesh, folder, log, "--settle", 0)
         need("the run is deposited", within(150, lambda: "saved" in log.read_text()))

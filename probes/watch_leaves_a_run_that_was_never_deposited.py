@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """searching.md: "A file is deposited once it has not changed for `--settle`."
-A file with identified spectra that the lab does not have must not be left as "deposit N already" because it shares peaks with an earlier file."""
-import sys, tempfile, time
+A file with identified spectra that the lab does not have must not be left as "deposit N already" because it shares peaks with an earlier file.
+The curator may be asked, but not about the control."""
+import sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True
-from client_kit import hits_of, library, listed, need, peptide_number, start_watch, within
+from client_kit import answering, hits_of, library, listed, need, peptide_number, start_watch, within
 from scene import staged
 from watch_story import WRITERS, mzml
 
@@ -26,7 +27,8 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     write(0)
     need("the first files are deposited", within(20, lambda: len(listed(mesh)) == len(SCENES)))
     write(1)
-    time.sleep(18)
+    doubtful = [Path(scratch, name, file) for name, scene in SCENES.items() for file in scene[1] if name != "control"]
+    answering(18, lambda: all(hits_of(mesh, scene[2]) for scene in SCENES.values()), *doubtful)
     found = {name: bool(hits_of(mesh, scene[2])) for name, scene in SCENES.items()}
     print(found, *(line for line in Path(scratch, "log").read_text().splitlines() if "already" in line), sep="\n")
 need("control: a run that shares nothing is deposited", found["control"])

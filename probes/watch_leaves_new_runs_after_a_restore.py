@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """searching.md: "A file is deposited once it has not changed". The mesh goes back to a backup and forgets one library, which was never
 withdrawn. From then on `lab watch` calls every new library that has the same 11 reference spectra forgotten, although it was never
-sent, and although a live library has those spectra too."""
+sent, and although a live library has those spectra too. It must be deposited once it is approved."""
 import shutil, sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
-from scene import staged, until
-from client_kit import library, listed, need, start_watch, within
+from scene import staged
+from client_kit import answering, library, listed, need, start_watch
 
 with tempfile.TemporaryDirectory() as scratch:
     folder, backup, watched, log = (Path(scratch, name) for name in ("mesh", "backup", "watched", "log"))
@@ -17,7 +17,7 @@ with tempfile.TemporaryDirectory() as scratch:
         with staged(*(["--labs", 1] if first == 100 else []), folder=folder) as mesh:
             put(name, first)
             start_watch(mesh, watched, log, "--settle", 1)
-            until(f"{name} is deposited", lambda: f"{name}: saved" in log.read_text())
+            need(f"{name} is deposited", answering(60, lambda: f"{name}: saved" in log.read_text(), watched / name))
             time.sleep(1)
         if not backup.exists():
             shutil.copytree(folder, backup)
@@ -27,7 +27,7 @@ with tempfile.TemporaryDirectory() as scratch:
     with staged(folder=folder) as mesh:
         put("wednesday.mgf", 300), put("control.mgf", 400, standards=[])
         start_watch(mesh, watched, log, "--settle", 1)
-        need("control: a library without the standards is deposited", within(20, lambda: "control.mgf" in saved()))
-        found = within(10, lambda: "wednesday.mgf" in saved())
+        need("control: a library without the standards is deposited", answering(20, lambda: "control.mgf" in saved(), watched / "control.mgf"))
+        found = answering(10, lambda: "wednesday.mgf" in saved(), watched / "wednesday.mgf")
         print(log.read_text().replace(f"{watched}/", ""), "the lab has", sorted(saved()))
 sys.exit(not found)

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""CLI-3: `lab watch` names every file that it leaves; searching.md: "a file that changes after it was deposited becomes a second deposit".
+"""CLI-3: `lab watch` names every file that it leaves; a file that changes after it was deposited is held for approval.
 Once a run has been deposited with a table, and the table is gone, any new file under that run's name is neither deposited nor named, even an MGF that has its own peptides."""
 import sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import staged, until
-from client_kit import hits_of, library, listed, mgf, need, peptide_number, start_watch
+from client_kit import answering, hits_of, library, listed, mgf, need, peptide_number, start_watch
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()
@@ -21,7 +21,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     before = len(log.read_text())
     (folder / "qc.mgf").write_text(library([2]))
     (folder / "control.mgf").write_text(library([3]))
-    time.sleep(10)
+    answering(10, lambda: False, folder / "control.mgf")
     print("since the new files came:", said := log.read_text()[before:].replace(scratch, ""))
     need("control: the new file of a name that had no table is deposited", hits_of(mesh, peptide_number(3)))
     sys.exit("qc.mgf" not in said)

@@ -6,7 +6,7 @@ import shutil, subprocess, sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import BINARY, staged, until
-from client_kit import hits_of, library, listed, need, peptide_number, within
+from client_kit import held, hits_of, library, listed, need, peptide_number, within
 from lab_faults import Link
 
 
@@ -48,8 +48,9 @@ with tempfile.TemporaryDirectory() as scratch:
     shutil.rmtree(folder)
     shutil.copytree(backup, folder)
     with staged(folder=folder) as mesh:
-        print(withdraw())
+        print(repeated := withdraw())
         watch(lab)
         is_back = within(15, lambda: hits_of(mesh, peptide_number(1)))
         print(log.read_text().replace(scratch, ""), "the withdrawn run's hits:", is_back)
-sys.exit(bool(is_back))
+        is_held = held(runs) == ["run7.mgf"]
+sys.exit(bool(is_back) or repeated.returncode == 0 or not is_held)

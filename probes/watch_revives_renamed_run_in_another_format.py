@@ -44,7 +44,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
             (folder / f"{run}{ending}").rename(folder / f"2027_{run}{ending}")
     # This one is searched again, and is rightly left under its new name. Only then does its mzML come.
     write(folder / "2027_later.tsv", runs["later"][:3])
-    until("it leaves the renamed run", lambda: "2027_later.mgf is left: a deposit of a run" in log.read_text())
+    until("it leaves the renamed run", lambda: "2027_later.mgf is held" in log.read_text())
     write(folder / "2027_later.mzML", runs["later"])
     time.sleep(12)
     print(log.read_text().replace(scratch, ""))

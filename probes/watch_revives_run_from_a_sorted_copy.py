@@ -10,7 +10,7 @@ from watch_story import WRITERS, play, with_other_heights
 mz = lambda peptide: spectrum_of(peptide)["precursor_mz"]
 WRITERS["MGF"] = lambda peptides: with_other_heights("".join(mgf(it, PEPMASS=round(mz(it) * 1.000003, 4)) for it in sorted(peptides, key=mz)))
 WRITERS["TSV"] = lambda peptides: "title\tpeptide\tq-value\n" + "".join(f"index={place}\t{it}\t0\n" for place, it in enumerate(sorted(peptides, key=mz)))
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
     found = play(mesh, scratch, dict(
         revived="A x.mzML x.tsv;withdraw,rm x.tsv,mv x.mzML y.mzML;A y.MGF;mv y.MGF z.MGF,A z.TSV",
         twice="A x.mzML x.tsv;A x.MGF;mv x.MGF z.MGF,A z.TSV",

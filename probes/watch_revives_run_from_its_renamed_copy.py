@@ -32,7 +32,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     need("two are withdrawn", mesh.run("withdraw", *numbers, "--yes", "--lab", "lab-0000").returncode == 0)
     for run in ["kept", "withdrawn"]:
         (folder / f"{run}.mzML").rename(Path(scratch, f"{run}.mzML"))
-    until("it leaves the copies", lambda: "kept.mgf is left: its run is deposit" in log.read_text() and "withdrawn.mgf is left: a deposit of a run" in log.read_text())
+    until("it leaves the copies", lambda: "kept.mgf is held" in log.read_text() and "withdrawn.mgf is held" in log.read_text())
     for file in list(folder.glob("[kwc]*")):
         file.rename(folder / f"2027_{file.name}")
     time.sleep(12)

@@ -7,7 +7,7 @@ from client_kit import need
 from scene import staged
 from watch_story import play
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 7) as mesh, tempfile.TemporaryDirectory() as scratch:
     found = play(mesh, scratch, dict(
         unread="A x.mgf x.tsv;withdraw,mv x.mgf y.mgf,mv x.tsv y.tsv,chmod 0 y.mgf,A y.mzML;chmod 644 y.mgf",
         unreadctl="A x.mgf x.tsv;withdraw,mv x.mgf y.mgf,mv x.tsv y.tsv,A y.mzML",

@@ -6,7 +6,7 @@ import sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import staged, until
-from client_kit import hits_of, listed, mgf, need, peptide_number, start_watch
+from client_kit import answering, hits_of, listed, mgf, need, peptide_number, start_watch
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     def is_deposited_again(first, is_late, is_withdrawn):
@@ -17,7 +17,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         (folder / "run7.mgf").write_text("".join(mgf(peptide, SCANS=scan) for scan, peptide in enumerate(peptides)))
         (folder / "run7.comet.txt").write_text(table(2))
         watcher = start_watch(mesh, folder, log, "--settle", 1)
-        until("the run is deposited", lambda: len(listed(mesh)) > before)
+        need("the run is deposited", answering(60, lambda: len(listed(mesh)) > before, folder / "run7.mgf"))
         (folder / "run7.tsv").write_text(table(3))
         until("the later table is left", lambda: "run7.tsv is left" in log.read_text())
         watcher.kill(), watcher.wait()

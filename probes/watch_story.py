@@ -1,7 +1,8 @@
-"""Plays histories of a watched folder side by side. Capital letters are runs; steps are parted by `;` and given time to settle."""
+"""Plays histories of a watched folder side by side. Capital letters are runs; steps are parted by `;` and given time to settle.
+Each story needs a lab of its own, since one withdrawal makes every later file doubtful. `approve` answers for a file if it is held."""
 import base64, ctypes, random, re, struct, threading, time
 from pathlib import Path
-from client_kit import hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch
+from client_kit import answering, held, hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch
 
 
 def mzml(peptides):
@@ -36,12 +37,14 @@ def play(mesh, scratch, stories):
         (folder := Path(scratch, name)).mkdir()
         log, file = Path(scratch, name + ".log"), lambda it: folder / f"{name}_{it}"
         runs = {run: [peptide_number(100 * number + 10 * day + it) for it in range(4)] for day, run in enumerate("ABC")}
-        start_watch(mesh, folder, log, "--settle", 1, preexec_fn=obey_permissions)
+        watcher = start_watch(mesh, folder, log, "--settle", 1, lab=number, preexec_fn=obey_permissions)
         for step in story.split(";"):
             for verb, *names in map(str.split, step.split(",")):
                 if verb == "withdraw":
-                    own = [row for row in listed(mesh) if (row["name"] or "").startswith(name + "_")]
-                    need("it is withdrawn", mesh.run("withdraw", own[0]["deposit"], "--yes", "--lab", "lab-0000").returncode == 0)
+                    own = [row for row in listed(mesh, number) if (row["name"] or "").startswith(name + "_")]
+                    need("it is withdrawn", mesh.run("withdraw", own[0]["deposit"], "--yes", "--lab", f"lab-{number:04}").returncode == 0)
+                elif verb == "approve":
+                    answering(20, lambda: f"{file(names[0])}: saved" in log.read_text(), file(names[0]))
                 elif verb == "mv":
                     file(names[0]).rename(file(names[1]))
                 elif verb == "chmod":
@@ -55,7 +58,9 @@ def play(mesh, scratch, stories):
             time.sleep(6)
         time.sleep(8)
         found[name] = {run: len({hit["deposit"] for hit in hits_of(mesh, peptides[0])}) for run, peptides in runs.items()}
-        found[name]["deposits"] = sum((row["name"] or "").startswith(name + "_") and not row.get("withdrawn") for row in listed(mesh))
+        found[name]["deposits"] = sum((row["name"] or "").startswith(name + "_") and not row.get("withdrawn") for row in listed(mesh, number))
+        found[name]["held"] = [it.removeprefix(name + "_") for it in held(folder)]
+        watcher.kill(), watcher.wait()
         last = "".join(f"\n    {line[:170]}" for line in log.read_text().replace(f"{folder}/{name}_", "").splitlines()[-3:])
         print(f"{name}: {story}\n  {found[name]}{last}", flush=True)
     threads = [threading.Thread(target=one, args=(number, *it)) for number, it in enumerate(stories.items())]

@@ -7,7 +7,7 @@ from client_kit import need
 from scene import staged
 from watch_story import play
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
     found = play(mesh, scratch, dict(
         late="A x.mgf x.tsv;rm x.mgf x.tsv;A x.mzML;mv x.mzML y.mzML,A- y.tsv",
         latectl="A x.mgf x.tsv;rm x.mgf x.tsv;A x.mzML;mv x.mzML y.mzML,A y.tsv",

@@ -4,7 +4,7 @@ and 40 entries without peaks, which were deposited. A new library then brings th
 import sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
-from client_kit import hits_of, library, listed, mgf, need, peptide_number, spectrum_of, start_watch, within
+from client_kit import answering, held, hits_of, library, listed, mgf, need, peptide_number, spectrum_of, start_watch
 from scene import staged
 from watch_story import WRITERS
 
@@ -24,7 +24,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         entries = [library(range(first + 200, first + 260)), *map(mgf, run[:40]), *map(without_peaks, range(first + 300, first + 300 + empty))]
         (folder / "live.mgf").write_text("".join(entries))
         start_watch(mesh, folder, Path(scratch, "log"), "--settle", 1, "--skip-invalid")
-    need("all are deposited", within(20, lambda: len(listed(mesh)) == 4))
+    need("all are deposited", answering(20, lambda: len(listed(mesh)) == 4, *Path(scratch).glob("*/[pl]*")))
     for row in listed(mesh):
         if row["name"].startswith("patient"):
             need("it is withdrawn", mesh.run("withdraw", row["deposit"], "--yes", "--lab", "lab-0000").returncode == 0)
@@ -35,5 +35,6 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         Path(scratch, scene, "new.mgf").write_text(library([*range(first, first + 40), *range(first + 400, first + 460)]))
     time.sleep(15)
     print(are_back := found())
-need("control: the new library is left", not are_back["control"])
+    is_held = held(Path(scratch, "control")) == ["new.mgf"]
+need("control: the new library is held", not are_back["control"] and is_held)
 sys.exit(are_back["balanced"])

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """CLI-3, searching.md: a run with its identifications is deposited. F360's page admits a cost only for the name of a *withdrawn* run.
-Monday's qc.mgf is deposited and cleared away. Tuesday's run comes as qc.mzML, gets its own name, and is then searched. `lab watch` never deposits it, and says that it is deposit 1 already."""
-import base64, struct, sys, tempfile, time
+Monday's qc.mgf is deposited and cleared away. Tuesday's run comes as qc.mzML, gets its own name, and is then searched. It must be deposited once it is approved, and the control unasked."""
+import base64, struct, sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import staged, until
-from client_kit import hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch, within
+from client_kit import answering, hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch, within
 
 
 def mzml(peptides):
@@ -39,7 +39,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     for old, new, peptides in [("qc", "tuesday", tuesday), ("new", "control", control)]:
         (folder / f"{old}.mzML").rename(folder / f"{new}.mzML")
         write(folder / f"{new}.tsv", peptides)
-    time.sleep(10)
+    answering(10, lambda: False, folder / "tuesday.mzML")
     print(log.read_text().replace(scratch, ""))
     print("deposits:", names := [row["name"] for row in listed(mesh)])
     need("control: a run that came under an unused name is deposited", "control.mzML" in names)

@@ -9,7 +9,7 @@ from watch_story import WRITERS, play
 
 WRITERS["mgf"] = lambda peptides: "".join(mgf(it, SCANS=scan, PEPMASS=spectrum_of(it)["precursor_mz"] + 0.001) for scan, it in enumerate(peptides[::-1], 1))
 WRITERS["txt"] = lambda peptides: WRITERS["tsv"](peptides[::-1])
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
     found = play(mesh, scratch, dict(
         twice="A x.mzML x.mgf x.tsv;mv x.mgf y.mgf,A y.txt",
         revived="A x.mzML x.tsv;withdraw,rm x.tsv,mv x.mzML y.mzML;A y.mgf;mv y.mgf z.mgf,A z.txt",

@@ -4,7 +4,7 @@ a peptide, so `--skip-invalid` left them out. A new library has those 40 with pe
 import sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
-from client_kit import hits_of, library, listed, mgf, need, peptide_number, start_watch, within
+from client_kit import answering, held, hits_of, library, listed, mgf, need, peptide_number, start_watch
 from scene import staged
 from watch_story import WRITERS
 
@@ -17,7 +17,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
             (folder / f"patient.{ending}").write_text(WRITERS[ending](run))
         (folder / "live.mgf").write_text(library(range(first + 200, first + 260)) + "".join(map(mgf, run[:40] if first else [])))
         start_watch(mesh, folder, Path(scratch, "log"), "--settle", 1, "--skip-invalid")
-    need("all are deposited", within(20, lambda: len(listed(mesh)) == 4))
+    need("all are deposited", answering(20, lambda: len(listed(mesh)) == 4, *Path(scratch).glob("*/[pl]*")))
     for row in listed(mesh):
         if row["name"].startswith("patient"):
             need("it is withdrawn", mesh.run("withdraw", row["deposit"], "--yes", "--lab", "lab-0000").returncode == 0)
@@ -28,5 +28,6 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
         Path(scratch, scene, "new.mgf").write_text(library([*range(first, first + 40), *range(first + 400, first + 460)]))
     time.sleep(15)
     print(are_back := found())
-need("control: the new library is left", not are_back["control"])
+    is_held = held(Path(scratch, "control")) == ["new.mgf"]
+need("control: the new library is held", not are_back["control"] and is_held)
 sys.exit(are_back["skipped"])

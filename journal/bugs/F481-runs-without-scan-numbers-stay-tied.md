@@ -1,6 +1,6 @@
 # F481: `lab watch` ties a new run to an old neighbour unless their precursors clearly differ
 
-Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), of which it is the rest. It is open.
+Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), of which it is the rest. It is fixed.
 
 ## How it shows
 
@@ -21,3 +21,7 @@ A converter can change all of those, and its copy then revived a withdrawn run (
 A wider tolerance would not do. A converter may move a precursor to another isotope, and within that distance nearly every precursor of a full run has a partner in any other run.
 
 Two runs that do have the same precursors are [F501](F501-runs-with-the-same-precursors-stay-tied.md).
+
+## Fix
+
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_ties_runs_without_scan_numbers.py` fails with release 0.2.0, and passes now.

@@ -1,6 +1,6 @@
 # F500: `lab watch` takes a copy whose peaks were computed anew for a new run
 
-Found by the developer who fixed [F480](F480-late-copy-taken-for-a-new-run.md), of which it is the rest. It is open.
+Found by the developer who fixed [F480](F480-late-copy-taken-for-a-new-run.md), of which it is the rest. It is fixed.
 
 ## How it shows
 
@@ -20,3 +20,7 @@ Fingerprints of 6 and 8 peaks, with 64 to 128 steps of height, were measured on 
 The coarsest already found ten times as many chance matches between two replicates as the one that is used.
 
 The order of the precursors would outlast such a converter. It is not used for this, since a targeted method repeats it in every run, and one withdrawal would hold back all later ones.
+
+## Fix
+
+[The watcher asks](../watcher-asks.md). After a withdrawal, a file is held unless it was measured later, whatever its peaks. A copy of a live run is held for its peptides, within the limits that the journal states. `probes/watch_takes_a_reprocessed_copy_for_a_new_run.py` fails with release 0.2.0, and passes now.

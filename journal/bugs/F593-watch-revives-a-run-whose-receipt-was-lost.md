@@ -1,6 +1,6 @@
 # F593: `lab watch` deposited a withdrawn run again if its receipt was lost and the lab went back to a backup
 
-Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest. It is fixed for a whole digest, and [open for a short one](#what-is-still-open).
+Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore.md), of which it is the rest. It was fixed first for a whole digest, and [then for a short one](#the-short-digest).
 
 ## How it showed
 
@@ -30,13 +30,9 @@ One more request in the lab's API, and one more field in its list. A whole diges
 
 The withdrawal must be repeated, as the guide says, and with all 64 digits: after such a restore nothing else knows of it. With fewer digits the command warns and asks for all of them.
 
-## What is still open
+## The short digest
 
-With the 12 digits that `lab deposits` shows, the repeated `withdraw` warns and exits with 0, and the run comes back. The ledger keeps only whole digests.
-A tester of the fix confirmed that when little time was left. Two remedies were weighed by reading the code, and neither was written or run:
+With the 12 digits that `lab deposits` shows, the repeated `withdraw` warned and exited with 0, and the run came back. The ledger keeps only whole digests.
 
-- An error in place of the warning. It would still record nothing, so the run would come back all the same. And
-  `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` requires that this very command succeeds.
-- Keeping the start of a digest as withdrawn. That would be a fix, but it changes the lab's ledger and its API, and there was no time to test that.
-
-`probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` is expected to fail.
+A short digest that names nothing is now an error. That alone would record nothing, so `lab watch` also [holds](../watcher-asks.md#uploads-without-an-answer) an unanswered upload
+that the lab does not list, if the directory has restarted since. `probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` demands both. It fails with release 0.2.0, and passes now.

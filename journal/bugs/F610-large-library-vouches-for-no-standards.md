@@ -1,6 +1,6 @@
 # F610: `lab watch` leaves a library for its reference spectra, although a large live library has them too
 
-Found by a tester of the fix of [F571](F571-withdrawal-holds-back-other-files.md), of which it is the rest. The fix of [F480](F480-late-copy-taken-for-a-new-run.md) caused both. It is open.
+Found by a tester of the fix of [F571](F571-withdrawal-holds-back-other-files.md), of which it is the rest. The fix of [F480](F480-late-copy-taken-for-a-new-run.md) caused both. It is fixed.
 
 ## How it shows
 
@@ -20,6 +20,6 @@ These fixes were worked through, and none was built.
   They would need a store of their own, of the deposited entries alone. That is the fix that remains, and there was no time to test it.
 - Undoing the fix of F480 would bring withdrawn runs back, which is worse than leaving a file and saying so.
 
-## Tests
+## Fix
 
-`probes/watch_holds_back_standards_of_a_large_library.py` is expected to fail.
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_holds_back_standards_of_a_large_library.py` fails with release 0.2.0, and passes now.

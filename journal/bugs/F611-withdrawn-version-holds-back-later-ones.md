@@ -1,6 +1,6 @@
 # F611: withdrawing an old version of a library makes `lab watch` leave the later ones
 
-Found by a tester of the fix of [F571](F571-withdrawal-holds-back-other-files.md), of which it is the rest. The fix of [F480](F480-late-copy-taken-for-a-new-run.md) caused both. It is open.
+Found by a tester of the fix of [F571](F571-withdrawal-holds-back-other-files.md), of which it is the rest. The fix of [F480](F480-late-copy-taken-for-a-new-run.md) caused both. It is fixed.
 
 ## How it shows
 
@@ -19,6 +19,6 @@ These fixes were worked through, and none was built.
 - Dropping it only where the fingerprints are complete is safe, but helps no library of more than 128 spectra. A real fix needs all hashes, as for [F610](F610-large-library-vouches-for-no-standards.md).
 - Undoing the fix of F480 would bring withdrawn runs back, which is worse than leaving a file and saying so.
 
-## Tests
+## Fix
 
-`probes/watch_holds_back_later_versions_of_a_library.py` is expected to fail.
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_holds_back_later_versions_of_a_library.py` fails with release 0.2.0, and passes now.

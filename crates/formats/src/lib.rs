@@ -54,6 +54,7 @@ pub use identifications::{
     Summary, WRONG_TARGETS_PER_DECOY, path_as_text, run_stem,
 };
 pub use inspection::{Inspection, inspect};
+pub use mzml::start::start_of_run;
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,
     PlacedModification, former_name,

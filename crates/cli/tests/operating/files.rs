@@ -81,7 +81,7 @@ async fn watch_never_brings_a_withdrawn_run_back() {
     let watch = |flags| operator.start("watch", &format!("lab watch new --settle 1 {lab}{flags}"));
     let is_left = async |name: &str| {
         let read = async || fs::read_to_string(operator.path("watch.out")).unwrap();
-        let (left, saved) = (format!("{name} is left: a deposit"), "as deposit 3");
+        let (left, saved) = (format!("{name} is held"), "as deposit 3");
         let said =
             eventually("it decides", read, |it| it.contains(&left) || it.contains(saved)).await;
         assert!(!said.contains(saved), "{said}");
@@ -109,6 +109,7 @@ async fn watch_never_brings_a_withdrawn_run_back() {
 
     write("other.tsv", &table(0.0));
     write("other.mgf", &run.replace("200.", "300."));
+    crate::held_files::answer(&operator, "other.mgf renamed.mgf", "other.mgf").await;
     operator.await_text("watch.out", "other.mgf: saved at lab-0000 as deposit 3").await;
     operator.run(&format!("deposit new/renamed.mgf --identifications new/renamed.tsv {lab}"));
 }

@@ -3,6 +3,7 @@
 #[path = "../common/certificates.rs"]
 mod certificates;
 mod files;
+mod held_files;
 mod hostile_labs;
 mod joining;
 mod lost_keys;

@@ -5,39 +5,40 @@ use std::process::Stdio;
 
 use api::DepositList;
 
+use crate::held_files::{answer, await_held};
 use crate::operator::*;
 
-const LAB: &str = "--mesh mesh --lab lab-0000";
+pub const LAB: &str = "--mesh mesh --lab lab-0000";
 
-fn watch() -> String {
+pub fn watch() -> String {
     format!("lab watch new --settle 0 --retry-for 0 {LAB}")
 }
 
-fn run(scans: std::ops::Range<u32>) -> String {
+pub fn run(scans: std::ops::Range<u32>) -> String {
     let spectrum = |scan| {
         format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\nCHARGE=2+\n200.{scan} 5\nEND IONS\n")
     };
     scans.map(spectrum).collect()
 }
 
-fn library(scans: std::ops::Range<u32>) -> String {
+pub fn library(scans: std::ops::Range<u32>) -> String {
     run(scans).replace("CHARGE", "SEQ=PEPK\nCHARGE")
 }
 
-fn table(scans: std::ops::Range<u32>) -> String {
+pub fn table(scans: std::ops::Range<u32>) -> String {
     let rows = String::from_iter(scans.map(|scan| format!("{scan}\tPEPK\t0\n")));
     format!("scan\tpeptide\tq-value\n{rows}")
 }
 
 /// The file appears in one step, so that it need not settle.
-fn put(operator: &Operator, name: &str, text: String) {
+pub fn put(operator: &Operator, name: &str, text: String) {
     fs::create_dir_all(operator.path("new")).unwrap();
     fs::write(operator.path("draft"), text).unwrap();
     fs::rename(operator.path("draft"), operator.path("new").join(name)).unwrap();
 }
 
 /// Waits until the last deposit is of this file, and gives each as `NAME:SPECTRA`.
-async fn deposits_through(operator: &Operator, last: &str) -> String {
+pub async fn deposits_through(operator: &Operator, last: &str) -> String {
     let list = async || {
         let list = operator.run(&format!("lab deposits --json {LAB}"));
         let DepositList { deposits, .. } = serde_json::from_str(&list).unwrap();
@@ -81,7 +82,8 @@ async fn a_run_is_deposited_once_whichever_of_its_tables_remain() {
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
     assert_eq!(deposits_through(&operator, "z.mgf").await, "run7.mgf:3 y.mgf:1 z.mgf:1");
-    operator.await_text("watch.out", "its run is deposit 2 already").await;
+    await_held(&operator, "run7.mgf").await;
+    operator.await_text("watch.out", "the same run as deposit 2.").await;
 }
 
 #[tokio::test]
@@ -152,8 +154,8 @@ async fn a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_re
     operator.run(&format!("withdraw 3 --yes {LAB}"));
 
     let _watch = operator.start("watch", &watch());
-    operator.await_text("watch.out", "a.mgf: saved at lab-0000 as deposit 2,").await;
-    operator.await_text("watch.out", "b.mgf is left").await;
+    operator.await_text("watch.out", "the same run as deposit 2.").await;
+    answer(&operator, "a.mgf b.mgf c.mgf", "c.mgf").await;
     assert_eq!(deposits_through(&operator, "c.mgf").await, "a.mgf:1 :1 c.mgf:1");
 }
 
@@ -208,9 +210,10 @@ async fn a_copy_in_another_format_is_known_under_a_new_name() {
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
+    answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
-    operator.await_text("watch.out", "kept.mgf is left: its run is deposit 2 already").await;
-    operator.await_text("watch.out", "withdrawn.mgf is left: a deposit of a run").await;
+    operator.await_text("watch.out", "the same run as deposit 2.").await;
+    operator.await_text("watch.out", "the same run as deposit 3 (WITHDRAWN").await;
 }
 
 #[tokio::test]
@@ -223,11 +226,9 @@ async fn a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone() {
     fs::remove_file(operator.path("new/qc.tsv")).unwrap();
     put(&operator, "qc.mgf", library(5..8));
     put(&operator, "y.mgf", library(8..9));
-    // A look that saw y.mgf may have begun before qc.mgf came, but the next one cannot have.
     deposits_through(&operator, "y.mgf").await;
-    put(&operator, "z.mgf", library(9..10));
-    let all = deposits_through(&operator, "z.mgf").await;
-    assert!(all.contains("qc.mgf:3"), "{all}");
+    answer(&operator, "qc.mgf", "qc.mgf").await;
+    assert_eq!(deposits_through(&operator, "qc.mgf:3").await, "qc.mgf:2 y.mgf:1 qc.mgf:3");
 }
 
 #[tokio::test]
@@ -277,6 +278,7 @@ async fn a_renamed_run_is_known_when_another_format_is_put_beside_it() {
     put(&operator, "2027_withdrawn.mzXML", mzxml(2));
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
+    answer(&operator, "2027_kept.mzXML 2027_withdrawn.mzXML z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 z.mgf:1");
 }
 
@@ -299,7 +301,9 @@ async fn a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own() {
     put(&operator, "tuesday.tsv", table(2..3));
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    assert_eq!(deposits_through(&operator, "z.mgf").await, "qc.mgf:1 tuesday.mzXML:1 z.mgf:1");
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "qc.mgf:1 z.mgf:1");
+    answer(&operator, "tuesday.mzXML", "tuesday.mzXML").await;
+    assert_eq!(deposits_through(&operator, "tuesday").await, "qc.mgf:1 z.mgf:1 tuesday.mzXML:1");
 }
 
 #[tokio::test]
@@ -309,7 +313,6 @@ async fn a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name() 
     put(&operator, "qc.mzXML", mzxml(1));
     let watcher = operator.start("first", &watch());
     operator.await_text("first.out", "qc.mzXML is left").await;
-    // An upload that is cut short of its refusal has a test of its own.
     operator.await_text("first.log", "qc.mgf is left until it changes").await;
     drop(watcher);
 
@@ -320,7 +323,12 @@ async fn a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name() 
     put(&operator, "tuesday.tsv", table(1..2).replace("PEPK", "PEPK[+528.732]"));
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    assert_eq!(deposits_through(&operator, "z.mgf").await, "monday.mzXML:1 tuesday.mgf:1 z.mgf:1");
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "monday.mzXML:1 z.mgf:1");
+    answer(&operator, "tuesday.mgf", "tuesday.mgf").await;
+    assert_eq!(
+        deposits_through(&operator, "tuesday").await,
+        "monday.mzXML:1 z.mgf:1 tuesday.mgf:1"
+    );
 }
 
 #[tokio::test]
@@ -354,6 +362,7 @@ async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
+    answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
 }
 
@@ -364,7 +373,7 @@ fn spectrum(injection: u32, headers: &str) -> String {
 }
 
 #[tokio::test]
-async fn a_copy_that_never_lay_beside_its_run_is_known_by_its_peaks() {
+async fn a_copy_that_never_lay_beside_its_run_is_held_after_a_withdrawal() {
     let operator = Operator::of_labs(1).await;
     for (name, injection) in [("kept", 1), ("withdrawn", 2)] {
         put(&operator, &format!("{name}.mgf"), spectrum(injection, "SCANS=1\nPEPMASS=235.634"));
@@ -384,9 +393,9 @@ async fn a_copy_that_never_lay_beside_its_run_is_known_by_its_peaks() {
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
+    answer(&operator, "a.mgf b.mgf replicate.mgf z.mgf", "replicate.mgf z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 replicate.mgf:1 z.mgf:1");
-    operator.await_text("watch.out", "a.mgf is left: its run is deposit 2 already").await;
-    operator.await_text("watch.out", "b.mgf is left: a deposit of a run").await;
+    await_held(&operator, "a.mgf b.mgf").await;
 }
 
 #[tokio::test]
@@ -401,14 +410,14 @@ async fn a_library_that_has_grown_is_deposited_under_its_new_name() {
 }
 
 #[tokio::test]
-async fn uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now() {
+async fn runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now() {
     let mut operator = Operator::of_labs(1).await;
     put(&operator, "a.mgf", library(9..10));
     let watcher = operator.start("first", &watch());
     operator.await_text("first.out", "a.mgf: saved").await;
     operator.mesh.kill("lab-0000");
     put(&operator, "bare.mgf", run(1..5));
-    operator.await_text("first.log", "bare.mgf will be tried again").await;
+    operator.await_text("first.log", "bare.mgf is left until it changes").await;
     // The run must never be seen without its table.
     put(&operator, "run7.tsv", table(5..7));
     operator.await_text("first.out", "run7.tsv is left").await;
@@ -427,12 +436,12 @@ async fn uploads_without_an_answer_are_settled_although_their_runs_have_other_ta
     let all = deposits_through(&operator, "run7.mgf").await;
     let mut all = Vec::from_iter(all.split(' '));
     all.sort_unstable();
-    assert_eq!(all, ["a.mgf:1", "renamed.mgf:3", "run7.mgf:2", "z.mgf:1"]);
+    assert_eq!(all, ["a.mgf:1", "renamed.mgf:3", "run7.mgf:4", "z.mgf:1"]);
 }
 
 /// A new mesh with the same lab is like a backup from before the deposit.
 #[tokio::test]
-async fn a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdrawn() {
+async fn a_run_that_the_lab_has_forgotten_is_held_since_it_may_have_been_withdrawn() {
     let before = Operator::of_labs(1).await;
     put(&before, "run7.mgf", library(1..3));
     let watcher = before.start("watch", &watch());
@@ -444,12 +453,12 @@ async fn a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdra
     fs::rename(before.path("new"), after.path("new")).unwrap();
     put(&after, "z.mgf", library(6..7));
     let _watcher = after.start("watch", &watch());
+    answer(&after, "run7.mgf z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&after, "z.mgf").await, "z.mgf:1");
-    after.await_text("watch.out", "run7.mgf is left: the lab has forgotten").await;
+    after.await_text("watch.out", "a deposit that the lab may have forgotten").await;
 }
 
-/// The first upload gets no answer. For all that `watch` can tell, it was saved, withdrawn, and
-/// forgotten in a restore.
+/// The lab is down when the run comes. Its withdrawal is then repeated, as after a restore.
 #[tokio::test]
 async fn a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it() {
     let mut operator = Operator::of_labs(1).await;
@@ -468,6 +477,7 @@ async fn a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotte
     operator.mesh.restart("lab-0000").unwrap();
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
+    answer(&operator, "z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "a.mgf:1 z.mgf:1");
-    operator.await_text("watch.out", "run7.mgf is left: a deposit of a run").await;
+    operator.await_text("watch.out", "run7.mgf is left: its deposit was withdrawn").await;
 }

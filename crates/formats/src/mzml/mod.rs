@@ -3,6 +3,7 @@
 mod array;
 mod instruments;
 mod numpress;
+pub mod start;
 
 use std::collections::HashMap;
 

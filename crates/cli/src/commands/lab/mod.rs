@@ -1,5 +1,6 @@
 //! `spectramesh lab`: what a lab holds, who has searched it, and what it is to deposit by itself.
 
+pub mod approve;
 pub mod deposits;
 pub mod log;
 pub mod watch;
@@ -14,6 +15,8 @@ pub enum Command {
     Log(log::Arguments),
     /// Deposit the files that appear in a folder.
     Watch(watch::Arguments),
+    /// List the files that `lab watch` holds back, and approve or decline them.
+    Approve(approve::Arguments),
 }
 
 impl Command {
@@ -22,6 +25,7 @@ impl Command {
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Log(arguments) => log::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
+            Self::Approve(arguments) => approve::run(arguments),
         }
     }
 }

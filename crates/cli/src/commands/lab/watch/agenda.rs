@@ -31,6 +31,10 @@ impl Agenda {
         self.done.insert(step);
     }
 
+    pub fn reopen(&mut self, is_to_be_taken_again: impl Fn(&Step) -> bool) {
+        self.done.retain(|step| !is_to_be_taken_again(step));
+    }
+
     pub fn postpone(&mut self, step: Step, now: Instant) {
         let last_pause = self.failed.get(&step).map(|&(_, pause)| pause);
         let pause = last_pause.map_or(Duration::from_secs(1), |last| LONGEST_PAUSE.min(last * 2));

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use formats::{FileError, Format, Identifications, Summary};
+use serde::{Deserialize, Serialize};
 
+use super::marks::{Digest, content_of};
 use super::state::FILE_PREFIX;
 
 /// A name with another ending, such as `.mgf.part`, may be a copy that has stalled.
@@ -32,7 +34,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
 
 /// What differs once a file has been written to. A copying tool may set the length and the time of
 /// modification in advance, but not the time of the last change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     length: u64,
     modified: (i64, i64),
@@ -65,6 +67,8 @@ pub enum Content {
 pub struct File {
     pub stamp: Stamp,
     pub content: Content,
+    /// Empty unless it holds spectra or identifications.
+    pub digest: Digest,
     /// `None` once its content is known.
     examine_at: Option<Instant>,
 }
@@ -91,11 +95,18 @@ impl Folder {
         self.files.retain(|path, file| stamps.get(path) == Some(&file.stamp));
         for (path, stamp) in stamps {
             let examine_at = now.checked_add(self.settle);
-            let new = File { stamp, content: Content::Unsettled, examine_at };
+            let new =
+                File { stamp, content: Content::Unsettled, digest: Digest::new(), examine_at };
             let file = self.files.entry(path.clone()).or_insert(new);
             if file.examine_at.is_some_and(|due| due <= now) {
                 file.content =
                     examine(&path, self.max_q).unwrap_or_else(|error| left_for(&path, &error));
+                if matches!(file.content, Content::Spectra(_) | Content::Identifications(_)) {
+                    match content_of(&path) {
+                        Ok(digest) => file.digest = digest,
+                        Err(error) => file.content = unreadable(error),
+                    }
+                }
                 let is_unknown = matches!(file.content, Content::Unreadable(_));
                 file.examine_at = is_unknown.then(|| now + PAUSE_AFTER_ERROR);
             }
@@ -127,9 +138,13 @@ fn left_for(path: &Path, error: &FileError) -> Content {
     let message = error.to_string();
     let reason = message.strip_prefix(&format!("{}: ", path.display())).unwrap_or(&message);
     match error {
-        FileError::Disk { .. } => Content::Unreadable(format!("{reason}; it will be tried again")),
+        FileError::Disk { .. } => unreadable(reason),
         _ => Content::Other(reason.to_owned()),
     }
+}
+
+fn unreadable(reason: impl std::fmt::Display) -> Content {
+    Content::Unreadable(format!("{reason}; it will be tried again"))
 }
 
 fn examine(path: &Path, max_q: Option<f64>) -> Result<Content, FileError> {

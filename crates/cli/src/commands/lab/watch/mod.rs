@@ -1,16 +1,14 @@
-//! `spectramesh lab watch`: deposit the files that appear in a folder.
+//! `spectramesh lab watch`: deposit the new files that appear in a folder, and hold the doubtful ones.
 //!
 //! It polls, because instruments write to network shares, where change notices are not reliable.
-//! After a restart it sends everything again, which adds nothing, but for runs that were withdrawn.
 
 mod agenda;
-mod copies;
-mod fingerprint;
 mod folder;
+mod marks;
 mod pairing;
-mod precursors;
+pub mod questions;
+mod rule;
 mod sending;
-mod source;
 mod state;
 
 use std::collections::HashMap;
@@ -25,18 +23,20 @@ use client::report::printable;
 use tokio::runtime::Runtime;
 
 use self::agenda::Agenda;
-use self::copies::Copies;
-use self::folder::Folder;
+use self::folder::{Content, Folder};
+use self::marks::{digest_of, run_of};
 use self::pairing::{Candidate, Step};
+use self::questions::{Answer, Question, Questions, name_of};
 use self::sending::{Failure, Outcome};
-use self::source::run_of;
-use self::state::{Earlier, FILE_PREFIX, State};
+pub use self::state::FILE_PREFIX;
+use self::state::State;
 use crate::depositor::{LabChoice, Selection, describe};
 use crate::output::{say, warn};
 
 /// The pause between two looks at the folder, and for how long the plan of one look is followed.
 const POLL: Duration = Duration::from_secs(1);
-const TO_PUBLISH: &str = "To publish it all the same, use `spectramesh deposit`.";
+/// The sooner a withdrawal is noticed, the sooner a run can be known to be later.
+const HEAR_LAB_EVERY: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,8 +46,8 @@ pub struct Arguments {
     /// For how long a file must stay unchanged before it counts as finished.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     settle: u64,
-    /// Where to remember what was deposited, so that no run is deposited twice or after it was
-    /// withdrawn; by default a hidden file in FOLDER.
+    /// Where to remember what was deposited; by default a hidden file in FOLDER. What is held for
+    /// `lab approve` is kept beside it.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     #[command(flatten)]
@@ -60,8 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { folder: path, settle, state, selection, lab } = arguments;
     let max_q = selection.max_q()?;
     let (runtime, lab) = lab.connect()?;
-    let list = runtime.block_on(await_lab(&lab))?;
-    let name = printable(&list.lab);
+    let name = printable(&runtime.block_on(await_lab(&lab))?.lab).into_owned();
     let mut folder = Folder::new(Duration::from_secs(settle), max_q);
     let look = |folder: &mut Folder| {
         folder
@@ -69,15 +68,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .with_context(|| format!("cannot read {}", path.display()))
     };
     look(&mut folder)?;
-    let mut state =
-        State::open(state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}"))))?;
-    state.note_withdrawals(&list)?;
+    let state = state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}")));
+    let (questions, state) = (Questions::open(&state)?, State::open(state)?);
+    questions.save_held()?;
     say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
 
-    let (agenda, sources) = Default::default();
-    let mut watcher = Watcher { runtime, lab, selection, state, agenda, sources };
+    let (agenda, sources, hear_at) = (Agenda::default(), HashMap::new(), Instant::now());
+    let mut watcher =
+        Watcher { runtime, lab, selection, state, questions, agenda, sources, hear_at };
     loop {
-        if watcher.follow_plan(&folder) {
+        let noted = watcher.take_note(&folder);
+        if noted.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_err()
+            || watcher.follow_plan(&folder)
+        {
             std::thread::sleep(POLL);
         }
         if let Err(error) = look(&mut folder) {
@@ -104,100 +107,94 @@ struct Watcher {
     lab: Lab,
     selection: Selection,
     state: State,
+    questions: Questions,
     agenda: Agenda,
     /// The files from which each run was deposited.
     sources: HashMap<String, Candidate>,
+    hear_at: Instant,
 }
 
 impl Watcher {
+    /// Of the names that files have now, of the lab's withdrawals and of the curator's answers.
+    fn take_note(&mut self, folder: &Folder) -> anyhow::Result<()> {
+        let mut has_news = false;
+        for (path, file) in &folder.files {
+            if matches!(file.content, Content::Spectra(_)) {
+                has_news |= self.state.memory.link(&file.digest, &digest_of(&run_of(path)));
+            }
+        }
+        if has_news {
+            self.state.sync()?;
+        }
+        if self.hear_at <= Instant::now() {
+            self.hear_at = Instant::now() + HEAR_LAB_EVERY;
+            // A failure costs nothing, since the lab is heard before each upload too.
+            let _ = self
+                .runtime
+                .block_on(sending::hear_lab(&self.lab.without_retries(), &mut self.state));
+        }
+
+        let stamps = folder.files.iter().map(|(path, file)| (name_of(path), file.stamp));
+        let questions = &mut self.questions;
+        questions.drop_outdated(&stamps.collect())?;
+        questions.read_answers()?;
+        self.agenda.reopen(|step| {
+            let Step::Deposit(candidate) = step else { return false };
+            let question = questions.held.get(&name_of(&candidate.spectra));
+            question.is_some_and(|it| questions.answer_to(&it.doubt) == Some(Answer::Approved))
+        });
+        Ok(())
+    }
+
     /// Returns whether to pause before the next look, which it need not if the plan has grown old.
     fn follow_plan(&mut self, folder: &Folder) -> bool {
-        let plan = pairing::plan(&folder.files, &self.sources);
         let planned_at = Instant::now();
-        let mut copies = Copies::in_folder(folder);
-        let is_old = || planned_at.elapsed() > POLL;
-        let mut steps = self.agenda.due(plan, planned_at).into_iter().peekable();
-        while steps.peek().is_some() {
-            for (step, is_noted) in copies.note_next(&mut steps, &mut self.state, is_old) {
-                let is_dealt_with = match &step {
-                    Step::Leave { file, reason, .. } => {
-                        say(printable(&format!("{} is left: {reason}", file.display())));
-                        is_noted
-                    }
-                    Step::Deposit(candidate) => is_noted && self.deposit(candidate, folder),
-                };
-                if !is_dealt_with {
-                    self.agenda.postpone(step, Instant::now());
-                    return true;
+        for step in self.agenda.due(pairing::plan(&folder.files, &self.sources), planned_at) {
+            match &step {
+                Step::Leave { file, reason, .. } => {
+                    self.questions.held.remove(&name_of(file));
+                    say(printable(&format!("{} is left: {reason}", file.display())));
                 }
-                self.agenda.finish(step);
+                Step::Deposit(candidate) => {
+                    if !self.deposit(candidate) {
+                        self.agenda.postpone(step, Instant::now());
+                        return true;
+                    }
+                }
             }
-            if is_old() {
+            self.agenda.finish(step);
+            if planned_at.elapsed() > POLL {
                 return false;
             }
         }
         true
     }
 
-    /// Returns whether the candidate is dealt with.
-    fn deposit(&mut self, candidate: &Candidate, folder: &Folder) -> bool {
-        let outcome = self.send(candidate);
-        if !matches!(outcome, Ok(Outcome::Repeated(Earlier::Unanswered))) {
-            return self.report(candidate, outcome);
-        }
-        // Only sending the earlier files again can settle whether the lab has the run.
-        let mut others = pairing::all_candidates(&folder.files, &run_of(&candidate.spectra));
-        others.retain(|other| other != candidate);
-        let unanswered = match sending::unanswered(others, &self.state) {
-            Ok(unanswered) if unanswered.is_empty() => return self.report(candidate, outcome),
-            Ok(unanswered) => unanswered,
-            Err(failure) => return self.report(candidate, Err(failure)),
-        };
-        for earlier in unanswered {
-            match self.send(&earlier) {
-                // The candidate's own outcome says all that matters of these.
-                Ok(Outcome::Repeated(_)) | Err(Failure::OfTheFile(_)) => {}
-                outcome => {
-                    if !self.report(&earlier, outcome) {
-                        return false;
-                    }
-                    self.agenda.finish(Step::Deposit(earlier));
-                }
-            }
-        }
-        let outcome = self.send(candidate);
-        self.report(candidate, outcome)
-    }
-
-    fn send(&mut self, candidate: &Candidate) -> Result<Outcome, Failure> {
-        let sending = sending::deposit(candidate, &self.selection, &self.lab, &mut self.state);
-        self.runtime.block_on(sending)
-    }
-
     /// Says how it went, and returns whether the candidate is dealt with.
-    fn report(&mut self, candidate: &Candidate, outcome: Result<Outcome, Failure>) -> bool {
+    fn deposit(&mut self, candidate: &Candidate) -> bool {
+        let Self { runtime, lab, selection, state, questions, .. } = self;
         let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
-        match outcome {
+        match runtime.block_on(sending::deposit(candidate, selection, lab, state, questions)) {
             Ok(Outcome::Saved(receipt)) => {
                 say(describe(spectra, &receipt));
                 self.sources.insert(run_of(spectra), candidate.clone());
             }
-            Ok(Outcome::Withdrawn) => say(format_args!(
-                "{file} is left: a deposit of a run with this name or these spectra was withdrawn \
-                 or retired. {TO_PUBLISH}"
-            )),
-            Ok(Outcome::Forgotten) => say(format_args!(
-                "{file} is left: the lab has forgotten a deposit of this run, as after going back \
-                 to a backup, so it may have been withdrawn. {TO_PUBLISH}"
-            )),
-            Ok(Outcome::Repeated(Earlier::Saved(number))) => say(format_args!(
-                "{file} is left: its run is deposit {number} already, which was made with other \
-                 files or flags. {TO_PUBLISH}"
-            )),
-            Ok(Outcome::Repeated(Earlier::Unanswered)) => say(format_args!(
-                "{file} is left: its run was sent with other files or flags and got no answer, so \
-                 the lab may yet save that. Go back to those, and it is sent again. {TO_PUBLISH}"
-            )),
+            Ok(Outcome::Left(reason)) => say(printable(&format!("{file} is left: {reason}."))),
+            Ok(Outcome::Held(doubt, reason)) => {
+                let news = match questions.answer_to(&doubt) {
+                    Some(Answer::Declined) => format!("{file} is left: it was declined."),
+                    _ => {
+                        format!("{file} is held: {reason}. Answer with `spectramesh lab approve`.")
+                    }
+                };
+                let table = candidate.identifications.as_deref().map(name_of);
+                let stamps = candidate.stamps.clone();
+                questions.held.insert(name_of(spectra), Question { doubt, reason, table, stamps });
+                // The next look tries again, and says what is wrong.
+                let _ = questions.save_held();
+                say(printable(&news));
+                return true;
+            }
             Ok(Outcome::Changed) => return false,
             Err(Failure::OfTheFile(error)) => warn(format_args!(
                 "error: {error:#}\n{file} is left until it changes. Correct the file, and it will \
@@ -208,6 +205,7 @@ impl Watcher {
                 return false;
             }
         }
+        questions.held.remove(&name_of(spectra));
         true
     }
 }

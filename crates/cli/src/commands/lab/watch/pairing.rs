@@ -9,7 +9,7 @@ use formats::{Format, Summary};
 use super::folder::{
     Content, File, Stamp, is_named_like_a_table, is_named_like_spectra, plain_name,
 };
-use super::source::run_of;
+use super::marks::{Digest, run_of};
 
 /// In order of preference, where a run is there in several.
 const RUN_FORMATS: [Format; 3] = [Format::MzMl, Format::MzXml, Format::Mgf];
@@ -21,16 +21,17 @@ const AFTER_THE_RUN: [&str; 6] = [".", "_percolator", "_psm", "_msgfplus", "_edi
 pub struct Candidate {
     pub spectra: PathBuf,
     pub identifications: Option<PathBuf>,
-    stamps: Vec<Stamp>,
+    /// Of the spectra, and then of the table, as are the digests of their `contents`.
+    pub stamps: Vec<Stamp>,
+    pub contents: Vec<Digest>,
 }
 
 impl Candidate {
     fn of(files: &BTreeMap<PathBuf, File>, spectra: &Path, table: Option<&Path>) -> Self {
-        Self {
-            spectra: spectra.to_owned(),
-            identifications: table.map(Path::to_owned),
-            stamps: [spectra].into_iter().chain(table).map(|file| files[file].stamp).collect(),
-        }
+        let both = [spectra].into_iter().chain(table).map(|path| &files[path]);
+        let (stamps, contents) = both.map(|file| (file.stamp, file.digest.clone())).unzip();
+        let identifications = table.map(Path::to_owned);
+        Self { spectra: spectra.to_owned(), identifications, stamps, contents }
     }
 
     /// Whether its files are still as they were when they had settled.
@@ -91,23 +92,6 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
         }
     }
     plan.steps
-}
-
-/// Each file of this run with each of its tables, and with none.
-pub fn all_candidates(files: &BTreeMap<PathBuf, File>, name: &str) -> Vec<Candidate> {
-    let runs = runs_without_tables(files);
-    let latin_1_names = latin_1_names(&runs);
-    let mut tables = vec![None];
-    for (path, file) in files {
-        if let Content::Identifications(summary) = &file.content
-            && runs_of_table(path, summary, &runs, &latin_1_names).contains(name)
-        {
-            tables.push(Some(path.as_path()));
-        }
-    }
-    let spectra = runs.get(name).into_iter().flat_map(|run| &run.spectra);
-    let with_each_table = |path| tables.iter().map(move |&table| Candidate::of(files, path, table));
-    spectra.map(|&(path, _)| path).flat_map(with_each_table).collect()
 }
 
 fn runs_without_tables(files: &BTreeMap<PathBuf, File>) -> BTreeMap<String, Run<'_>> {
@@ -342,6 +326,7 @@ mod tests {
             spectra: "x.mzML".into(),
             identifications: Some("x.tsv".into()),
             stamps: Vec::new(),
+            contents: Vec::new(),
         };
         let sources = HashMap::from([("x".to_owned(), source)]);
         assert_eq!(plan_of(&files, &sources), ["leave results.sage.tsv", "x.mzML + x.tsv"]);

@@ -1,24 +1,29 @@
-//! Depositing one run: whole, only once, and not after it was withdrawn.
+//! Depositing one run: whole, and only if it is new or the curator has said so.
 
 use std::io::{self, Seek};
+use std::path::Path;
 
 use anyhow::Context;
-use api::DepositReceipt;
+use api::{DepositList, DepositReceipt};
 use client::Lab;
+use time::format_description::well_known::Iso8601;
+use time::{OffsetDateTime, PrimitiveDateTime};
 
-use super::fingerprint::Fingerprint;
+use super::marks::{self, Digest};
 use super::pairing::Candidate;
-use super::source::{Digest, Source};
-use super::state::{Earlier, State};
-use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk};
+use super::questions::{Answer, Doubt, Questions, Risk};
+use super::rule::{Offer, Verdict, judge, weigh};
+use super::state::State;
+use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, question};
+
+const MAY_BE_GONE: &str =
+    "the lab has withdrawn or lost a deposit, and nothing shows that this is no copy of it";
 
 pub enum Outcome {
     Saved(DepositReceipt),
-    /// An earlier deposit of the run was withdrawn.
-    Withdrawn,
-    /// The lab no longer lists an earlier deposit of the run, so that may have been withdrawn.
-    Forgotten,
-    Repeated(Earlier),
+    /// With the reason.
+    Left(String),
+    Held(Doubt, String),
     /// One of its files is being written again.
     Changed,
 }
@@ -43,82 +48,83 @@ pub async fn deposit(
     selection: &Selection,
     lab: &Lab,
     state: &mut State,
+    questions: &Questions,
 ) -> Result<Outcome, Failure> {
     let read = candidate.is_unchanged().then(|| read(candidate, selection));
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (run, fingerprint, prepared) = read?;
-    let digest = prepared.digest()?;
-    state.reload().map_err(Failure::Passing)?;
-    state.note_fingerprint(&run, &fingerprint);
-    let (mut earlier, mut is_forgotten) = (None, false);
-    // The very same bytes need no other check, so long as the lab still knows them.
-    if state.was_sent_otherwise(&run, &digest) || seems_forgotten(&run, &digest, lab, state).await?
-    {
-        let list =
-            lab.confirmed_deposits().await.map_err(|error| Failure::Passing(error.into()))?;
-        state.note_withdrawals(&list).map_err(Failure::Passing)?;
-        earlier = state.deposited_otherwise(&run, &digest, &list);
-        is_forgotten = state.is_forgotten(&run, &digest, &list);
-    }
-    state.note_sending(&run, &digest).map_err(Failure::Passing)?;
-    Ok(match earlier {
-        _ if state.is_withdrawn(&run) => Outcome::Withdrawn,
-        Some(earlier) => Outcome::Repeated(earlier),
-        None if is_forgotten => Outcome::Forgotten,
-        None => Outcome::Saved(send(prepared, &digest, lab, state).await?),
-    })
-}
+    let (offer, marks, prepared) = read?;
+    marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
+    let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
 
-/// Each start asks this for every run, so it takes one node's word, which needs no directory.
-async fn seems_forgotten(
-    run: &Source,
-    digest: &Digest,
-    lab: &Lab,
-    state: &State,
-) -> Result<bool, Failure> {
-    if !state.was_saved(run) {
-        return Ok(false);
+    let (digest, gone_at) = (offer.digest.clone(), state.memory.gone_at);
+    let doubt = |risk| Doubt { digest: digest.clone(), gone_at, risk };
+    let hold = |risk, reason| {
+        let is_approved = questions.answer_to(&doubt(risk)) == Some(Answer::Approved);
+        (!is_approved).then(|| Outcome::Held(doubt(risk), reason))
+    };
+    let is_declined = questions.answer_to(&doubt(Risk::MayBeGone)) == Some(Answer::Declined);
+    let unsent = match judge(&offer, &state.memory, &list, now()) {
+        Verdict::Withdrawn => Some(Outcome::Left("its deposit was withdrawn or retired".into())),
+        Verdict::Saved(number) => Some(Outcome::Left(format!(
+            "its run is deposit {number} already, which was made with other flags or by an earlier release"
+        ))),
+        Verdict::MayRepeat(earlier) => hold(
+            Risk::MayRepeat,
+            format!(
+                "by its names, its content or its peptides, it may be the same run as {earlier}"
+            ),
+        ),
+        Verdict::MayBeGone => hold(Risk::MayBeGone, MAY_BE_GONE.into()),
+        Verdict::Send if is_declined => hold(Risk::MayBeGone, "it was declined".into()),
+        Verdict::Send => None,
+    };
+    if let Some(outcome) = unsent {
+        return Ok(outcome);
     }
-    let list = lab.deposits().await.map_err(|error| Failure::Passing(error.into()))?;
-    Ok(state.is_forgotten(run, digest, &list))
-}
 
-/// Those of the candidates that were sent, and have had no answer.
-pub fn unanswered(candidates: Vec<Candidate>, state: &State) -> Result<Vec<Candidate>, Failure> {
-    let mut unanswered = Vec::new();
-    for candidate in candidates {
-        let files = Source::of(&candidate.spectra, candidate.identifications.as_deref());
-        if state.awaits_answer(&files.map_err(Failure::Passing)?) {
-            unanswered.push(candidate);
+    // A new one may be saved without a receipt.
+    if list.deposits.iter().all(|record| record.digest != digest) {
+        state.memory.unanswered.insert(digest.clone(), Some(list.era));
+        state.sync().map_err(Failure::Passing)?;
+    }
+    let (mut answer, mut held) = (prepared.send(lab, &api::Answer::default()).await, None);
+    if let Some(asked) = answer.as_ref().err().and_then(question) {
+        held = weigh(asked, &state.memory).and_then(|(risk, reason)| hold(risk, reason));
+        if held.is_none() {
+            answer = prepared.send(lab, &asked.yes()).await;
         }
     }
-    Ok(unanswered)
+    let answer = answer.map_err(Failure::from);
+    if !matches!(answer, Err(Failure::Passing(_))) {
+        state.memory.unanswered.insert(digest.clone(), None);
+    }
+    if let Ok(receipt) = &answer {
+        marks.iter().for_each(|mark| _ = state.memory.link(&receipt.digest, mark));
+        state.memory.note_saved(&receipt.lab, &receipt.digest);
+    }
+    state.sync().map_err(Failure::Passing)?;
+    held.map_or(answer.map(Outcome::Saved), Ok)
 }
 
-async fn send(
-    prepared: Prepared,
-    digest: &Digest,
-    lab: &Lab,
-    state: &mut State,
-) -> Result<DepositReceipt, Failure> {
-    state.note_unanswered(digest, true).map_err(Failure::Passing)?;
-    let answer = prepared.send(lab, &Default::default()).await.map_err(Failure::from);
-    if let Ok(receipt) = &answer {
-        state.note_saved(&receipt.lab, digest);
-    }
-    if !matches!(answer, Err(Failure::Passing(_))) {
-        state.note_unanswered(digest, false).map_err(Failure::Passing)?;
-    }
-    answer
+/// Notes what the lab has, and what it has withdrawn or forgotten.
+pub async fn hear_lab(lab: &Lab, state: &mut State) -> anyhow::Result<DepositList> {
+    let list = lab.confirmed_deposits().await?;
+    state.sync()?;
+    state.memory.note_list(&list, now());
+    state.sync().map(|()| list)
+}
+
+fn now() -> i64 {
+    OffsetDateTime::now_utc().unix_timestamp()
 }
 
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.
 fn read(
     candidate: &Candidate,
     selection: &Selection,
-) -> anyhow::Result<(Source, Fingerprint, Prepared)> {
+) -> anyhow::Result<(Offer, Vec<Digest>, Prepared)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut prepared = selection.prepare(spectra, table)?;
     // A run with a table has been rewritten into a temporary file already.
@@ -133,7 +139,20 @@ fn read(
             format!("cannot copy {} to the folder that TMPDIR names", spectra.display())
         })?;
     }
-    Ok((Source::of(spectra, table)?, Fingerprint::of(spectra)?, prepared))
+    let content = &candidate.contents[0];
+    let files = marks::of_files(content, candidate.contents.get(1));
+    let peptides = marks::of_library(&prepared.file, &spectra.to_string_lossy())?;
+    let marks = peptides.into_iter().chain([content.clone(), files.clone()]).collect();
+    let offer = Offer { digest: prepared.digest()?, files, measured_at: measured_at(spectra)? };
+    Ok((offer, marks, prepared))
+}
+
+/// Its time zone is left out, since that is often wrong.
+fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
+    let stated = formats::start_of_run(formats::open(run)?, &run.to_string_lossy())?;
+    let time =
+        stated.and_then(|it| PrimitiveDateTime::parse(it.get(..19)?, &Iso8601::DEFAULT).ok());
+    Ok(time.map(|time| time.assume_utc().unix_timestamp()))
 }
 
 #[cfg(test)]
@@ -164,7 +183,10 @@ mod tests {
         let mut nobody = client::Credentials::new(vec!["http://127.0.0.1:1".to_owned()], "token");
         nobody.time_limit = Duration::ZERO;
         let mut state = State::open(place.path().join("state")).unwrap();
-        let outcome = deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state).await;
+        let questions = Questions::open(&place.path().join("state")).unwrap();
+        let outcome =
+            deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state, &questions)
+                .await;
         assert!(matches!(outcome, Ok(Outcome::Changed)));
     }
 }

@@ -1,0 +1,150 @@
+use std::fs;
+
+use serde_json::json;
+
+use super::super::marks::of_files;
+use super::super::state::State;
+use super::*;
+
+const NOW: i64 = 1_800_000_000;
+const DAY: i64 = 24 * 3600;
+
+/// Each deposit is its digest, and a `-` in front means that it is withdrawn.
+fn list_of(era: &str, deposits: &[&str]) -> DepositList {
+    let record = |(deposit, digest): (u32, &&str)| DepositRecord {
+        deposit,
+        digest: digest.trim_start_matches('-').into(),
+        withdrawn: digest.starts_with('-'),
+        ..Default::default()
+    };
+    let deposits = (1..).zip(deposits).map(record).collect();
+    DepositList { era: era.into(), deposits, ..Default::default() }
+}
+
+/// On the deposit `digest`, made of a file with this name and content and a table.
+fn verdict(
+    memory: &mut Memory,
+    list: &DepositList,
+    [digest, name, content, table]: [&str; 4],
+) -> Verdict {
+    let (digest, content) = (digest.to_owned(), content.to_owned());
+    let files = of_files(&content, Some(&table.into()));
+    memory.link(&content, &digest_of(name));
+    [&content, &files].into_iter().for_each(|mark| _ = memory.link(&digest, mark));
+    memory.note_list(list, NOW);
+    judge(&Offer { digest, files, measured_at: None }, memory, list, NOW)
+}
+
+fn may_repeat(what: &str) -> Verdict {
+    Verdict::MayRepeat(what.into())
+}
+
+#[test]
+fn a_file_is_held_if_any_chain_of_marks_leads_to_a_deposit() {
+    let (mut memory, mut list) = (Memory::default(), list_of("", &["1", "by hand"]));
+    list.deposits[1].name = "Old.mzML.gz".into();
+    let mut on = |files| verdict(&mut memory, &list, files);
+    assert_eq!(on(["1", "x", "run", "rows"]), Verdict::Send);
+    assert_eq!(on(["other flags", "renamed", "run", "rows"]), Verdict::Saved(1));
+    assert_eq!(on(["2", "x", "run", "better rows"]), may_repeat("deposit 1"));
+    assert_eq!(on(["3", "renamed", "converted", "rows"]), may_repeat("deposit 1"));
+    assert_eq!(on(["3", "renamed again", "converted", "rows"]), may_repeat("deposit 1"));
+    assert_eq!(on(["4", "old", "new", "rows"]), may_repeat("deposit 2"));
+    assert_eq!(on(["5", "y", "another run", "rows"]), Verdict::Send);
+}
+
+#[test]
+fn after_a_withdrawal_only_a_run_that_was_measured_a_day_later_passes() {
+    let (mut memory, list) = (Memory::default(), list_of("", &["-1"]));
+    memory.note_list(&list, NOW - 3 * DAY);
+    memory.note_list(&list, NOW);
+    memory.link(&"1".into(), &"copy".into());
+    let on = |digest: &str, measured_at| {
+        judge(
+            &Offer { digest: digest.into(), files: String::new(), measured_at },
+            &memory,
+            &list,
+            NOW,
+        )
+    };
+    assert_eq!(on("new", Some(NOW - DAY)), Verdict::Send);
+    for time in [None, Some(NOW - 2 * DAY - 1), Some(NOW + DAY)] {
+        assert_eq!(on("new", time), Verdict::MayBeGone);
+    }
+    assert_eq!(on("copy", Some(NOW - DAY)), may_repeat("deposit 1 (WITHDRAWN or retired)"));
+}
+
+#[test]
+fn an_upload_without_an_answer_is_sent_again_only_while_nothing_can_have_been_forgotten() {
+    let (mut memory, first) = (Memory::default(), ["1", "x", "run", "rows"]);
+    memory.unanswered.insert("1".into(), Some("a".into()));
+    let mut on = |era, deposits, files| verdict(&mut memory, &list_of(era, deposits), files);
+    assert_eq!(on("a", &[], first), Verdict::Send);
+    assert_eq!(
+        on("a", &[], ["2", "x", "run", "spare"]),
+        may_repeat("an upload that the lab may yet save")
+    );
+    assert!(matches!(on("b", &[], first), Verdict::MayRepeat(it) if it.contains("forgotten")));
+    assert_eq!(on("b", &[], ["3", "y", "other", "rows"]), Verdict::MayBeGone);
+    assert_eq!(on("b", &["1"], ["3", "y", "other", "rows"]), Verdict::Send);
+}
+
+#[test]
+fn a_withdrawal_outlasts_the_labs_record_of_it_and_an_older_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, first) = (folder.path().join("state"), ["1", "x", "run", "rows"]);
+    let mut state = State::open(path.clone()).unwrap();
+    let backup = fs::read(&path).unwrap();
+    verdict(&mut state.memory, &list_of("", &["-1"]), first);
+    state.sync().unwrap();
+    fs::write(&path, backup).unwrap();
+    state.sync().unwrap();
+
+    let mut memory = State::open(path.clone()).unwrap().memory;
+    for files in [first, ["other flags", "x", "run", "rows"]] {
+        assert_eq!(verdict(&mut memory, &list_of("", &[]), files), Verdict::Withdrawn);
+    }
+    for text in ["{", r#"{"version": 6}"#] {
+        fs::write(&path, text).unwrap();
+        assert!(State::open(path.clone()).is_err(), "it must not pass for an empty one");
+    }
+}
+
+fn opened(state: &serde_json::Value) -> Memory {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, state.to_string()).unwrap();
+    State::open(file.path().into()).unwrap();
+    State::open(file.path().into()).unwrap().memory
+}
+
+#[test]
+fn a_file_of_version_1_still_knows_its_runs() {
+    let sent = json!({"run": ["1"], digest_of("x"): ["1"], digest_of("y"): ["2"]});
+    let mut memory = opened(&json!({"version": 1, "sent": sent, "withdrawn": ["2"]}));
+    let mut on = |files| verdict(&mut memory, &list_of("", &["1"]), files);
+    assert_eq!(on(["1", "x", "run", "rows"]), Verdict::Send);
+    assert_eq!(on(["3", "renamed", "run", "spare"]), may_repeat("deposit 1"));
+    assert_eq!(on(["4", "x", "converted", "rows"]), may_repeat("deposit 1"));
+    assert!(
+        matches!(on(["5", "y", "other", "rows"]), Verdict::MayRepeat(it) if it.contains("WITHDRAWN"))
+    );
+}
+
+#[test]
+fn a_file_of_version_4_still_knows_its_sources_neighbours_and_uploads() {
+    let file = |content| json!({"name": "", "bytes": content, "content": content});
+    let source =
+        |run| json!([{"run": digest_of(run), "spectra": file(run), "table": file("rows")}]);
+    let mut memory = opened(&json!({
+        "version": 4, "sent": {}, "withdrawn": ["2"], "fingerprints": {"a": {"spectra": 1, "hashes": [7]}},
+        "sources": {"1": source("a"), "2": source("b"), "3": source("c"), "4": source("d")},
+        "side_by_side": {"a": ["copy"]}, "saved": {digest_of(""): ["3"]}, "unanswered": {"1": false, "4": true},
+    }));
+    let mut on = |files| verdict(&mut memory, &list_of("now", &["1"]), files);
+    assert_eq!(on(["read anew", "a", "a", "rows"]), Verdict::Saved(1));
+    assert_eq!(on(["5", "renamed", "copy", "rows"]), may_repeat("deposit 1"));
+    assert_eq!(on(["6", "b", "b", "rows"]), Verdict::Withdrawn);
+    for files in [["7", "c", "c", "rows"], ["8", "d", "d", "rows"]] {
+        assert!(matches!(on(files), Verdict::MayRepeat(it) if it.contains("forgotten")));
+    }
+}

@@ -1,0 +1,118 @@
+//! `lab watch` holds a doubtful file, and `lab approve` answers for it.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::operator::*;
+use crate::watched_folder::{LAB, deposits_through, library, put, run, table, watch};
+
+fn held(operator: &Operator) -> Vec<Value> {
+    let output = operator.command("lab approve new --json").output().unwrap();
+    let list: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    list["held"].as_array().cloned().unwrap_or_default()
+}
+
+/// Until exactly these files wait for an answer.
+pub async fn await_held(operator: &Operator, names: &str) {
+    let open = async || {
+        let open = held(operator).into_iter().filter(|it| it["answer"].is_null());
+        Vec::from_iter(open.map(|it| it["file"].as_str().unwrap().to_owned())).join(" ")
+    };
+    eventually(&format!("{names} are held"), open, |open| open == names).await;
+}
+
+pub async fn answer(operator: &Operator, held: &str, approved: &str) {
+    await_held(operator, held).await;
+    operator.run(&format!("lab approve new {approved}"));
+}
+
+/// From now on, the watcher cannot tell that a library is new.
+async fn after_a_withdrawal() -> Operator {
+    let operator = Operator::of_labs(1).await;
+    operator.run(&format!("withdraw 1 --yes {LAB}"));
+    operator
+}
+
+#[tokio::test]
+async fn answers_hold_across_restarts_and_a_declined_file_can_still_be_approved() {
+    let operator = after_a_withdrawal().await;
+    for (name, scan) in [("a.mgf", 1), ("b.mgf", 2), ("c.mgf", 3)] {
+        put(&operator, name, library(scan..scan + 1));
+    }
+    assert!(operator.fail("lab approve new").contains("has not run"));
+    let watcher = operator.start("first", &watch());
+    await_held(&operator, "a.mgf b.mgf c.mgf").await;
+    drop(watcher);
+
+    assert!(operator.fail("lab approve new a.mgf d.mgf").contains("d.mgf is not held"));
+    assert!(operator.fail("lab approve new --all").contains("nothing was changed"));
+    operator.run("lab approve new new/b.mgf --decline");
+    await_held(&operator, "a.mgf c.mgf").await;
+    operator.run("lab approve new --all --yes");
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "c.mgf").await, "a.mgf:1 c.mgf:1");
+    operator.await_text("watch.out", "b.mgf is left: it was declined").await;
+
+    let digest = blake3::hash(library(2..3).as_bytes()).to_hex();
+    operator.run(&format!("lab approve new {}", &digest[..12]));
+    assert_eq!(deposits_through(&operator, "b.mgf").await, "a.mgf:1 c.mgf:1 b.mgf:1");
+    eventually("the list is empty", async || held(&operator), Vec::is_empty).await;
+    assert!(!operator.any_file_holds("new", "b.mgf"), "no name outlasts its question");
+}
+
+#[tokio::test]
+async fn an_approval_covers_neither_other_bytes_nor_a_later_withdrawal() {
+    let operator = after_a_withdrawal().await;
+    put(&operator, "a.mgf", library(1..2));
+    let watcher = operator.start("first", &watch());
+    await_held(&operator, "a.mgf").await;
+    drop(watcher);
+    operator.run("lab approve new a.mgf");
+    put(&operator, "a.mgf", library(1..3));
+    let watcher = operator.start("second", &watch());
+    await_held(&operator, "a.mgf").await;
+    drop(watcher);
+
+    operator.run("lab approve new a.mgf");
+    fs::write(operator.path("other.mgf"), library(7..8)).unwrap();
+    operator.run(&format!("deposit other.mgf {LAB}"));
+    operator.run(&format!("withdraw 2 --yes {LAB}"));
+    let _watcher = operator.start("watch", &watch());
+    answer(&operator, "a.mgf", "a.mgf").await;
+    assert_eq!(deposits_through(&operator, "a.mgf").await, ":1 a.mgf:2");
+}
+
+#[tokio::test]
+async fn two_copies_that_are_approved_together_are_not_both_deposited() {
+    let operator = after_a_withdrawal().await;
+    let entries = library(1..2) + &library(2..3).replace("PEPK", "EPPK");
+    put(&operator, "a.mgf", entries.clone());
+    put(&operator, "b.mgf", entries.replace("200.", "201."));
+    let _watcher = operator.start("watch", &watch());
+    answer(&operator, "a.mgf b.mgf", "--all --yes").await;
+    operator.await_text("watch.out", "the same run as deposit 2.").await;
+    await_held(&operator, "b.mgf").await;
+    assert_eq!(deposits_through(&operator, "a.mgf").await, "a.mgf:2");
+}
+
+#[tokio::test]
+async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_less() {
+    let operator = after_a_withdrawal().await;
+    put(&operator, "a.mgf", run(1..3));
+    put(&operator, "a.tsv", table(1..3));
+    let _watcher = operator.start("watch", &watch());
+    await_held(&operator, "a.mgf").await;
+
+    // Somebody else has read the same files in another way.
+    let (lab, sources) = (&operator.mesh.file.labs[0], held(&operator)[0]["digest"].clone());
+    let url =
+        format!("{}/v1/deposits?name=other&sources={}", lab.deposit_url, sources.as_str().unwrap());
+    let (http, limit) = (testbed::http::Http::default(), std::time::Duration::from_secs(60));
+    assert_eq!(http.post(&url, &lab.token, library(5..6).into(), limit).await.unwrap().status, 201);
+    operator.run("lab approve new a.mgf");
+    operator.await_text("watch.out", "approving it WITHDRAWS deposit 2").await;
+    assert_eq!(deposits_through(&operator, "other").await, "other:1");
+    answer(&operator, "a.mgf", "a.mgf").await;
+    assert_eq!(deposits_through(&operator, "a.mgf").await, ":1 a.mgf:2");
+}
