@@ -70,3 +70,10 @@ and `--all` would deposit two copies of one run. Questions and answers are two f
 ## Earlier states
 
 Every tie of versions 1 to 4 becomes a link. Their fingerprints are dropped. So a live run that left the folder before the upgrade is known only by its names and content.
+
+## Trials
+
+A folder had 200 runs, and 20 copies as MGF under other names, each with two matches fewer. The watcher and the lab were each killed eight times meanwhile. The lab ended with each run once,
+and exactly the 20 copies were held. The state had 775 KB.
+
+A folder and a mesh of release 0.2.0, with two live runs, a withdrawn one and a library, were upgraded. Nothing was doubled or revived, and only a converted copy and a new run were held.

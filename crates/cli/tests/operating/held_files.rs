@@ -106,8 +106,12 @@ async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_le
 
     // Somebody else has read the same files in another way.
     let (lab, sources) = (&operator.mesh.file.labs[0], held(&operator)[0]["digest"].clone());
-    let url =
-        format!("{}/v1/deposits?name=other&sources={}", lab.deposit_url, sources.as_str().unwrap());
+    let revision = spectra::Revision::CURRENT.0;
+    let url = format!(
+        "{}/v1/deposits?name=other&revision={revision}&sources={}",
+        lab.deposit_url,
+        sources.as_str().unwrap()
+    );
     let (http, limit) = (testbed::http::Http::default(), std::time::Duration::from_secs(60));
     assert_eq!(http.post(&url, &lab.token, library(5..6).into(), limit).await.unwrap().status, 201);
     operator.run("lab approve new a.mgf");
@@ -115,4 +119,45 @@ async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_le
     assert_eq!(deposits_through(&operator, "other").await, "other:1");
     answer(&operator, "a.mgf", "a.mgf").await;
     assert_eq!(deposits_through(&operator, "a.mgf").await, ":1 a.mgf:2");
+}
+
+/// One peak, at 200.0 with an intensity of 5, in this `scan`.
+fn mzml(scan: u32, converter: &str, start: &str) -> String {
+    let term = |number, value| format!(r#"<cvParam accession="MS:{number}" value="{value}"/>"#);
+    let array = |kind, bytes| {
+        let terms = [kind, 1000521, 1000576].map(|number| term(number, "")).concat();
+        format!("<binaryDataArray>{terms}<binary>{bytes}</binary></binaryDataArray>")
+    };
+    let ion = term(1000744, "235.634") + &term(1000041, "2");
+    let (level, peaks) =
+        (term(1000511, "2"), array(1000514, "AABIQw==") + &array(1000515, "AACgQA=="));
+    format!(
+        r#"<mzML><processingMethod softwareRef="{converter}"/><run startTimeStamp="{start}">
+        <spectrum id="scan={scan}">{level}<precursor><selectedIon>{ion}</selectedIon></precursor>
+        {peaks}</spectrum></run></mzML>"#
+    )
+}
+
+#[tokio::test]
+async fn a_run_that_was_measured_well_after_a_withdrawal_passes_unasked() {
+    let operator = after_a_withdrawal().await;
+    put(&operator, "library.mgf", library(1..2));
+    let watcher = operator.start("first", &watch());
+    await_held(&operator, "library.mgf").await;
+    drop(watcher);
+    // As if that had been on 1 January 2020.
+    let path = operator.path("new/.spectramesh-watch-lab-0000");
+    let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    state["gone_at"] = 1_577_836_800.into();
+    fs::write(path, state.to_string()).unwrap();
+
+    let runs = [("early", "pwiz", "01"), ("rewritten", "script", "03"), ("sound", "pwiz", "03")];
+    for (scan, (name, converter, day)) in (1..).zip(runs) {
+        let start = format!("2020-01-{day}T20:00:00.5Z");
+        put(&operator, &format!("{name}.mzML"), mzml(scan, converter, &start));
+        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1));
+    }
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "sound").await, "sound.mzML:1");
+    await_held(&operator, "early.mzML library.mgf rewritten.mzML").await;
 }

@@ -68,7 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         match rows.filter(|(.., answer)| answer.is_none()).count() {
             0 => println!("No file waits for your answer."),
             count => println!(
-                "{count} wait for your answer. Add their names or --all to this command to approve them, and --decline to refuse them."
+                "Files that wait for your answer: {count}. Add their names or --all to this command to approve them, and --decline to refuse them."
             ),
         }
     }
