@@ -123,6 +123,7 @@ These were checked later, by reading:
 |---|---|---|
 | `a_decoy_keeps_complementary_ions_complementary` (F730) | The decoy's precursor is 609.3424 with the new shift | Not yet checked |
 | `a_rival_in_an_old_deposit_counts_until_it_is_withdrawn` (F731) | It demanded a match of LVNELETFAK for a spectrum with every ion of LVNELTEFAK, which is now a `variant`. Its query lacks the two ions that tell them apart. The steps and assertions are the same | Not yet checked |
+| `probes/omitted_lists_keep_clients_right.py` (F731) | It needs a false entry that `follow` believes. The ions now contradict LVNELTFEAK, so the entry is LVGGELTEFAK, which has the same mass and all the same ions. Nothing else changed | Not yet checked |
 | `no_modification_is_lost` (F733) | It demanded `MOD:00000`, which the standard forbids. `each_modification_is_written_once_and_by_a_term_that_names_it` has its other cases, and ten more | Not yet checked |
 | `test_mztab_and_the_report_hold_the_same_counts` (F733) | The mzTab has as many rows as are identified, and no longer as many as are confident | Not yet checked |
 | `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `probes/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | Not yet checked |

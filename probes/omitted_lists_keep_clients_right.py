@@ -8,7 +8,7 @@ from scene import call, staged, until
 from client_kit import mgf, need, spectrum_of
 from long_service import age
 
-LAB, TRUE, FALSE, OLD = "lab-0000", "LVNELTEFAK", "LVNELTFEAK", 12_001
+LAB, TRUE, FALSE, OLD = "lab-0000", "LVNELTEFAK", "LVGGELTEFAK", 12_001
 with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as scratch:
     (query := Path(scratch, "unknown.mgf")).write_text(mgf(TRUE, TITLE="patient"))
     (run := Path(scratch, "run.mgf")).write_text("".join(mgf(TRUE, TITLE=number) for number in range(150)))
