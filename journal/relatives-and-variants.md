@@ -47,6 +47,30 @@ Ten decoys for each spectrum would allow a q-value from ten matches. The study f
 spend two. So we kept one decoy, and show the highest q-value among the confident matches. It needs no new field in the API, so the command, Python and the page all get the same number.
 [The evaluation](../docs/evaluation/error-rates.md#runs-with-few-true-matches) holds it against the truth. The name `confident` stays, since programs read that column.
 
+We expected our estimate to be too low as well, and wrote the warning so. On average it was too high (15 to 17% for a true 7 to 14%), since each decoy counts twice and one is added.
+The warning stays, because lists that passed at 5% were up to 7.9% wrong.
+
+## What it gained, and what it cost
+
+Both releases ran on the same real spectra. The generated ones are of other seeds.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| The albumin run: right / wrong | 100 / 0 | 178 / 2 |
+| 19 real labs, without five doubtful labels | 200 / 1 | 226 / 1 |
+| 6,497 queries with only annotated peaks, not used to choose anything | 4,424 / 11 | 4,424 / 5 |
+| 2 million generated: wrong among the identified | 0.41–0.68% | 0.27–0.38% |
+| The same, at a q-value of 0.01 alone | 1.2–2.0% | 0.7–1.0% |
+| 19 real labs, at a q-value of 0.01 alone | 200 / 1 | 240 / 8 |
+| Confident and right with `--fragment-da 0.5` | 227 | 212 |
+
+The last two rows are worse. The old decoys were too pessimistic on that set, and at 0.5 Da noise supports a variant more often. We had no labelled run from an ion trap to set other leads by.
+
+## The model of 40 billion spectra
+
+This was checked with the first decoys. With 1,000 spectra for each peptide in place of 200, one seed's 10,000 queries gave 2,792 identified and 15 wrong, against 2,766 and 15. Set to 2 million
+spectra, the model gave 3,909 and 14 where scoring everything gave 3,629 and 15. It probably overstates the yield because it spreads the spectra over all organisms and instruments.
+
 ## mzTab
 
 The file could have kept the confident matches and stated no rate. But other tools take every row of an mzTab for an identification, so it holds only those. For a modification of unknown mass, the standard allows neither
