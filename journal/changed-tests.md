@@ -179,3 +179,28 @@ These were checked later, by reading:
 | Test | Why it changed | Verdict |
 |---|---|---|
 | `another_wire_version_is_named`, `any_greeting_is_parsed_or_refused` | The parser is given the rule for versions | Not yet checked |
+
+## Corrected readers
+
+The original readers are gone, and a file that is now read otherwise no longer restores its number ([the design](corrected-readers.md)).
+
+| Old | New, and why | Verdict |
+|---|---|---|
+| `formats/original_rules.rs`, all 15 tests | `doubtful_readings.rs`. The same files, and the same expected values for today's readers. The original readers' column is gone, and the names say what is right | Not yet checked |
+| `formats/decoys.rs`, `run_names.rs`, `table_rows.rs`, `blib.rs` | The same, less what they asserted of the original readers | Not yet checked |
+| `the_corrected_rules_read_a_library_as_they_first_did` (F607, expected to fail) | `formats/revision.rs`, and the two tests that F607's page names | Not yet checked |
+| `a_misspelt_residue_is_forgiven_where_its_place_and_the_precursor_agree` | It loses its last line, which asked for the refusal of 0.1 | Not yet checked |
+| `listed_modifications_find_their_sites` | The three faulty lists are read with the check of masses, as users' files are, and each must name its own misfit | Not yet checked |
+| `each_deposit_is_restored_by_its_own_rules_even_after_the_directory_was` (F69) | `a_number_keeps_its_entries_even_after_the_directory_was_restored`. The same scene. The old file is refused and then replaced, and the new one is restored | Not yet checked |
+| `a_damaged_file_that_was_once_taken_can_still_be_restored`, `a_deposit_that_would_now_be_refused_can_still_be_restored` | `a_deposit_whose_file_is_now_refused_is_kept_and_is_restored_from_a_backup`. The same three faults. The file confirms its deposit, does not restore it, and a backup does | Not yet checked |
+| `the_same_command_adds_nothing_and_restores_what_is_lost` (F196) | `a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_asked_for`, `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` and `a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit` | Not yet checked |
+| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | `a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number` | Not yet checked |
+| `a_file_that_was_deposited_in_both_readings_restores_both` | The lost run's test above, in which each deposit is mended by itself. No command makes two readings any more | Not yet checked |
+| `lab/tests/two_readings.rs` (F145, F195) | The two readings differ only in their entries' digest, which is the harder case. The assertions are the same | Not yet checked |
+| `a_number_is_not_given_to_a_second_reading_of_its_file`, `a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`, the tests of old formats and of the ledger's file | They name a `Provenance` in place of the rules | Not yet checked |
+| `no_change_of_a_lab_is_larger_than_its_weight`, `another_format_is_named_and_left_alone`, `only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit` | The largest record, the next format and the longest name are now larger | Not yet checked |
+| The simulation's curator | It calls `recognise` for `check_deposit`, with the same refusals | Not yet checked |
+| `probes/restore_changes_an_old_deposits_peptides.py` (F69) | The file must get 409, a backup must bring the old peptide back, and a replacement the new one under number 2 | Not yet checked |
+| `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Not yet checked |
+| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Not yet checked |
+| `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Not yet checked |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F607: a lost deposit is restored from its file. The binary in SPECTRAMESH_OLD, a build of 270cb5cb, takes a library whose decoy has a comma in its
+"""F607: a lost deposit is restored from its file with the same entries, or else refused and then replaced. The binary in SPECTRAMESH_OLD, a build of 270cb5cb, takes a library whose decoy has a comma in its
 description. The lab loses its disk, and the binary in SPECTRAMESH is sent the same file."""
 import os, shutil, sys, tempfile
 from pathlib import Path
@@ -13,10 +13,13 @@ library = (mgf(decoy, SEQ=decoy, PROTEIN="rev_P1 heat shock, mitochondrial") + m
 with tempfile.TemporaryDirectory() as scratch:
     with staged("--labs", 1, folder=Path(scratch), binary=OLD) as mesh:
         need("it is saved", mesh.deposit(0, library) == 201)
-        until("it is listed", lambda: listed(mesh))
+        [old] = until("it is listed", lambda: listed(mesh))
         data = mesh.nodes("lab")[0]["data_dir"]
     shutil.rmtree(data)
     with staged(folder=Path(scratch)) as mesh:
         until("the lab misses it", lambda: any("restore" in row for row in listed(mesh)))
-        print(status := mesh.deposit(0, library))
-sys.exit(status not in (200, 201))
+        status = mesh.deposit(0, library)
+        print(status, mesh.at_lab(0, "/v1/deposits?name=run.mgf&replace=known", library))
+        live = [(row["deposit"], row["spectra"], "restore" in row) for row in listed(mesh) if not row["retired"]]
+# Today's readers leave the decoy out.
+sys.exit((status, live) != ((201, [(1, 1, False)]) if old["spectra"] == 1 else (409, [(2, 1, False)])))

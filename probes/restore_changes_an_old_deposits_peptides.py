@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """promises.md: "a number never changes its content". Today's rules put some modifications elsewhere (B1) or name them otherwise (B15).
-A lab that has lost an older deposit and restores it from its file must read it by the rules of that time."""
+A lab that has lost an older deposit must not restore it from its file with other peptides. A backup restores it, and so does a replacement under a new number."""
 import shutil, sys, time
 from pathlib import Path
 sys.dont_write_bytecode = True
@@ -27,8 +27,13 @@ with staged("--labs", 1) as mesh:
     before = until("the old deposit is found", first_hit)
     reboot(shutil.rmtree)
     until("the lab asks for the file", lambda: any("restore" in row for row in listed(mesh)))
-    status, receipt = mesh.at_lab(0, "/v1/deposits?name=old.msp", FILE)
-    need(f"the file restores the deposit: {status} {receipt}", status == 200)
+    refusal, _ = mesh.at_lab(0, "/v1/deposits?name=old.msp", FILE)
+    reboot(lambda data: (data / "log" / f"{DIGEST}.deposit").write_bytes(SAVED))
     after = until("the restored deposit is found", first_hit)
-    print("before the loss:", before, "after the restore:", after, receipt)
-sys.exit(before != after)
+    reboot(shutil.rmtree)
+    until("the lab asks for the file", lambda: any("restore" in row for row in listed(mesh)))
+    status, receipt = mesh.at_lab(0, "/v1/deposits?name=old.msp&replace=known", FILE)
+    need(f"the file replaces the deposit: {status} {receipt}", status == 201)
+    replaced = until("the new deposit is found", first_hit)
+    print("before the loss:", before, "the file got", refusal, "after the restore:", after, "replaced:", replaced)
+sys.exit(refusal != 409 or before != after or replaced != [(2, "VDGS[Phospho]SPEK")])

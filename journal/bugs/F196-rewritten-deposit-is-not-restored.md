@@ -18,6 +18,8 @@ For the same reason, repeating such a command after the upgrade added a deposit 
 
 ## Fix
 
+The fix below has since been replaced by [digests of the entries and the sources](../corrected-readers.md). [changed-tests.md](../changed-tests.md#corrected-readers) names the tests that took over.
+
 The command rewrites the files by the original rules too. If that gives other bytes, or if only those rules take the files, it asks the lab for its confirmed list (`cli/src/depositor/readings.rs`).
 
 | The original bytes are | What is sent |

@@ -16,6 +16,8 @@ The lab refuses the bytes of a removed deposit, and a corrected reading has othe
 
 ## Fix
 
+The fix below has since been replaced by [digests of the entries and the sources](../corrected-readers.md). [changed-tests.md](../changed-tests.md#corrected-readers) names the tests that took over.
+
 `deposit` refuses such files, whether their old deposit was withdrawn or retired, and `lab watch` leaves them. A curator who does want the corrected reading says so with `--replace-withdrawn`.
 
 ## Tests

@@ -1,6 +1,6 @@
 # F607: a deposit of a build from 22a85c56 to 270cb5cb may not be restored from its file
 
-Found by a tester of the fix of [F531](F531-decoys-with-a-comma-are-deposited.md), which is one of its causes. It is open.
+Found by a tester of the fix of [F531](F531-decoys-with-a-comma-are-deposited.md), which is one of its causes.
 
 ## How it shows
 
@@ -14,14 +14,19 @@ A run whose table is now read in another way gives other bytes, and becomes a ne
 
 Later fixes of the readers changed the corrected rulebook, which those builds had already recorded for their deposits.
 
-## Why it is open
+## Fix
 
-It needs a third rulebook. A deposit's rules are one bit of the directory's record, and are also in the ledger's file, the log's header and the protocol between a lab's nodes.
-All four would change, and there was no time to test that. It was not tried. The fixes stay, since without them decoys and wrong peptides are saved without a word.
+There are no rulebooks any more. A record has a digest of its deposit's entries, and a file restores the deposit only if it gives that digest. Otherwise it is refused,
+and `deposit --replace` makes a new deposit and withdraws the old one. [The design](../corrected-readers.md) says what is proved for records without a digest.
 
-Restore such a deposit with the build that took it, or withdraw it and deposit the file anew.
+So the tester's deposit is still not restored from its file, on purpose. Its entries can no longer change, and one command mends the lab.
+
+## What has no fix
+
+An unreleased build recorded the same bit as 0.2.0. If its deposit was lost before the upgrade, so that no digest could be taken from the log, and if 0.2.0
+would find as many entries in the file but other ones, then the restore changes them. Nothing that is left could tell.
 
 ## Tests
 
-`the_corrected_rules_read_a_library_as_they_first_did` in `formats/tests/formats/decoys.rs` is expected to fail.
-So is `probes/deposit_of_an_earlier_build_is_not_restored.py`, which is staged only if `SPECTRAMESH_OLD` names a build of 270cb5cb.
+`a_number_keeps_its_entries_even_after_the_directory_was_restored` and `a_digest_that_was_taken_from_the_log_outlasts_the_disk` in `custody/old_deposits.rs` each have a deposit with as many
+entries as its file gives, but another peptide. `formats/tests/formats/revision.rs` fails when a reader changes. `probes/deposit_of_an_earlier_build_is_not_restored.py` has the tester's scene.

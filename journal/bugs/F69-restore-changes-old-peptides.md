@@ -14,6 +14,8 @@ The directory recorded a deposit's digest and its count of spectra, and not the 
 
 ## Fix
 
+The fix below has since been replaced by [digests of the entries and the sources](../corrected-readers.md). [changed-tests.md](../changed-tests.md#corrected-readers) names the tests that took over.
+
 A deposit keeps its rules for good, and a restore reads the file by them. New deposits get the corrected rules.
 
 - `formats/src/rulebook.rs` holds all that differs: zero bytes, a doubtful last entry, the counting of `Mods=`, the choice among isomers, and two limits on a peptide's notation.

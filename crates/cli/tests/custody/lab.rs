@@ -293,3 +293,12 @@ fn copy_folder(from: &Path, to: &Path) {
         }
     }
 }
+
+/// What today's readers make of a sound library.
+pub fn read(bytes: &[u8]) -> Vec<Entry> {
+    let entry = |item| match item {
+        Ok(formats::LibraryItem::Entry(entry)) => entry,
+        other => panic!("{other:?}"),
+    };
+    formats::read_library(bytes, "file").unwrap().map(entry).collect()
+}

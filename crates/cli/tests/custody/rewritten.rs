@@ -1,80 +1,235 @@
-//! Deposits that the command of commit 8bd944f rewrote, and that today's command would read otherwise.
+//! Runs that the command converts before it sends them, and that another release converts otherwise.
 
 use std::fs;
 use std::path::Path;
 
+use api::DepositReceipt;
+use spectra::{Entry, Revision};
+use tempfile::TempDir;
+
 use crate::lab::*;
+use crate::old_deposits::save_as_read_by;
 
-const RUN: &str = "BEGIN IONS\nSCANS=7\nPEPMASS=270.655\nCHARGE=2+\n200.1 5\nEND IONS\n";
-const LIBRARY: &str = "deposit old.mgf --fixed-modification +70.0419@K";
-/// Its table has no last line break, so it would be refused as a new deposit.
-const IDENTIFIED: &str = "deposit run.mgf --identifications run.tsv --prefiltered";
-
-/// Deposits 1 and 2 have the bytes that the old command sent for `LIBRARY` and `IDENTIFIED`.
-async fn deposit_as_of_old(curator: &Curator, folder: &Path) {
-    fs::write(folder.join("old.mgf"), RUN.replace("SCANS=7", "SEQ=PEPK")).unwrap();
-    fs::write(folder.join("run.mgf"), RUN).unwrap();
-    fs::write(folder.join("run.tsv"), "scan\tpeptide\n7\tEPPK[+70.0419]").unwrap();
-    for peptide in ["PEPK", "EPPK"] {
-        let sent = RUN.replace("SCANS=7", &format!("SEQ={peptide}[Crotonaldehyde]"));
-        curator.save("name=old.mgf", sent.replace(" 5\n", " 5.0\n").into_bytes()).await;
+/// With a run and its table for each seed, as `1.mgf` and `1.tsv`.
+fn runs(seeds: &[u32]) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for seed in seeds {
+        let (mut run, mut table) = (Vec::new(), "scan\tpeptide\n".to_owned());
+        for Entry { index, peptide, spectrum, .. } in entries(*seed) {
+            formats::mgf::write_query(&mut run, &format!("scan={}", index + 1), &spectrum).unwrap();
+            table += &format!("{}\t{peptide}\n", index + 1);
+        }
+        fs::write(folder.path().join(format!("{seed}.mgf")), run).unwrap();
+        fs::write(folder.path().join(format!("{seed}.tsv")), table).unwrap();
     }
+    folder
 }
 
 /// All that the command printed.
-async fn run(curator: &Curator, folder: &Path, line: &str) -> String {
-    let output = curator.command(line).current_dir(folder).output().await.unwrap();
+async fn deposit(curator: &Curator, folder: &TempDir, seed: u32, flags: &str) -> String {
+    let line = format!(
+        "deposit {seed}.mgf --identifications {seed}.tsv --prefiltered --skip-invalid {flags}"
+    );
+    let output = curator.command(line.trim()).current_dir(folder).output().await.unwrap();
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
-#[tokio::test]
-async fn the_same_command_adds_nothing_and_restores_what_is_lost() {
+#[track_caller]
+fn says(said: &str, words: &str) {
+    assert!(said.contains(words), "\"{words}\" is not in: {said}");
+}
+
+/// The numbers that are searched.
+async fn live(curator: &Curator) -> Vec<u32> {
+    let list = curator.client().confirmed_deposits().await.unwrap().deposits;
+    list.iter().filter(|it| !it.retired).map(|it| it.deposit).collect()
+}
+
+/// The run's entries with other precursors, and the MGF that has them.
+fn read_otherwise(seed: u32) -> (Vec<Entry>, Vec<u8>) {
+    let (mut entries, mut bytes) = (entries(seed), Vec::new());
+    for entry in &mut entries {
+        entry.spectrum.precursor_mz += 0.01;
+        formats::mgf::write_entry(&mut bytes, entry).unwrap();
+    }
+    (entries, bytes)
+}
+
+fn save_as_of_old(data: &Path, seed: u32) {
+    let (entries, bytes) = read_otherwise(seed);
+    save_as_read_by(Revision::SECOND, data, &bytes, entries);
+}
+
+/// Its deposits 1, 2, .. are these runs as 0.2.0 converted them.
+async fn upgraded_lab(seeds: &[u32]) -> (Lab, Curator) {
     let mut lab = Lab::of_nodes(1).await;
-    let (curator, folder) = (lab.curator(LAB), tempfile::tempdir().unwrap());
-    deposit_as_of_old(&curator, folder.path()).await;
+    lab.reboot(LAB, |data| seeds.iter().for_each(|&seed| save_as_of_old(data, seed)));
+    let curator = lab.curator(LAB);
+    curator.await_holding(seeds.len() as u32).await;
+    (lab, curator)
+}
+
+#[tokio::test]
+async fn a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_asked_for() {
+    let ((_lab, curator), folder) = (upgraded_lab(&[1, 2]).await, runs(&[1, 2, 3]));
+    says(&deposit(&curator, &folder, 3, "").await, "as deposit 3,");
+    for flags in ["", "--new", "--beside 2"] {
+        says(&deposit(&curator, &folder, 1, flags).await, "have spectra of deposit 1,");
+    }
+    says(&deposit(&curator, &folder, 1, "--replace=2").await, "nothing was replaced");
+    assert_eq!(live(&curator).await, [1, 2, 3]);
+
+    for flags in ["--replace", "--replace", "--replace=1", ""] {
+        let said = deposit(&curator, &folder, 1, flags).await;
+        says(&said, "as deposit 4,");
+        says(&said, "replaces deposit 1,");
+    }
+    says(&deposit(&curator, &folder, 1, "--replace=3").await, "nothing was replaced");
+    says(&deposit(&curator, &folder, 2, "--beside 2").await, "as deposit 5,");
+    assert_eq!(live(&curator).await, [2, 3, 4, 5]);
+
+    let list = curator.command("lab deposits").output().await.unwrap().stdout;
+    let list = String::from_utf8(list).unwrap();
+    let marked = list.lines().filter(|line| line.contains("(read by an earlier revision)"));
+    assert_eq!(Vec::from_iter(marked.map(|line| &line.trim()[..1])), ["2"]);
+}
+
+#[tokio::test]
+async fn a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number() {
+    let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1, 2, 3]));
+    curator.client().withdraw(1, None).await.unwrap();
+    for (seed, flags) in [(1, ""), (1, "--replace"), (2, "")] {
+        says(&deposit(&curator, &folder, seed, flags).await, "may be deposit 1 (withdrawn)");
+    }
+    assert_eq!(curator.list().await.deposits.len(), 1, "the same command brought it back");
+    says(&deposit(&curator, &folder, 2, "--new").await, "as deposit 2,");
+    says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 3,");
+    // The withdrawn deposit's files are known now, so nothing is in doubt.
+    says(&deposit(&curator, &folder, 3, "").await, "as deposit 4,");
+
+    curator.client().withdraw(3, None).await.unwrap();
+    for flags in ["", "--new", "--replace", "--replace=1"] {
+        says(&deposit(&curator, &folder, 1, flags).await, "withdrawn permanently");
+    }
+    assert_eq!(live(&curator).await, [2, 4]);
+}
+
+#[tokio::test]
+async fn a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced() {
+    let ((mut lab, curator), folder) = (upgraded_lab(&[1, 2]).await, runs(&[1]));
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1, 2]);
+    says(&deposit(&curator, &folder, 1, "").await, "may be deposit 1 (lost), 2 (lost)");
+    assert_eq!(curator.list().await.deposits.len(), 2);
+
+    says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 3,");
+    assert_eq!(curator.save("name=2.mgf", read_otherwise(2).1).await.deposit, 2);
+    assert!(curator.to_restore().await.is_empty());
+    assert_eq!(live(&curator).await, [2, 3]);
+}
+
+#[tokio::test]
+async fn a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let curator = lab.curator(LAB);
+    let mgf = |peptide| {
+        format!("BEGIN IONS\nSEQ={peptide}\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n")
+    };
+    fs::write(folder.path().join("a.mgf"), mgf("PEPK")).unwrap();
+    let sent = mgf("PEPK[Butyryl]").into_bytes();
+    lab.reboot(LAB, |data| save_as_read_by(Revision::SECOND, data, &sent, read(&sent)));
+    curator.await_holding(1).await;
     for is_lost in [false, true] {
         if is_lost {
             lab.reboot(LAB, wipe);
-            assert_eq!(curator.to_restore().await, [1, 2]);
+            assert_eq!(curator.to_restore().await, [1]);
         }
-        for (line, number) in [(LIBRARY, 1), (IDENTIFIED, 2)] {
-            let said = run(&curator, folder.path(), line).await;
-            assert!(said.contains(&format!("as deposit {number},")), "{said}");
-            assert!(said.contains("an earlier release made this deposit"), "{said}");
-        }
+        let mut command = curator.command("deposit a.mgf --fixed-modification +70.0419@K");
+        let said = command.current_dir(&folder).output().await.unwrap().stdout;
+        says(&String::from_utf8_lossy(&said), "as deposit 1,");
         assert!(curator.to_restore().await.is_empty());
-        assert_eq!(curator.list().await.deposits.len(), 2);
+        assert_eq!(live(&curator).await, [1]);
+    }
+}
+
+/// What a client sends for the sources `seed`, whatever its readers made of them.
+async fn send(curator: &Curator, seed: u32, bytes: &[u8], answer: &str) -> Result<u32, String> {
+    let query = format!("name=run.mgf&sources={seed:064}&revision=3{answer}");
+    let reply = eventually(async || match curator.post(&query, bytes.to_vec()).await {
+        Ok(reply) if reply.status != 503 => Ok(reply),
+        outcome => Err(format!("{outcome:?}")),
+    });
+    match reply.await {
+        reply if reply.status == 409 => Err(problem(&reply)),
+        reply => Ok(serde_json::from_slice::<DepositReceipt>(&reply.body).unwrap().deposit),
     }
 }
 
 #[tokio::test]
-async fn the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn() {
-    let lab = Lab::of_nodes(1).await;
-    let (curator, folder) = (lab.curator(LAB), tempfile::tempdir().unwrap());
-    deposit_as_of_old(&curator, folder.path()).await;
-    for number in [1, 2] {
-        curator.client().withdraw(number, None).await.unwrap();
-    }
-    let said = run(&curator, folder.path(), LIBRARY).await;
-    assert!(said.contains("add --replace-withdrawn"), "{said}");
-    assert_eq!(curator.list().await.deposits.len(), 2, "the same command brought it back");
-
-    let said = run(&curator, folder.path(), &format!("{LIBRARY} --replace-withdrawn")).await;
-    assert!(said.contains("as deposit 3,") && said.contains("was withdrawn"), "{said}");
-    let said = run(&curator, folder.path(), IDENTIFIED).await;
-    assert!(said.contains("without a line break"), "{said}");
-    assert_eq!(curator.list().await.deposits.len(), 3);
-}
-
-#[tokio::test]
-async fn a_file_that_was_deposited_in_both_readings_restores_both() {
+async fn the_same_sources_are_one_deposit_however_they_are_read() {
     let mut lab = Lab::of_nodes(1).await;
-    let (curator, folder) = (lab.curator(LAB), tempfile::tempdir().unwrap());
-    fs::write(folder.path().join("old.mgf"), RUN.replace("SCANS=7", "SEQ=PEPK")).unwrap();
-    assert!(run(&curator, folder.path(), LIBRARY).await.contains("as deposit 1,"));
-    deposit_as_of_old(&curator, folder.path()).await;
+    let (curator, first, second) = (lab.curator(LAB), file(1), read_otherwise(1).1);
+    assert_eq!(send(&curator, 1, &first, "").await, Ok(1));
+    assert_eq!(send(&curator, 2, &first, "").await, Ok(1), "other sources with the same bytes");
+    says(&send(&curator, 1, &second, "&new=true&beside=1").await.unwrap_err(), "add --replace");
+
     lab.reboot(LAB, wipe);
-    assert_eq!(curator.to_restore().await, [1, 2, 3]);
-    run(&curator, folder.path(), LIBRARY).await;
-    assert_eq!(curator.to_restore().await, [3]);
+    assert_eq!(curator.to_restore().await, [1]);
+    says(&send(&curator, 1, &second, "").await.unwrap_err(), "nothing was restored");
+    assert_eq!(send(&curator, 1, &first, "&replace=known").await, Ok(1));
+    lab.await_covered(&[1]).await;
+
+    assert_eq!(send(&curator, 1, &second, "&replace=known").await, Ok(2));
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [2]);
+    assert_eq!(send(&curator, 1, &second, "").await, Ok(2));
+
+    curator.client().withdraw(2, None).await.unwrap();
+    for (sources, bytes) in [(1, &first), (1, &second), (3, &second)] {
+        says(&send(&curator, sources, bytes, "&replace=known").await.unwrap_err(), "withdrawn");
+    }
+    assert!(live(&curator).await.is_empty());
+}
+
+#[tokio::test]
+async fn an_old_upload_on_a_node_that_is_down_is_not_doubled() {
+    let (mut lab, folder) = (Lab::of_nodes(3).await, runs(&[1, 2]));
+    for node in NODES {
+        lab.mesh.kill(node);
+        // No earlier release leaves the mark that its uploads are settled.
+        wipe(&lab.data(node));
+    }
+    save_as_of_old(&lab.data(NODES[0]), 1);
+    NODES[1..].iter().for_each(|node| lab.mesh.restart(node).unwrap());
+    let curator = lab.curator(NODES[1]);
+    says(&deposit(&curator, &folder, 1, "").await, "has not answered since the upgrade");
+
+    lab.mesh.restart(NODES[0]).unwrap();
+    curator.await_holding(1).await;
+    says(&deposit(&curator, &folder, 1, "").await, "have spectra of deposit 1,");
+    assert_eq!(live(&curator).await, [1]);
+
+    // Once is enough.
+    let mark = lab.data(NODES[1]).join("old-uploads-settled");
+    eventually(async || fs::metadata(&mark).map_err(|error| error.to_string())).await;
+    lab.mesh.kill(NODES[0]);
+    lab.reboot(NODES[1], |_| ());
+    says(&deposit(&curator, &folder, 2, "").await, "as deposit 2,");
+}
+
+/// The node stopped after it had written the replacement, and before it withdrew the old deposit.
+#[tokio::test]
+async fn an_interrupted_replacement_is_finished_by_sending_the_files_again() {
+    let (mut lab, curator) = upgraded_lab(&[1]).await;
+    let old = blake3::hash(&read_otherwise(1).1);
+    lab.reboot(LAB, |data| {
+        let replaces = Some(spectra::shorten(old.as_bytes()));
+        let provenance = spectra::Provenance { replaces, ..Default::default() };
+        let sources = blake3::Hash::from_hex(format!("{:064}", 1)).unwrap().into();
+        let entries = read(&file(1)).into_iter().map(Ok::<_, ()>);
+        let library = library::Library::open(data).unwrap();
+        library.stage_as(provenance, "run.mgf", sources, entries).unwrap().unwrap();
+    });
+    assert_eq!(send(&curator, 1, &file(1), "&replace=1").await, Ok(2));
+    assert_eq!(live(&curator).await, [2]);
 }

@@ -24,6 +24,7 @@ mod peptides;
 mod precursors;
 mod pride_cluster;
 mod real_files;
+mod revision;
 mod run_names;
 mod samples;
 mod table_rows;
