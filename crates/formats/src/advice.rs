@@ -20,7 +20,7 @@ const ENCYCLOPEDIA: &str = "it is an EncyclopeDIA library. Convert it to blib or
 const DISCOVERER: &str = "it holds Proteome Discoverer's results. Export them as mzIdentML and \
     the spectra as mzML, and deposit those with --identifications";
 const SKYLINE: &str = "it is a Skyline document. Give the .blib library that belongs to it";
-const SPREADSHEET: &str = "it is a spreadsheet. Save it with tabs between the columns, and \
+const SPREADSHEET: &str = "it is a spreadsheet. Save it as CSV, and \
     deposit its run with --identifications";
 const PEAK_LISTS: &str = "it is a peak list of another kind. Convert it to MGF, for example with \
     OpenMS's FileConverter";
@@ -40,7 +40,7 @@ const BY_ENDING: [(&[&str], &str); 16] = [
     (&[".dlib", ".elib"], ENCYCLOPEDIA),
     (&[".msf", ".pdresult"], DISCOVERER),
     (&[".sky", ".skyd", ".sky.zip"], SKYLINE),
-    (&[".xls", ".xlsx", ".ods", ".csv"], SPREADSHEET),
+    (&[".xls", ".xlsx", ".ods"], SPREADSHEET),
     (&[".dta", ".pkl", ".apl"], PEAK_LISTS),
     (&[".ms2", ".cms2", ".bms2"], MS2),
     (&[".splib", ".spidx", ".pepidx"], "it is part of a SpectraST library. Give its .sptxt file"),
@@ -68,7 +68,7 @@ pub(crate) fn for_file(head: &[u8], name: &str) -> &'static str {
         let first_line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
         if first_line.starts_with(b"CometVersion") || first_line.starts_with(b"MTD\t") {
             IDENTIFICATIONS
-        } else if first_line.contains(&b'\t') && !first_line.contains(&0) {
+        } else if first_line.iter().any(|byte| b"\t,;".contains(byte)) && !first_line.contains(&0) {
             TABLE
         } else {
             "if it holds spectra, convert it to mzML, for example with msconvert"

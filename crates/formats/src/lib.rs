@@ -40,7 +40,6 @@ mod problem;
 mod proteins;
 mod reader;
 mod record;
-#[allow(dead_code)]
 mod sheet;
 mod text;
 mod transcoding;
@@ -50,8 +49,8 @@ mod xml;
 pub use acquisition::Acquisition;
 pub use format::Format;
 pub use identifications::{
-    AnnotatedRun, CONFIDENT_MARGIN, Confidence, DECOY_MARGIN_FACTOR, Identifications, PinId,
-    Summary, WRONG_TARGETS_PER_DECOY, path_as_text, run_stem,
+    AnnotatedRun, CONFIDENT_MARGIN, ColumnChoice, Confidence, DECOY_MARGIN_FACTOR, Identifications,
+    PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, path_as_text, run_stem,
 };
 pub use inspection::{Inspection, inspect};
 pub use mzml::start::start_of_run;

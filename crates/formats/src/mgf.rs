@@ -10,7 +10,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding};
-use crate::proteins::are_decoy_proteins;
+use crate::proteins::Proteins;
 use crate::record::{Parser, Record};
 use crate::text::{excerpt, leading_integer};
 
@@ -205,7 +205,7 @@ impl Header {
         } else if is(key, "TITLE") && !value.is_empty() {
             record.decoy |= starts_with(value, "DECOY_");
             record.title = Some(fields::string(value));
-        } else if is(key, "SCANS") {
+        } else if is(key, "SCANS") || (is(key, "SCAN ID") && record.scan.is_none()) {
             record.scan = fields::string(value).rsplit(':').next().and_then(leading_integer);
         } else if is(key, "RTINSECONDS") {
             record.acquisition.retention_time_s = first_time(value);
@@ -220,7 +220,7 @@ impl Header {
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "PROTEIN") {
-            record.decoy |= are_decoy_proteins(value);
+            record.add_proteins(Proteins::in_library(value));
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
-use crate::proteins::are_decoy_proteins;
+use crate::proteins::Proteins;
 use crate::record::{Parser, Record};
 use crate::text::excerpt;
 
@@ -43,7 +43,7 @@ struct Attributes {
     proforma: Option<String>,
     stripped_sequence: Option<String>,
     decoy: Option<bool>,
-    only_decoy_proteins: Option<bool>,
+    proteins: Option<Proteins>,
     /// The last "other attribute name" asked whether this is a decoy.
     decoy_flag_follows: bool,
 }
@@ -67,7 +67,8 @@ impl Attributes {
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => {
-                *self.only_decoy_proteins.get_or_insert(true) &= are_decoy_proteins(value);
+                let more = Proteins::in_library(value);
+                self.proteins = Some(self.proteins.map_or(more, |so_far| so_far.min(more)));
             }
             b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
             b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
@@ -96,7 +97,7 @@ impl Attributes {
             self.stripped_sequence.take().or_else(|| set.stripped_sequence.clone());
         // Writers copy "observed spectrum" from the set `all` into entries that name a decoy set.
         self.decoy = self.decoy.max(set.decoy);
-        self.only_decoy_proteins = self.only_decoy_proteins.or(set.only_decoy_proteins);
+        self.proteins = self.proteins.or(set.proteins);
     }
 }
 
@@ -235,7 +236,8 @@ impl Sets {
 
 fn finish(entry: Attributes, record: &mut Record) {
     record.usi = entry.usi;
-    record.decoy = entry.decoy == Some(true) || entry.only_decoy_proteins == Some(true);
+    record.decoy = entry.decoy == Some(true);
+    record.add_proteins(entry.proteins.unwrap_or(Proteins::Target));
     record.charge = entry.charge.or(record.peptide_charge());
     let from_mass = entry.neutral_mass.zip(record.charge.known());
     let from_mass = from_mass.map(|(mass, charge)| mass / f64::from(charge) + PROTON);

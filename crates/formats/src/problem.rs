@@ -112,6 +112,19 @@ pub(crate) enum Fault {
          each modification as a Unimod name or a mass"
     )]
     HiddenMass(String),
+    #[error(
+        "\"{peptide}\" weighs {own:.3} Da, but {calculated:.3} Da to the search engine, so the table \
+         leaves out a modification or names it wrongly. Write it into the peptide. If the engine's \
+         masses are of another kind, such as average ones, pass --column calculated_mass=none"
+    )]
+    CalculatedMass { peptide: String, own: f64, calculated: f64 },
+    #[error(
+        "its first protein is a decoy, and what follows may be a description or a target; list only \
+         the accessions"
+    )]
+    MayBeDecoy,
+    #[error("{0}")]
+    Row(String),
     #[error("the USI is over {} bytes long", spectra::Entry::MAX_USI_BYTES)]
     LongUsi,
     #[error("the peak \"{0}\" is malformed; give an m/z and an intensity")]

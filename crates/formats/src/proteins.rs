@@ -7,15 +7,59 @@ const LENTIVIRUSES: [&str; 10] =
     ["HV1", "HV2", "SIV", "BIV", "FIV", "EIAV", "CAEV", "VILV", "OMVV", "JEMBR"];
 const MAX_SPECIES_LETTERS: usize = 5;
 
-/// Whether a library's list names proteins, and only decoys. A peptide that a target shares is a target.
-pub(crate) fn are_decoy_proteins(list: &[u8]) -> bool {
-    let list = String::from_utf8_lossy(list);
-    // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
-    let mut names = proteins_in(&list, &[',', ';', '/'])
-        .map(str::trim_ascii)
-        .filter(|name| !name.bytes().all(|byte| byte.is_ascii_digit()))
-        .peekable();
-    names.peek().is_some() && names.all(has_decoy_prefix)
+/// What a peptide's proteins make it. One that a target shares is a target, so the least decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Proteins {
+    Target,
+    /// A decoy's description goes on with what may be an accession: `rev_P1 kinase, B3GAT1`.
+    InDoubt,
+    Decoy,
+}
+
+impl Proteins {
+    /// Each of `names` is one protein.
+    pub fn of<'a>(names: impl Iterator<Item = &'a str>, is_decoy: fn(&str) -> bool) -> Self {
+        let names = names.map(str::trim).filter(|name| !name.is_empty());
+        let verdicts = names.map(|name| if is_decoy(name) { Self::Decoy } else { Self::Target });
+        verdicts.min().unwrap_or(Self::Target)
+    }
+
+    pub fn in_library(list: &[u8]) -> Self {
+        let list = String::from_utf8_lossy(list);
+        // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
+        let names = list.trim_start_matches(|it: char| it.is_ascii_digit()).strip_prefix('/');
+        Self::in_list(names.unwrap_or(&list), &[',', ';', '/'], has_decoy_prefix)
+    }
+
+    /// A separator may also stand in a protein's description, or in brackets. A tab does not.
+    pub fn in_list(list: &str, separators: &[char], is_decoy: fn(&str) -> bool) -> Self {
+        let (mut verdict, mut is_described, mut open_brackets) = (None, false, 0);
+        for piece in list.split_inclusive(separators) {
+            let name = piece.trim_end_matches(separators).trim();
+            let word = name.split([' ', '(', '=']).next().unwrap_or_default();
+            let has_letters = word.contains(char::is_alphabetic);
+            if is_decoy(name) {
+                verdict.get_or_insert(Self::Decoy);
+                (is_described, open_brackets) = (false, 0);
+            } else if word.contains('|') || (has_letters && !is_described && open_brackets == 0) {
+                return Self::Target;
+            } else if open_brackets == 0 && may_be_accession(word) {
+                verdict = Some(Self::InDoubt);
+            }
+            is_described |= name.contains(' ');
+            open_brackets += name.matches(['(', '[']).count();
+            open_brackets = open_brackets.saturating_sub(name.matches([')', ']']).count());
+            if piece.ends_with('\t') {
+                (is_described, open_brackets) = (false, 0);
+            }
+        }
+        verdict.unwrap_or(Self::Target)
+    }
+}
+
+fn may_be_accession(word: &str) -> bool {
+    word.starts_with(char::is_alphabetic)
+        && word.contains(|it: char| it.is_ascii_digit() || it == '_')
 }
 
 /// Databases mark their decoys in more ways than spectral libraries do.
@@ -43,59 +87,4 @@ fn has_decoy_prefix(name: &str) -> bool {
 fn accession_of(name: &str) -> &str {
     let word = name.split(' ').next().unwrap_or_default();
     word.split("(pre=").next().unwrap_or_default()
-}
-
-/// The pieces of a list that begin a protein. The others go on with a description, or with a remark in brackets.
-pub(crate) fn proteins_in<'a>(
-    list: &'a str,
-    separators: &'a [char],
-) -> impl Iterator<Item = &'a str> {
-    let (mut is_described, mut open_brackets, mut separator) = (false, 0, None);
-    list.split_inclusive(separators).filter_map(move |with_separator| {
-        let piece = with_separator.strip_suffix(separators).unwrap_or(with_separator);
-        let word = piece.trim().split([' ', '(', '=']).next().unwrap_or_default();
-        let begins_protein = match separator {
-            _ if word.contains(['|', '_']) => true,
-            _ if open_brackets > 0 => false,
-            _ if !is_described => true,
-            // Descriptions have such words too: `antigen, DRB1 beta chain` and `kinase MEK1/MEK2`.
-            Some(',') if piece.starts_with(' ') => is_like_uniprots(word),
-            Some(';' | ',') => is_like_accession(word) || is_like_locus_tag(word),
-            _ => false,
-        };
-        if begins_protein {
-            (is_described, open_brackets) = (piece.trim().contains(' '), 0);
-        }
-        open_brackets += piece.matches(['(', '[']).count();
-        open_brackets = open_brackets.saturating_sub(piece.matches([')', ']']).count());
-        separator = with_separator.chars().next_back();
-        begins_protein.then_some(piece)
-    })
-}
-
-/// Such as `P02769` or `YAL001C`.
-fn is_like_accession(word: &str) -> bool {
-    word.starts_with(|letter: char| letter.is_ascii_uppercase())
-        && word.contains(|letter: char| letter.is_ascii_digit())
-        && !word.contains(char::is_lowercase)
-}
-
-/// Such as `P02769`, `P02769-2` or `A0A024R161`, and unlike most names of genes, such as `S100A8`.
-fn is_like_uniprots(word: &str) -> bool {
-    let isoform = word.split_once('-').filter(|(_, number)| number.parse::<u8>().is_ok());
-    let word = isoform.map_or(word, |(accession, _)| accession);
-    is_like_accession(word)
-        && word.bytes().all(|byte| byte.is_ascii_alphanumeric())
-        && matches!(word.len(), 6 | 10)
-        && matches!(
-            word.as_bytes(),
-            [b'O'..=b'Q', b'0'..=b'9', .., b'0'..=b'9']
-                | [_, b'0'..=b'9', b'A'..=b'Z', .., b'0'..=b'9']
-        )
-}
-
-/// Such as `b0001` or `Cre01.g000050`. Prose has shorter numbers, as in `p120`.
-fn is_like_locus_tag(word: &str) -> bool {
-    word.starts_with(|letter: char| letter.is_ascii_alphabetic())
-        && word.as_bytes().windows(4).any(|four| four.iter().all(u8::is_ascii_digit))
 }

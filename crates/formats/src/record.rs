@@ -7,6 +7,7 @@ use crate::identifications::{NumberedName, labelled_scan};
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
+use crate::proteins::Proteins;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
 
@@ -67,6 +68,7 @@ pub(crate) struct Record {
     pub peptide: Option<Result<Peptide, Fault>>,
     pub usi: Option<String>,
     pub decoy: bool,
+    pub may_be_decoy: bool,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
@@ -95,16 +97,21 @@ impl Record {
 
     /// Takes one more statement of the peptide. Saying the same again is no ambiguity.
     pub fn add_peptide(&mut self, text: &str, parsed: Result<Peptide, PeptideError>) {
-        let parsed = parsed.map_err(|error| match error {
-            PeptideError::Several => Fault::SeveralPeptides,
-            error => Fault::Peptide { text: excerpt(text), error },
-        });
         self.is_verbatim = parsed.as_ref().is_ok_and(|peptide| peptide.proforma() == text);
+        self.add_reading(parsed.map_err(|error| peptide_fault(text, error)));
+    }
+
+    pub fn add_reading(&mut self, parsed: Result<Peptide, Fault>) {
         match &self.peptide {
             None => self.peptide = Some(parsed),
             Some(earlier) if *earlier == parsed => {}
             Some(_) => self.peptide = Some(Err(Fault::SeveralPeptides)),
         }
+    }
+
+    pub fn add_proteins(&mut self, proteins: Proteins) {
+        self.decoy |= proteins == Proteins::Decoy;
+        self.may_be_decoy |= proteins == Proteins::InDoubt;
     }
 
     /// The number that the file calls a scan.
@@ -175,6 +182,9 @@ impl Record {
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
         }
+        if self.may_be_decoy {
+            return Err(self.finding(Fault::MayBeDecoy));
+        }
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
         let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
@@ -207,5 +217,12 @@ impl Record {
         let spectrum = Spectrum { precursor_mz, charge: self.charge.known(), mz, intensity };
         spectrum.validate().map_err(|invalid| self.finding(invalid.into()))?;
         Ok(spectrum)
+    }
+}
+
+pub(crate) fn peptide_fault(text: &str, error: PeptideError) -> Fault {
+    match error {
+        PeptideError::Several => Fault::SeveralPeptides,
+        error => Fault::Peptide { text: excerpt(text), error },
     }
 }

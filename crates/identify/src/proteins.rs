@@ -144,24 +144,28 @@ fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Res
     let (mut header, mut residues) = (None::<String>, Vec::new());
     for line in fasta.split(b'\n') {
         let line = line?;
-        match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii() {
-            text if text.contains(&0) => {
-                return Err(io::Error::other("it is damaged: it has zero bytes; copy it again"));
-            }
-            [] | [b';' | b'#', ..] => {}
-            [b'>', next @ ..] => {
-                let next = String::from_utf8_lossy(next).trim().to_owned();
-                if let Some(header) = header.replace(next) {
-                    take(&header, &std::mem::take(&mut residues));
+        for line in line.split(|&byte| byte == b'\r') {
+            match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii() {
+                text if text.contains(&0) => {
+                    return Err(io::Error::other(
+                        "it is damaged: it has zero bytes; copy it again",
+                    ));
                 }
+                [] | [b';' | b'#', ..] => {}
+                [b'>', next @ ..] => {
+                    let next = String::from_utf8_lossy(next).trim().to_owned();
+                    if let Some(header) = header.replace(next) {
+                        take(&header, &std::mem::take(&mut residues));
+                    }
+                }
+                _ if header.is_none() => return Err(not_fasta()),
+                letters => residues.extend(
+                    letters
+                        .iter()
+                        .filter(|each| each.is_ascii_alphabetic())
+                        .map(u8::to_ascii_uppercase),
+                ),
             }
-            _ if header.is_none() => return Err(not_fasta()),
-            letters => residues.extend(
-                letters
-                    .iter()
-                    .filter(|each| each.is_ascii_alphabetic())
-                    .map(u8::to_ascii_uppercase),
-            ),
         }
     }
     take(&header.ok_or_else(not_fasta)?, &residues);

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// from a search engine names their peptides.
     #[arg(long, value_name = "TABLE")]
     identifications: Option<PathBuf>,
+    /// The table's name for the run, if the table has several and FILE is named otherwise.
+    #[arg(long, value_name = "NAME", requires = "identifications")]
+    run: Option<String>,
     #[command(flatten)]
     selection: Selection,
     /// If a FILE was deposited before and is now read otherwise, withdraw that deposit and make a
@@ -41,7 +44,9 @@ pub struct Arguments {
     lab: LabChoice,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
+    ensure!(arguments.run.is_none() || arguments.files.len() == 1, "--run takes one FILE");
+    arguments.selection.table.run = arguments.run.take();
     let Arguments { new, ref beside, replace, .. } = arguments;
     ensure!(
         arguments.files.len() == 1 || !matches!(replace, Some(Replace::Deposit(_))),

@@ -1,6 +1,7 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
 mod sources;
+mod table_flags;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
@@ -12,11 +13,13 @@ use api::{Answer, DepositReceipt, Question};
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
-    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, open,
+    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, TableRules,
+    open,
 };
 use tokio::runtime::Runtime;
 
 use self::sources::Spelt;
+use self::table_flags::TableFlags;
 use crate::connection::Connection;
 use crate::output::{say, warn};
 
@@ -74,6 +77,8 @@ pub struct Selection {
     prefiltered: bool,
     #[command(flatten)]
     fixed: FixedModifications,
+    #[command(flatten)]
+    pub table: TableFlags,
 }
 
 impl Selection {
@@ -81,6 +86,10 @@ impl Selection {
     pub fn max_q(&self) -> anyhow::Result<Option<f64>> {
         ensure!((0.0..=1.0).contains(&self.max_q), "--max-q must be from 0 to 1; 1% is 0.01");
         Ok((!self.prefiltered).then_some(self.max_q))
+    }
+
+    pub fn table_rules(&self) -> anyhow::Result<TableRules> {
+        Ok(self.table.rules(self.max_q()?, self.fixed.rules()))
     }
 
     /// `path` is a library, or a run if there are `identifications`.
@@ -153,16 +162,30 @@ impl Selection {
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
         let (max_q, table_name) = (self.max_q()?, table.path.to_string_lossy());
-        let passing = Identifications::read(table.rewound()?, &table_name, max_q)?;
+        let passing =
+            Identifications::read_with(table.rewound()?, &table_name, self.table_rules()?)?;
         let summary = passing.summary().clone();
         let path = std::path::absolute(run.path)?;
-        let items = passing.annotate(run.rewound()?, path)?;
-        let mut items = items.with_rules(self.fixed.rules());
+        let mut items = passing.annotate(run.rewound()?, path)?;
         items.try_for_each(|item| out.add(item))?;
         out.warn_of(items.warnings());
-        let (identified, others) = (out.receipt.spectra, items.unidentified());
-        ensure!(identified > 0, nothing_passes(name, &summary, max_q));
+        out.warn_of(&items.left_out);
         items.check_table_is_of_run()?;
+        let (identified, others) = (out.receipt.spectra, items.unidentified);
+        let unsupported = (items.unsupported > 0).then(|| {
+            format!(
+                "{} matches are left out because their spectra lack their b and y ions; \
+                 --skip-ion-check keeps them",
+                items.unsupported
+            )
+        });
+        if identified == 0 {
+            bail!(unsupported.unwrap_or_else(|| nothing_passes(name, &summary, max_q)));
+        }
+        out.receipt.warnings.extend(unsupported);
+        out.receipt.warnings.extend((items.further > 0).then(|| {
+            format!("{} matches are left out because their spectra have better ones", items.further)
+        }));
         out.account
             .push(format!("{name}: {identified} spectra are identified and {others} are not"));
         out.account.extend(max_q.map(|max_q| {

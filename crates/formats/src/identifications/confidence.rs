@@ -8,7 +8,7 @@ use super::table::Match;
 use super::titled_runs::titled_run;
 
 /// Where the q-values come from, the most trusted first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Confidence {
     /// The file has them.
     Stated,
@@ -17,6 +17,7 @@ pub enum Confidence {
     /// Target-decoy competition on the search engine's score.
     Decoys,
     /// There are none, and every first-ranked match is taken.
+    #[default]
     Unknown,
 }
 
@@ -54,12 +55,14 @@ pub const DECOY_MARGIN_FACTOR: f64 = 1.2;
 const SCORES: [(&[&str], Scale); 8] = [
     (&["interprophetprobability", "iprophetprobability"], Scale::Probability),
     (&["peptideprophetprobability"], Scale::Probability),
-    (&["specevalue", "msgfspecevalue"], Scale::LowIsGood),
+    (&["specevalue", "msgfspecevalue", "combinedpvalue", "exactpvalue"], Scale::LowIsGood),
     (
         &[
             "evalue",
             "expect",
             "expectation",
+            "expectscore",
+            "expectationvalue",
             "lnexpect",
             "log10evalue",
             "cometexpectationvalue",
@@ -99,16 +102,21 @@ impl ScoreKind {
         SCORES.iter().position(|(names, _)| names.contains(&folded)).map(Self)
     }
 
-    pub fn read(self, text: &str) -> Option<Score> {
-        let value = text.trim().parse().ok().filter(|value: &f64| value.is_finite())?;
+    pub fn of(self, value: f64) -> Option<Score> {
         let loss = match SCORES[self.0].1 {
             // PeptideProphet writes a negative number where its model failed.
             Scale::Probability => 1.0 - if (0.0..=1.0).contains(&value) { value } else { 0.0 },
             Scale::LowIsGood => value,
             Scale::HighIsGood | Scale::Margin => -value,
         };
-        Some(Score { kind: self, loss })
+        value.is_finite().then_some(Score { kind: self, loss })
     }
+}
+
+/// The q-value of a match, as against that of its peptide or protein.
+pub(super) fn is_match_q_value(folded: &str) -> bool {
+    folded.contains("qvalue")
+        && !["peptide", "protein", "pepq"].iter().any(|level| folded.contains(level))
 }
 
 /// Gives q-values to first-ranked matches that have none, over all of the file's runs together.

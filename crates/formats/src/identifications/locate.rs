@@ -4,63 +4,50 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
-use std::slice;
 
-use super::merged_scans::MergedScans;
+use super::TableRules;
+use super::checks::{Checked, check};
 use super::numbered_names::NameSurvey;
 use super::reference::Reference;
-use super::table::Match;
+use super::table::{Match, RunRows};
 use super::titled_runs::{TitledRuns, run_in, titled_run};
 use crate::fields::Charge;
-use crate::peptide::PROTON;
 use crate::record::Record;
 
 /// Leaves room for an engine's correction by three isotopes.
 pub(super) const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
 /// A place in the file says little, so the precursors must then be the same but for isotopes.
 const SAME_PRECURSOR_MZ: f64 = 0.03;
-const ISOTOPE_STEP: f64 = 1.003_35;
+pub(super) const ISOTOPE_STEP: f64 = 1.003_35;
 /// How far from its centre a wide isolation window reaches.
 const MAX_ISOLATION_OFFSET_MZ: f64 = 25.0;
-/// Beyond even a very wide window. About half of another run's matches lie so far from their spectra.
-pub(super) const DISTANT_MZ: f64 = 100.0;
 
 /// Where a row's spectrum is.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub(super) enum Location {
     /// The entry of this index.
-    Entry(u32),
+    Entry(u32, Box<Checked>),
     Absent,
-    /// An entry has its name or number, but another precursor or charge.
-    Contradicted(Contradiction),
+    /// An entry has its name or number, but another precursor.
+    Contradicted,
     /// Several entries fit equally well.
     Ambiguous,
     /// It is absent, unless a number in a title is a scan after all.
     InDoubt,
 }
 
-/// What speaks against a row. A greater one is the likelier to be what the row meant.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Contradiction {
-    /// The entry has the row's very title.
-    has_title: bool,
-    /// The row's ion may have been isolated along with the entry's, as in a chimeric spectrum.
-    pub is_in_window: bool,
-    /// The row states no distant precursor, or could not have been given this entry anyway.
-    pub is_explained: bool,
-    pub entry: u32,
-}
-
 /// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SpectrumAgreement {
+struct Agreement {
     title: bool,
-    /// Their precursors and charges allow it. A title that fails this leaves its row no spectrum.
+    /// Their precursors allow it. A title that fails this leaves its row no spectrum.
     plausible: bool,
     /// Both titles start with the same run, as in `run7.17.17.2`.
     run: bool,
     /// The same, though perhaps in two forms, such as `run7` and `run7.raw`.
     run_in_any_form: bool,
+    /// It is of the ion that the instrument chose, and of no other in its window.
+    near: bool,
     scan: bool,
     ordinal: bool,
     position: bool,
@@ -68,122 +55,87 @@ struct SpectrumAgreement {
     precursor: bool,
 }
 
-impl SpectrumAgreement {
+impl Agreement {
     /// Of the surest reference that holds.
     fn sureness(self) -> u8 {
         if self.title { 2 } else { u8::from(self.scan || self.ordinal) }
     }
 }
 
-/// One location for each of `rows`. With `exact_precursors`, not even a title excuses another m/z.
+/// One location for each row.
 pub(super) fn locate(
-    rows: &[Match],
+    table: &RunRows,
     records: impl Iterator<Item = Record>,
     file: &Path,
     survey: &NameSurvey,
-    exact_precursors: bool,
+    rules: &TableRules,
 ) -> Result<Vec<Location>, String> {
+    let rows = &table.matches;
     let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
     for (place, row) in rows.iter().enumerate() {
         row.references.iter().for_each(|name| places.entry(name).or_default().push(place));
     }
     let mut runs = TitledRuns::of(rows);
-    let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
-    let mut merged = MergedScans::default();
-    let mut scans_mislead = false;
-    let mut doubted_scans = HashSet::new();
-    // For each row, whether its number as a doubtful scan and as a place would not mean the same spectrum.
-    let mut is_torn = vec![false; rows.len()];
-    let mut contradictions: Vec<Option<Contradiction>> = vec![None; rows.len()];
+    let mut found: Vec<(Option<Agreement>, Location)> = vec![(None, Location::Absent); rows.len()];
+    let (mut scans_mislead, mut doubted_scans) = (false, HashSet::new());
     for record in records {
         let name = record.numbered_name();
         let scan = record.stated_scan().or_else(|| survey.scan(name?));
-        if let Some(scan) = scan.filter(|&scan| places.contains_key(&Reference::Scan(scan))) {
-            merged.add(scan, record.precursor_mz);
-        }
-        let doubtful = name.filter(|_| scan.is_none());
-        if let Some(name) = doubtful
-            && let Some((&doubted, naming)) = places.get_key_value(&Reference::Scan(name.scan))
-        {
-            doubted_scans.insert(doubted);
-            for &place in naming.iter().filter(|_| name.scan != record.position_in_file() + 1) {
-                let fit = fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors);
-                is_torn[place] |= fit.is_some_and(|fit| fit.precursor);
-            }
-        }
-        let may_be_other_scan = doubtful.is_some_and(|name| {
-            name.scan != record.position_in_file() + 1 && !survey.rules_out(name)
-        });
-        let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
+        let doubted = name.filter(|_| scan.is_none()).map(|name| Reference::Scan(name.scan));
+        doubted_scans.extend(doubted.filter(|scan| places.contains_key(scan)));
+        let names = names_of(&record, scan);
         record.title.iter().for_each(|title| runs.add_title_of_file(title));
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
-            let fit = fit(&rows[place], &record, &names, exact_precursors);
-            if fit.is_none_or(|fit| !fit.plausible) {
-                let contradiction = Contradiction {
-                    has_title: fit.is_some_and(|fit| fit.title),
-                    is_in_window: is_in_window(&rows[place], &record),
-                    is_explained: !is_distant(&rows[place], &record),
-                    entry: record.index,
+            let (row, (known, location)) = (&rows[place], &mut found[place]);
+            let mut fit = fit(row, &record, &names, table.is_declared_twice, rules);
+            fit.run_in_any_form = runs.is_same_run(row, record.title.as_deref());
+            scans_mislead |= fit.title && fit.plausible && has_other_scan(row, &record, scan);
+            if Some(fit) > *known {
+                *known = Some(fit);
+                *location = match fit.plausible {
+                    true => Location::Entry(record.index, Box::new(check(row, &record, rules))),
+                    false => Location::Contradicted,
                 };
-                contradictions[place] = contradictions[place].max(Some(contradiction));
-            }
-            let Some(mut fit) = fit else { continue };
-            fit.run_in_any_form = runs.is_same_run(&rows[place], record.title.as_deref());
-            is_torn[place] |= fit.ordinal && may_be_other_scan;
-            scans_mislead |=
-                fit.title && fit.plausible && has_other_scan(&rows[place], &record, scan);
-            match &mut best[place] {
-                Some((known, at)) if *known == fit && *at != here => *at = Location::Ambiguous,
-                Some((known, _)) if *known >= fit => {}
-                worse => *worse = Some((fit, here)),
+            } else if Some(fit) == *known
+                && matches!(location, Location::Entry(index, _) if *index != record.index)
+            {
+                *location = Location::Ambiguous;
             }
         }
     }
 
     runs.choose(file)?;
-    for (place, (row, found)) in rows.iter().zip(&mut best).enumerate() {
-        let (needs_own_run, is_torn) = (runs.needs_own_run(row), is_torn[place]);
-        let is_unchosen = runs.is_of_unchosen_run(row);
-        if let Some(by) = &mut contradictions[place] {
-            let may_be_absent =
-                row.references.iter().filter_map(Reference::scan).any(|it| merged.has_gap_at(it));
-            by.is_explained |=
-                is_unchosen || (!by.has_title && (needs_own_run || scans_mislead || may_be_absent));
+    let mut surest: HashMap<u32, u8> = HashMap::new();
+    for (row, (fit, location)) in rows.iter().zip(&mut found) {
+        // A title may have shown that the table's numbers are not this run's scans.
+        let is_of_other = fit.is_some_and(|fit| {
+            !runs.allow(row, fit.title || fit.run, fit.run_in_any_form)
+                || (scans_mislead && !fit.title && !fit.position)
+        });
+        if is_of_other {
+            *location = Location::Absent;
         }
-        let is_own_run = |fit: &SpectrumAgreement| {
-            fit.title || fit.run || (fit.run_in_any_form && !runs.file_has_run_of(row))
-        };
-        found.take_if(|(fit, _)| !fit.plausible || (needs_own_run && !is_own_run(fit)));
-        found.take_if(|(fit, _)| is_unchosen && !(fit.run_in_any_form && runs.file_is_merged()));
-        // A title has shown that the table's numbers are not this run's scans.
-        found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
-        found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);
+        let is_doubted =
+            |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
+        match (fit, &*location) {
+            (Some(fit), Location::Entry(index, _)) => {
+                let sureness = surest.entry(*index).or_default();
+                *sureness = fit.sureness().max(*sureness);
+            }
+            (_, Location::Absent) if row.references.iter().any(is_doubted) => {
+                *location = Location::InDoubt;
+            }
+            _ => {}
+        }
     }
-    let is_doubted =
-        |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
-    let is_in_doubt =
-        |place: usize| is_torn[place] || rows[place].references.iter().any(is_doubted);
-    let explain = |(place, location): (usize, Location)| match (location, contradictions[place]) {
-        (Location::Absent, Some(by)) if by.has_title => Location::Contradicted(by),
-        (Location::Absent, _) if is_in_doubt(place) => Location::InDoubt,
-        (Location::Absent, Some(by)) => Location::Contradicted(by),
-        _ => location,
+    // A spectrum goes to the rows that name it most surely. The others spoke of another one.
+    let settle = |found: (Option<Agreement>, Location)| match found {
+        (Some(fit), Location::Entry(index, _)) if fit.sureness() < surest[&index] => {
+            Location::Absent
+        }
+        (_, location) => location,
     };
-    Ok(keep_surest(&best).into_iter().enumerate().map(explain).collect())
-}
-
-fn is_distant(row: &Match, record: &Record) -> bool {
-    let both = row.precursor_mz.zip(record.precursor_mz);
-    both.is_some_and(|(ours, theirs)| (ours - theirs).abs() > DISTANT_MZ)
-}
-
-fn is_in_window(row: &Match, record: &Record) -> bool {
-    let of_peptide = || {
-        let peptide = row.peptide.as_ref().ok().filter(|it| !it.has_hidden_mass())?;
-        Some(peptide.known_mass() / f64::from(row.charge.known()?) + PROTON)
-    };
-    let both = row.precursor_mz.or_else(of_peptide).zip(record.precursor_mz);
-    both.is_none_or(|(ours, theirs)| (ours - theirs).abs() <= MAX_ISOLATION_OFFSET_MZ)
+    Ok(found.into_iter().map(settle).collect())
 }
 
 /// A title that is a bare number shows nothing, since it may have been meant as the scan.
@@ -193,23 +145,6 @@ fn has_other_scan(row: &Match, record: &Record, scan: Option<u64>) -> bool {
     !is_number && row.references.iter().any(is_other)
 }
 
-/// A spectrum goes to the rows that name it most surely. The others spoke of another one.
-fn keep_surest(found: &[Option<(SpectrumAgreement, Location)>]) -> Vec<Location> {
-    let mut surest: HashMap<u32, u8> = HashMap::new();
-    for (fit, location) in found.iter().flatten() {
-        if let Location::Entry(index) = location {
-            let sureness = surest.entry(*index).or_default();
-            *sureness = fit.sureness().max(*sureness);
-        }
-    }
-    let location = |found: &Option<(SpectrumAgreement, Location)>| match *found {
-        Some((fit, Location::Entry(index))) if fit.sureness() < surest[&index] => Location::Absent,
-        Some((_, location)) => location,
-        None => Location::Absent,
-    };
-    found.iter().map(location).collect()
-}
-
 fn names_of(record: &Record, scan: Option<u64>) -> Vec<Reference> {
     let position = record.position_in_file();
     let number = scan.map_or(Reference::Ordinal(position + 1), Reference::Scan);
@@ -217,46 +152,51 @@ fn names_of(record: &Record, scan: Option<u64>) -> Vec<Reference> {
     title.into_iter().chain([number, Reference::Position(position)]).collect()
 }
 
-/// Every run has a scan 17. A table from another run must not put its peptides on this one's spectra.
+/// Every run has a scan 17. With `exact_precursors`, not even a title excuses another m/z.
 fn fit(
     row: &Match,
     record: &Record,
     names: &[Reference],
     exact_precursors: bool,
-) -> Option<SpectrumAgreement> {
-    let charges_differ = row.charge.known().is_some()
-        && record.charge.known().is_some()
-        && row.charge.and(record.charge) == Charge::Several;
+    rules: &TableRules,
+) -> Agreement {
+    let charge = row.charge.known().is_none()
+        || record.charge.known().is_none()
+        || row.charge.and(record.charge) != Charge::Several;
     let difference = row.precursor_mz.zip(record.precursor_mz).map(|(a, b)| (a - b).abs());
     let step = ISOTOPE_STEP / f64::from(row.charge.or(record.charge).known().unwrap_or(1));
     let is_same = difference.map(|difference| {
         (0..=3).any(|steps| (difference - f64::from(steps) * step).abs() <= SAME_PRECURSOR_MZ)
     });
-    let is_near = match exact_precursors {
+    let is_within = |limit| match exact_precursors {
         true => is_same != Some(false),
-        false => difference.is_none_or(|difference| difference <= MAX_PRECURSOR_DISAGREEMENT),
+        false => difference.is_none_or(|difference| difference <= limit),
     };
+    let is_near = is_within(MAX_PRECURSOR_DISAGREEMENT);
+    // Only its ions can vouch for another peptide of the window.
+    let may_be_second = !rules.skips_ions && is_within(MAX_ISOLATION_OFFSET_MZ);
 
     let (mut title, mut scan, mut ordinal, mut position) = (false, false, false, false);
     for name in names.iter().filter(|name| row.references.contains(name)) {
         match name {
             Reference::Title(_) => title = true,
-            Reference::Scan(_) => scan = is_near && !charges_differ,
-            Reference::Ordinal(_) => ordinal = is_same == Some(true) && !charges_differ,
-            Reference::Position(_) => position = is_same != Some(false) && !charges_differ,
+            Reference::Scan(_) => scan = (is_near && charge) || may_be_second,
+            Reference::Ordinal(_) => ordinal = is_same == Some(true) && charge,
+            Reference::Position(_) => position = is_same != Some(false) && charge,
             Reference::PerhapsScan(_) => {}
         }
     }
-    let run = record.title.as_deref().and_then(|title| run_in(title));
-    (title || scan || ordinal || position).then(|| SpectrumAgreement {
+    let run = record.title.as_deref().and_then(run_in);
+    Agreement {
         title,
-        plausible: is_near,
+        plausible: (is_near || may_be_second) && (title || scan || ordinal || position),
         run: run.is_some() && run == titled_run(row),
         run_in_any_form: false,
+        near: is_near && charge,
         scan,
         ordinal,
         position,
-        charge: !charges_differ,
+        charge,
         precursor: is_same == Some(true),
-    })
+    }
 }

@@ -7,7 +7,7 @@ use super::reference::{Numbers, Reference, references};
 use super::runs::run_at_uri;
 use super::table::{Match, Table};
 use crate::fields::Charge;
-use crate::peptide::{self, Peptide, PeptideError, SiteList};
+use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::is_decoy_protein;
 use crate::text::{excerpt, leading_integer};
@@ -104,10 +104,15 @@ impl File {
         let id = element.either("peptide_ref", "Peptide_ref")?;
         let undefined = || (excerpt(&*id), Err(PeptideError::Empty));
         let (notation, peptide) = self.peptides.get(&*id).cloned().unwrap_or_else(undefined);
+        let charge = Charge::parse(element.text("chargeState")?.as_bytes())?;
+        let calculated = element.number("calculatedMassToCharge")?.filter(|&mz: &f64| mz > 0.0);
         let row = Match {
             notation,
             peptide,
-            charge: Charge::parse(element.text("chargeState")?.as_bytes())?,
+            charge,
+            calculated_mass: calculated
+                .zip(charge.known())
+                .map(|(mz, z)| (mz - PROTON) * f64::from(z)),
             precursor_mz: element.number("experimentalMassToCharge")?.filter(|&mz: &f64| mz > 0.0),
             rejected: element.flag("passThreshold")? == Some(false),
             ..Match::default()

@@ -10,8 +10,6 @@ use crate::fields::Charge;
 
 /// So many dates of a year have the same day and month.
 const MONTHS: u64 = 12;
-/// One for each charge.
-const MAX_TITLES_OF_A_SCAN: i64 = 9;
 /// Further runs stay in doubt, so that memory is bounded.
 const MAX_RUNS: usize = 100_000;
 
@@ -114,8 +112,6 @@ fn may_be_charge(part: &str) -> bool {
 #[derive(Clone, Default)]
 pub(super) struct NameSurvey {
     runs: HashMap<u64, Evidence>,
-    /// How many titles have a run and two equal numbers, but go on with what cannot be a charge.
-    lookalikes: HashMap<(u64, u64), i64>,
 }
 
 #[derive(Clone, Default)]
@@ -124,26 +120,6 @@ struct Evidence {
     has_doubtful_title: bool,
     /// The different ones, until there are more than a year's dates could give.
     scans: Vec<u64>,
-    /// Its titles with two equal numbers, less the later ones with two others in their place.
-    equal_less_unequal: i64,
-}
-
-impl Evidence {
-    fn has_many_scans(&self) -> bool {
-        self.scans.len() as u64 > MONTHS
-    }
-
-    /// Minutes and seconds are equal sixty times an hour, but differ far more often.
-    fn has_scans(&self) -> bool {
-        self.has_sure_title
-            || (self.equal_less_unequal >= 0 && (self.has_many_scans() || !self.has_doubtful_title))
-    }
-
-    /// A scan is there once for each charge that is tried, but a date in title after title.
-    fn has_dates_or_times(&self, lookalikes: i64) -> bool {
-        let most = MAX_TITLES_OF_A_SCAN * self.scans.len() as i64;
-        self.equal_less_unequal < 0 || self.equal_less_unequal + lookalikes > most
-    }
 }
 
 impl NameSurvey {
@@ -152,51 +128,18 @@ impl NameSurvey {
             return;
         }
         let run = self.runs.entry(name.run).or_default();
-        if !run.has_many_scans() && !run.scans.contains(&name.scan) {
+        if run.scans.len() as u64 <= MONTHS && !run.scans.contains(&name.scan) {
             run.scans.push(name.scan);
         }
         run.has_sure_title |= name.form == Form::Sure;
         run.has_doubtful_title |= !name.is_clear(charge);
-        run.equal_less_unequal += 1;
-    }
-
-    /// Any title may speak against its run, as `HeLa_14.30.31` does.
-    pub fn add_title(&mut self, title: &str) {
-        let parts = dotted_parts(title.split(' ').next().unwrap_or_default());
-        // A few places are enough, and bound the work for a title of many numbers.
-        let unequal = pairs_in(&parts).take(3).filter(|(_, [first, second])| first != second);
-        for (last, _) in unequal {
-            if let Some(run) = self.runs.get_mut(&hash_of(&parts[..last - 1].join("."))) {
-                run.equal_less_unequal -= 1;
-            }
-        }
-        self.add_lookalikes(&parts);
-    }
-
-    /// SCIEX's `Locus:1.1.1.100.2` shows that `Locus:1.1.1.99.2` is not scan 1 with a charge of 99.
-    fn add_lookalikes(&mut self, parts: &[&str]) {
-        let repeats = (1..parts.len()).filter_map(|first| match parts[first..] {
-            [number, again, next, ..] if number == again && !may_be_charge(next) => {
-                Some((first, number.parse().ok()?))
-            }
-            _ => None,
-        });
-        for (first, number) in repeats.take(3) {
-            let name = (hash_of(&parts[..first].join(".")), number);
-            if self.lookalikes.len() < MAX_RUNS || self.lookalikes.contains_key(&name) {
-                *self.lookalikes.entry(name).or_default() += 1;
-            }
-        }
-    }
-
-    /// Whether the other titles show that its number is something else.
-    pub fn rules_out(&self, name: NumberedName) -> bool {
-        let lookalikes = self.lookalikes.get(&(name.run, name.scan)).copied().unwrap_or(0);
-        self.runs.get(&name.run).is_some_and(|run| run.has_dates_or_times(lookalikes))
     }
 
     pub fn scan(&self, name: NumberedName) -> Option<u64> {
-        (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(Evidence::has_scans))
+        let has_scans = |run: &Evidence| {
+            run.has_sure_title || run.scans.len() as u64 > MONTHS || !run.has_doubtful_title
+        };
+        (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(has_scans))
             .then_some(name.scan)
     }
 }

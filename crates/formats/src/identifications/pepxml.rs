@@ -13,6 +13,8 @@ use crate::xml::{Element, Elements, Step};
 
 /// Both a search's declared modifications and a hit's.
 const MAX_MODIFICATIONS: usize = 1024;
+/// X!Tandem gives the masses of unmodified termini too, and roughly.
+const NO_SHIFT: f64 = 0.01;
 /// The letters that stand for the termini, beside the residues' capitals.
 const N_TERMINUS: u8 = b'n';
 const C_TERMINUS: u8 = b'c';
@@ -78,6 +80,7 @@ fn read_query(element: &Element<'_>, search: &Search) -> Result<Match, Fault> {
 struct Search {
     run: String,
     decoy_prefix: Option<String>,
+    has_average_masses: bool,
     modifications: Vec<Declared>,
 }
 
@@ -93,13 +96,17 @@ struct Declared {
 
 impl Search {
     fn new(run: String) -> Self {
-        Self { run, decoy_prefix: None, modifications: Vec::new() }
+        Self { run, decoy_prefix: None, has_average_masses: false, modifications: Vec::new() }
     }
 
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
         let site = match element.name() {
             "aminoacid_modification" => element.text("aminoacid")?.to_ascii_uppercase(),
             "terminal_modification" => element.text("terminus")?.to_ascii_lowercase(),
+            "search_summary" => {
+                self.has_average_masses = element.text("precursor_mass_type")? == "average";
+                return Ok(());
+            }
             "parameter" if element.text("name")? == "decoy_prefix" => {
                 let prefix = excerpt(element.text("value")?.trim());
                 self.decoy_prefix = Some(prefix).filter(|prefix| !prefix.is_empty());
@@ -169,7 +176,6 @@ impl Mass {
 /// A first-ranked `<search_hit>`, while it is being read.
 struct Hit {
     row: Match,
-    calculated_mass: Option<f64>,
     /// Counted from 1, with 0 for the N-terminus.
     modifications: Vec<(i64, String)>,
     fault: Option<PeptideError>,
@@ -181,12 +187,12 @@ impl Hit {
             notation: element.text("peptide")?.into(),
             decoy: search.is_decoy(element)?,
             rejected: element.flag("is_rejected")? == Some(true),
+            calculated_mass: element.number("calc_neutral_pep_mass")?.filter(|&it: &f64| it > 0.0),
             ..query
         };
         let is_linked = matches!(&*element.text("xlink_type")?, "xl" | "loop");
         Ok(Self {
             row,
-            calculated_mass: element.number("calc_neutral_pep_mass")?,
             modifications: Vec::new(),
             fault: is_linked.then_some(PeptideError::Several),
         })
@@ -229,7 +235,7 @@ impl Hit {
     fn modify(&mut self, position: i64, mass: Mass, search: &Search) {
         if self.modifications.len() == MAX_MODIFICATIONS {
             self.fault = Some(PeptideError::TooLong);
-        } else {
+        } else if (mass.value - unmodified_mass(self.site(position))).abs() > NO_SHIFT {
             self.modifications.push((position, search.shift(self.site(position), mass)));
         }
     }
@@ -253,11 +259,12 @@ impl Hit {
         let fits_better = |mass: f64| {
             (as_listed.known_mass() - mass).abs() <= (completed.known_mass() - mass).abs()
         };
-        Ok(if self.calculated_mass.is_some_and(fits_better) { as_listed } else { completed })
+        Ok(if self.row.calculated_mass.is_some_and(fits_better) { as_listed } else { completed })
     }
 
     fn finish(mut self, search: &Search) -> Match {
         let peptide = self.fault.take().map_or_else(|| self.peptide(search), Err);
-        Match { peptide, ..self.row }
+        let calculated_mass = self.row.calculated_mass.filter(|_| !search.has_average_masses);
+        Match { peptide, calculated_mass, ..self.row }
     }
 }

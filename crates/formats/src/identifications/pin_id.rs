@@ -5,6 +5,8 @@ use std::fmt;
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 
 use super::reference::Reference;
+use super::runs::run_path;
+use super::table::Match;
 
 /// Blanks and quotes would split or join cells for some reader.
 const IN_TITLE: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'%');
@@ -51,9 +53,11 @@ impl PinId {
         })
     }
 
-    pub(super) fn references(&self) -> Vec<Reference> {
+    pub(super) fn as_match(&self) -> Match {
         let certain = [Reference::Title(self.title.clone()), Reference::Position(self.position)];
-        certain.into_iter().chain(self.scan.map(Reference::Scan)).collect()
+        let references = certain.into_iter().chain(self.scan.map(Reference::Scan)).collect();
+        let spectrum = format!("index={}", self.position);
+        Match { run: run_path(&self.run), spectrum, references, ..Match::default() }
     }
 }
 

@@ -84,10 +84,11 @@ pub(crate) fn labelled_scan(title: &str) -> Option<u64> {
 pub(super) struct PercolatorId<'a> {
     pub run: Option<&'a str>,
     /// Crux gives the run's place among those that it searched, and not its name.
-    pub crux_file: Option<u32>,
+    pub crux_file: Option<&'a str>,
     pub scan: u64,
     pub charge: u8,
-    pub rank: u64,
+    /// Crux may write -1.
+    pub rank: i64,
 }
 
 impl<'a> PercolatorId<'a> {
@@ -99,7 +100,7 @@ impl<'a> PercolatorId<'a> {
         let run = if is_dotted { run.rsplit_once('.')?.0 } else { run.split("_SII_").next()? };
         // Crux has `target_0` or `decoy_0` in place of the run.
         let crux_file = run.strip_prefix("target_").or(run.strip_prefix("decoy_"));
-        let crux_file = crux_file.and_then(|file| file.parse().ok());
+        let crux_file = crux_file.filter(|file| file.parse::<u32>().is_ok());
         Some(Self {
             run: crux_file.is_none().then_some(run),
             crux_file,

@@ -10,6 +10,9 @@ use percent_encoding::percent_decode_str;
 use crate::text::excerpt;
 use crate::transcoding::decode;
 
+/// What FragPipe and MetaMorpheus add to the names of the copies that they make of a run.
+const ENGINE_SUFFIXES: [&str; 4] = ["_uncalibrated", "_calibrated", "-averaged", "-calib"];
+
 /// A path as it is read from a table: UTF-8, and any other byte as Latin-1.
 pub fn path_as_text(path: &Path) -> Cow<'_, str> {
     decode(path.as_os_str().as_encoded_bytes())
@@ -59,7 +62,13 @@ pub(super) fn choose<'a>(runs: &'a BTreeSet<String>, file: &Path) -> Result<&'a 
 
 fn choose_by_text<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str, String> {
     let file = run_path(file);
+    let has_namesake = runs.iter().any(|run| stem_of(run) == stem_of(&file));
+    let plain = |run: &str| {
+        let suffixes = ENGINE_SUFFIXES.iter().filter(|_| !has_namesake);
+        suffixes.fold(run, |run, suffix| run.strip_suffix(suffix).unwrap_or(run)).to_owned()
+    };
     let shared = |run: &str| {
+        let (run, file) = (plain(run), plain(&file));
         run.rsplit('/').zip(file.rsplit('/')).take_while(|(theirs, ours)| theirs == ours).count()
     };
     let mut ranked = Vec::from_iter(runs.iter().map(|run| (Reverse(shared(run)), run.as_str())));
@@ -69,13 +78,10 @@ fn choose_by_text<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str,
         [] | [(Reverse(0), _), ..] => {
             let stems = BTreeSet::from_iter(runs.iter().map(|run| stem_of(run)));
             let runs = excerpt(Vec::from_iter(stems).join(", "));
-            Err(format!(
-                "none of its runs ({runs}) is \"{stem}\"; give the run the name it was searched under"
-            ))
+            Err(format!("none of its runs ({runs}) is \"{stem}\"; say which it is with --run"))
         }
         [(best, first), (next, second), ..] if best == next => Err(format!(
-            "it has several runs called \"{stem}\", such as {} and {}; put the run in a folder \
-             that is named like the one it was searched in",
+            "it has several runs called \"{stem}\", such as {} and {}; say which it is with --run",
             excerpt(first),
             excerpt(second)
         )),

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use super::columns::{fold, is_match_q_value};
-use super::confidence::{self, Confidence, Score, ScoreKind};
+use super::columns::Role;
+use super::confidence::{self, Confidence, Score, ScoreKind, is_match_q_value};
 use super::numbered_names::NameSurvey;
 use super::reference::Reference;
-use super::runs;
+use super::{TableRules, runs};
 use crate::fields::Charge;
 use crate::peptide::{Peptide, PeptideError};
+use crate::sheet::fold;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
@@ -27,6 +28,12 @@ pub(super) struct Match {
     pub peptide: Result<Peptide, PeptideError>,
     pub charge: Charge,
     pub precursor_mz: Option<f64>,
+    /// The peptide's, as the engine has it.
+    pub calculated_mass: Option<f64>,
+    /// Names a cell that was not read, and that may hold a modification.
+    pub remark: Option<String>,
+    /// A value that was not understood. It matters only if the match passes.
+    pub fault: Option<String>,
     pub q_value: Option<f64>,
     pub score: Option<Score>,
     pub decoy: bool,
@@ -45,6 +52,9 @@ impl Default for Match {
             peptide: Err(PeptideError::Empty),
             charge: Charge::Unstated,
             precursor_mz: None,
+            calculated_mass: None,
+            remark: None,
+            fault: None,
             q_value: None,
             score: None,
             decoy: false,
@@ -63,7 +73,8 @@ impl Match {
             // Of several, such as the engine's and Percolator's, the later is the one to go by.
             let q_value = value.trim().parse().ok().filter(|q: &f64| (0.0..=1.0).contains(q));
             self.q_value = q_value.or(self.q_value);
-        } else if let Some(score) = ScoreKind::named(&name).and_then(|kind| kind.read(value))
+        } else if let Some(score) =
+            ScoreKind::named(&name).and_then(|kind| kind.of(value.trim().parse().ok()?))
             && self.score.is_none_or(|earlier| score < earlier)
         {
             self.score = Some(score);
@@ -72,7 +83,7 @@ impl Match {
 }
 
 /// What a file of identifications holds.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Summary {
     /// `mztab`, `tsv`, `pin`, `pepxml` or `mzidentml`.
     pub format: &'static str,
@@ -89,10 +100,11 @@ pub struct Summary {
     pub lowest_q: Option<f64>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Table {
     pub summary: Summary,
     max_q: Option<f64>,
+    ignores_masses: bool,
     run_paths: BTreeSet<String>,
     /// Declared more than once: as two searches of one run, or as two runs that share a name.
     repeated_runs: BTreeSet<String>,
@@ -109,23 +121,11 @@ pub(super) struct RunRows {
 }
 
 impl Table {
-    pub fn new(format: &'static str, max_q: Option<f64>) -> Self {
-        let (runs, confidence) = (BTreeSet::new(), Confidence::Unknown);
-        let summary = Summary {
-            format,
-            runs,
-            confidence,
-            matches: 0,
-            passing: 0,
-            rejected: 0,
-            lowest_q: None,
-        };
-        let (run_paths, repeated_runs, names, matches) = Default::default();
-        Self { summary, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
-    }
-
-    pub fn needs_q_values(&self) -> bool {
-        self.max_q.is_some()
+    pub fn new(format: &'static str, rules: &TableRules) -> Self {
+        let mut unread = rules.columns.iter().filter(|choice| choice.name.is_none());
+        let ignores_masses = unread.any(|choice| choice.roles.contains(&Role::CalculatedMass));
+        let summary = Summary { format, ..Summary::default() };
+        Self { summary, max_q: rules.max_q, ignores_masses, ..Self::default() }
     }
 
     /// Accounts for memory that a reader keeps until the end of the file.
@@ -155,13 +155,12 @@ impl Table {
         self.add_run(run)
     }
 
-    pub fn add(&mut self, row: Match) -> Result<(), String> {
+    pub fn add(&mut self, mut row: Match) -> Result<(), String> {
         self.summary.matches += 1;
+        row.calculated_mass.take_if(|_| self.ignores_masses);
         for reference in &row.references {
-            match reference {
-                Reference::PerhapsScan(name) => self.names.add(*name, row.charge),
-                Reference::Title(title) => self.names.add_title(title),
-                _ => {}
+            if let Reference::PerhapsScan(name) = reference {
+                self.names.add(*name, row.charge);
             }
         }
         if let Some(q_value) = row.q_value {
@@ -171,7 +170,8 @@ impl Table {
                 return Ok(());
             }
         }
-        let texts = row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
+        let remarks: usize = row.remark.iter().chain(&row.fault).map(String::len).sum();
+        let texts = remarks + row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
         self.matches.push(row);
         self.reserve(size_of::<Match>() + 2 * size_of::<Reference>() + texts)
     }

@@ -115,7 +115,8 @@ impl<'a> TitledRuns<'a> {
     pub fn add_title_of_file(&mut self, title: &str) {
         let Some(run) = run_in(title) else { return };
         self.in_both.extend(self.in_table.get_key_value(run).map(|(run, _)| *run));
-        self.shares_a_run = self.shares_a_run || self.alike_in_table(run).is_some();
+        self.shares_a_run =
+            self.shares_a_run || !self.in_both.is_empty() || self.alike_in_table(run).is_some();
         if self.in_file.len() < 2 && !self.in_file.contains(run) {
             self.in_file.insert(run.to_owned());
         }
@@ -132,7 +133,7 @@ impl<'a> TitledRuns<'a> {
     /// For after the last title. If none was like the table's, the file's path may tell which run
     /// it is, or else the one run that its titles write in another way.
     pub fn choose(&mut self, file: &Path) -> Result<(), String> {
-        if !self.in_both.is_empty() {
+        if self.shares_a_run {
             return Ok(());
         }
         let runs = BTreeSet::from_iter(self.in_table.values().cloned());
@@ -146,10 +147,14 @@ impl<'a> TitledRuns<'a> {
         Ok(())
     }
 
-    /// If the file's titles have one of the table's runs, another run's scan does not stand in for this row's.
-    pub fn needs_own_run(&self, row: &Match) -> bool {
-        titled_run(row).is_some()
-            && (!self.in_both.is_empty() || (self.shares_a_run && self.chosen.is_none()))
+    /// If the file's titles have one of the table's runs, another run's scan does not stand in for
+    /// this row's. If the file has the row's run written just so, its namesakes are other runs.
+    pub fn allow(&self, row: &Match, is_written_alike: bool, is_same_run: bool) -> bool {
+        titled_run(row).is_none_or(|run| match &self.chosen {
+            Some(chosen) => self.in_table.get(run) == Some(chosen),
+            None if !self.shares_a_run => true,
+            None => is_written_alike || (is_same_run && !self.in_both.contains(run)),
+        })
     }
 
     /// Whether this title's run is the row's, and can be no other of the table's.
@@ -158,20 +163,5 @@ impl<'a> TitledRuns<'a> {
         let theirs = title.and_then(|title| run_in(title));
         let (Some(ours), Some(theirs)) = (ours, theirs) else { return false };
         self.in_table.get(theirs).or_else(|| self.alike_in_table(theirs)) == Some(ours)
-    }
-
-    /// Then the file's name tells only one of its runs.
-    pub fn file_is_merged(&self) -> bool {
-        self.in_file.len() > 1
-    }
-
-    /// Whether the file has the row's run, written just so. Its namesakes are then other runs.
-    pub fn file_has_run_of(&self, row: &Match) -> bool {
-        titled_run(row).is_some_and(|run| self.in_both.contains(run))
-    }
-
-    pub fn is_of_unchosen_run(&self, row: &Match) -> bool {
-        let Some(chosen) = &self.chosen else { return false };
-        titled_run(row).is_some_and(|run| self.in_table.get(run) != Some(chosen))
     }
 }

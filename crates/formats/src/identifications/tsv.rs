@@ -1,354 +1,301 @@
-//! Reading the rows of an mzTab, TSV or Percolator input (PIN) file.
+//! Reading the rows of a table, be it mzTab's or Percolator's.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 
-use super::Stop;
-use super::columns::{Columns, Sites, fold, is_match_q_value};
-use super::confidence::Score;
+use super::columns::{Columns, Role};
+use super::confidence::{Score, is_match_q_value};
 use super::pin_id::PinId;
 use super::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use super::runs::{run_at_uri, run_path};
 use super::table::{Match, Table};
+use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
-use crate::lines::{Line, Lines};
-use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
-use crate::problem::Fault;
-use crate::proteins::{is_decoy_protein, proteins_in};
-use crate::text::leading_integer;
+use crate::lines::Lines;
+use crate::peptide::{Notation, PROTON, Peptide, names_no_modification};
+use crate::proteins::{Proteins, is_decoy_protein};
+use crate::sheet::{Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
 
-pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> {
-    let mut reader = TableReader {
-        table,
-        crux_file: None,
-        columns: None,
-        is_mztab: false,
-        only_run: String::new(),
-        run_locations: HashMap::new(),
-        q_value_score: None,
-        contender: None,
+const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
+                        section, or a table with the columns scan and peptide";
+
+pub(super) fn read(
+    mut lines: Lines<'_>,
+    rules: &TableRules,
+    table: &mut Table,
+) -> Result<(), Stop> {
+    let mut metadata = Metadata::read(&mut lines, table)?;
+    let mut sheet = match Sheet::open(lines, |it| Columns::are_named_in(it, &rules.columns))? {
+        Opened::Sheet(sheet) => sheet,
+        Opened::NoHeader(line) if line.is_empty() => return Err(NO_TABLE.to_owned().into()),
+        Opened::NoHeader(line) => {
+            return Err(format!("{NO_TABLE}. If \"{line}\" is the header, use --column").into());
+        }
     };
-    while let Some(line) = lines.next().map_err(|stop| stop.fault)? {
-        reader.read(&line).map_err(|reason| format!("line {}: {reason}", line.number))?;
+    let columns = Columns::find(&sheet.header, &rules.columns, metadata.q_value.as_deref())?;
+    if rules.max_q.is_some() && columns.of(Role::QValue).is_none() && columns.score.is_none() {
+        return Err("no column has q-values; name it with --column q_value=NAME, or pass \
+                    --prefiltered if the table holds only accepted matches"
+            .to_owned()
+            .into());
     }
-    reader.contender.take().map_or(Ok(()), |(_, row)| reader.table.add(row))?;
-    let missing = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
-                   section, or TSV";
-    reader.columns.map(drop).ok_or_else(|| missing.to_owned().into())
-}
-
-struct TableReader<'a> {
-    table: &'a mut Table,
-    /// Comet names it above the header.
-    only_run: String,
-    /// Crux's number for the run of the rows that name none.
-    crux_file: Option<u32>,
-    columns: Option<Columns>,
-    is_mztab: bool,
-    /// mzTab's `ms_run[1]`, and the file that it stands for.
-    run_locations: HashMap<String, String>,
-    q_value_score: Option<String>,
-    /// The last row of our own PIN, with its evidence. Its decoy may follow.
-    contender: Option<(f64, Match)>,
-}
-
-impl TableReader<'_> {
-    fn read(&mut self, line: &Line<'_>) -> Result<(), String> {
-        let text = decode(line.untrimmed);
-        let cells = cells_of(&text);
-        match (cells[0].trim_start_matches('\u{feff}'), self.columns.is_some()) {
-            ("MTD" | "COM", false) => self.read_metadata(&cells)?,
-            ("PSH", false) => self.read_header(&cells)?,
-            ("PSM", true) => self.read_row(&cells, line)?,
-            _ if self.is_mztab => {}
-            (first, false) if first.starts_with("CometVersion") => {
-                self.only_run = run_path(cells.get(1).unwrap_or(&""));
-            }
-            // A remark before the header, or the features' weights after a PIN's.
-            (_, false) if cells.len() == 1 => {}
-            ("DefaultDirection", true) => {}
-            (_, false) => self.read_header(&cells)?,
-            (_, true) => self.read_row(&cells, line)?,
-        }
-        Ok(())
+    if columns.is_pin {
+        table.summary.format = "pin";
     }
-
-    fn read_metadata(&mut self, cells: &[&str]) -> Result<(), String> {
-        self.is_mztab = true;
-        self.table.summary.format = "mztab";
-        let ["MTD", key, value, ..] = cells else { return Ok(()) };
-        if let Some(run) = key.strip_suffix("-location") {
-            self.table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
-            let path = run_at_uri(value);
-            self.table.declare_run(&path)?;
-            self.run_locations.insert(run.to_owned(), path);
-        } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {
-            self.q_value_score.get_or_insert(fold(&key["psm_".len()..]));
-        }
-        Ok(())
+    if let ["CometVersion", run, ..] = Vec::from_iter(sheet.title.splitn(2, [' ', '\t']))[..] {
+        metadata.only_run = run_path(run.split('\t').nth(1).unwrap_or_default());
     }
-
-    fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
-        let columns = Columns::find(cells, self.q_value_score.as_deref())?;
-        if self.table.needs_q_values() && columns.q_value.is_none() && columns.score.is_none() {
-            return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
+    // The last row of our own PIN, with its evidence. Its decoy may follow, and wins a tie.
+    let mut last: Option<(Option<f64>, Match)> = None;
+    while let Some(row) = sheet.next()? {
+        let first = row.text(Some(0)).unwrap_or_default();
+        // A PIN may have its features' weights below its header.
+        if first == "DefaultDirection" || (table.summary.format == "mztab" && first != "PSM") {
+            continue;
         }
-        if columns.is_pin {
-            self.table.summary.format = "pin";
-        }
-        self.columns = Some(columns);
-        Ok(())
-    }
-
-    fn read_row(&mut self, cells: &[&str], line: &Line<'_>) -> Result<(), String> {
-        let Some(columns) = &self.columns else { return Ok(()) };
-        if !line.terminated && cells.len() < columns.count {
-            return Err(Fault::CutOff.to_string());
-        }
-        // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
-        if !line.terminated {
-            return Err(Fault::EndMayBeCut.to_string());
-        }
-        let row = Row { cells, columns };
-        let run = match row.pin_id() {
-            Some(id) => run_path(&id.run),
-            None => row.spectrum(&self.run_locations).0.unwrap_or_else(|| self.only_run.clone()),
-        };
-        // A title must lose the same letters here as it does in the run's file.
-        let lossy = String::from_utf8_lossy(line.untrimmed);
-        let lossy_cells = matches!(lossy, Cow::Owned(_)).then(|| cells_of(&lossy));
-        let row = Row { cells: lossy_cells.as_deref().unwrap_or(cells), ..row };
-        let (spectrum, references) = match row.pin_id() {
-            Some(id) => (format!("index={}", id.position), id.references()),
-            None => {
-                let (spectrum, references) = row.references(row.spectrum(&self.run_locations).1);
-                (spectrum.to_owned(), references)
-            }
-        };
-        if run.is_empty()
-            && let Some((file, label)) = row.crux_file()
-            && let Some(other) = self.crux_file.replace(file).filter(|other| *other != file)
-        {
-            return Err(format!(
-                "the table has several runs, which Crux calls only {label}{other} and \
-                 {label}{file}; split it by that number, or name the runs in a column called file"
-            ));
-        }
-        self.table.add_run(&run)?;
-        let q_value = row.q_value().map_err(|fault| fault.to_string())?;
-        let notation = row.cell(Some(columns.peptide)).or(row.cell(columns.plain_peptide));
-        let Some(notation) = notation else { return Ok(()) };
-        if row.rank().is_some_and(|rank| rank > 1) {
-            return Ok(());
-        }
-        let peptide = row.peptide(notation).and_then(|peptide| row.agreeing_with_lists(peptide));
-        let in_notation = peptide.as_ref().ok().and_then(Peptide::charge).map(Charge::One);
-        let charge = row.charge().map_err(|fault| fault.to_string())?;
-        let score = columns.score.and_then(|(column, kind)| kind.read(row.cell(Some(column))?));
-        let found = Match {
-            line: Some(line.number),
-            run,
-            spectrum,
-            references,
-            notation: notation.to_owned(),
-            peptide,
-            charge: charge.or(in_notation.unwrap_or_default()),
-            precursor_mz: row.precursor_mz(charge),
-            q_value,
-            score,
-            decoy: row.is_decoy(),
-            rejected: score.is_some_and(Score::is_too_weak),
-        };
-        match row.cell(columns.evidence).and_then(|evidence| evidence.parse().ok()) {
-            Some(evidence) => self.compete(evidence, found),
-            None => self.table.add(found),
-        }
-    }
-
-    /// Keeps the one of a target and its decoy that has more evidence. A tie is the decoy's.
-    fn compete(&mut self, evidence: f64, row: Match) -> Result<(), String> {
-        match self.contender.take() {
-            Some((rivals, rival)) if (&rival.run, &rival.spectrum) == (&row.run, &row.spectrum) => {
-                let wins = (evidence, row.decoy) > (rivals, rival.decoy);
-                self.table.add(if wins { row } else { rival })
+        let at_line = |reason| format!("line {}: {reason}", row.line);
+        let cells = Cells { row: &row, columns: &columns, rules };
+        let Some(found) = cells.read(&metadata, table).map_err(at_line)? else { continue };
+        let evidence = row.number(columns.of(Role::Evidence)).map_err(at_line)?;
+        match last.take() {
+            Some((rivals @ Some(_), rival))
+                if (&rival.run, &rival.spectrum) == (&found.run, &found.spectrum) =>
+            {
+                let wins = (evidence, found.decoy) > (rivals, rival.decoy);
+                table.add(if wins { found } else { rival })?;
             }
             alone => {
-                self.contender = Some((evidence, row));
-                alone.map_or(Ok(()), |(_, row)| self.table.add(row))
+                last = Some((evidence, found));
+                alone.map_or(Ok(()), |(_, row)| table.add(row))?;
             }
         }
     }
+    Ok(last.map_or(Ok(()), |(_, row)| table.add(row))?)
 }
 
-fn cells_of(line: &str) -> Vec<&str> {
-    line.split('\t').map(|cell| cell.trim().trim_matches('"')).collect()
+/// What stands above the header.
+#[derive(Default)]
+struct Metadata {
+    /// Comet names it there.
+    only_run: String,
+    /// mzTab's `ms_run[1]`, and the file that it stands for.
+    runs: HashMap<String, String>,
+    q_value: Option<String>,
 }
 
-struct Row<'a> {
-    cells: &'a [&'a str],
+impl Metadata {
+    /// Reads all of an mzTab before its matches, and nothing of any other table.
+    fn read(lines: &mut Lines<'_>, table: &mut Table) -> Result<Self, Stop> {
+        let mut metadata = Self::default();
+        while let Some(line) = lines.next()? {
+            let text = decode(line.text);
+            match Vec::from_iter(text.split('\t').map(|it| it.trim().trim_matches('"')))[..] {
+                ["MTD", key, value, ..] if let Some(run) = key.strip_suffix("-location") => {
+                    table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
+                    let path = run_at_uri(value);
+                    table.declare_run(&path)?;
+                    metadata.runs.insert(run.to_owned(), path);
+                }
+                ["MTD", key, value, ..]
+                    if key.starts_with("psm_search_engine_score")
+                        && is_match_q_value(&fold(value)) =>
+                {
+                    metadata.q_value.get_or_insert(fold(&key["psm_".len()..]));
+                }
+                ["MTD" | "COM", ..] => {}
+                [first, ..] if first != "PSH" && table.summary.format == "mztab" => {}
+                _ => {
+                    lines.put_back();
+                    break;
+                }
+            }
+            table.summary.format = "mztab";
+        }
+        Ok(metadata)
+    }
+}
+
+struct Cells<'a> {
+    row: &'a Row<'a>,
     columns: &'a Columns,
+    rules: &'a TableRules,
 }
 
-impl<'a> Row<'a> {
-    fn cell(&self, column: Option<usize>) -> Option<&'a str> {
-        self.cells
-            .get(column?)
-            .copied()
-            .filter(|cell| !["", "null", "NA", "nan", "NaN"].contains(cell))
+impl Cells<'_> {
+    fn text(&self, role: Role) -> Option<String> {
+        self.row.text(self.columns.of(role)).map(String::from)
     }
 
-    /// The run's name, and the spectrum's within it.
-    fn spectrum(&self, run_locations: &HashMap<String, String>) -> (Option<String>, &'a str) {
-        let named = self.cell(Some(self.columns.spectrum.0)).filter(|&scan| scan != "-1");
-        let named = named.or(self.cell(self.columns.spare_spectrum)).unwrap_or_default();
-        match named.split_once(':') {
-            Some((run, spectra)) if run.starts_with("ms_run[") => {
-                let first = spectra.split("|ms_run[").next().unwrap_or(spectra);
-                (Some(run_locations.get(run).map_or(run, String::as_str).to_owned()), first)
+    /// An error is for a value that may change the cut. Any other spoils only this match.
+    fn read(&self, metadata: &Metadata, table: &mut Table) -> Result<Option<Match>, String> {
+        let id = self.text(Role::Id).unwrap_or_default();
+        let our_id = PinId::parse(&id);
+        // Our own ids end in a title, which may look like one of these.
+        let their_id = PercolatorId::parse(&id).filter(|_| our_id.is_none());
+        let mut found = match &our_id {
+            Some(id) => id.as_match(),
+            None => self.spectrum(metadata, their_id.as_ref()),
+        };
+        table.add_run(&found.run)?;
+        let (modified, plain) = (self.text(Role::Peptide), self.text(Role::PlainPeptide));
+        let Some(notation) = modified.clone().or(plain.clone()) else { return Ok(None) };
+        // Percolator's results have ranked the matches anew, but keep the engine's ids.
+        let rank_in_id = their_id.as_ref().filter(|_| self.columns.is_pin).map(|id| id.rank as f64);
+        let rank = self.number(Role::Rank, "rank")?.or(rank_in_id);
+        // MaxQuant's evidence has rows without a spectrum, for peptides that it matched between runs.
+        let is_transferred =
+            self.columns.notation == Notation::MaxQuant && found.spectrum.is_empty();
+        if rank.is_some_and(|rank| rank > 1.0) || is_transferred {
+            return Ok(None);
+        }
+
+        let list = self.text(Role::Modifications).filter(|list| !names_no_modification(list));
+        let (peptide, is_list_read) =
+            self.columns.notation.read(&notation, plain.as_deref(), list.as_deref());
+        let remarks = self.columns.of(Role::Remarks);
+        let remarks = remarks.filter(|&it| Some(it) != self.columns.of(Role::Modifications));
+        let unread = self.columns.of(Role::Modifications).filter(|_| !is_list_read);
+        found.remark = [unread, remarks].into_iter().find_map(|column| {
+            self.row.text(column).filter(|text| !names_no_modification(text))?;
+            Some(self.row.complaint(column, "is not read"))
+        });
+        let charge = self.text(Role::Charge).unwrap_or_default();
+        let charge = Charge::parse(charge.as_bytes()).map_err(|fault| fault.to_string())?;
+        let in_notation = peptide.as_ref().ok().and_then(Peptide::charge);
+        let elsewhere = their_id.map(|id| id.charge).or(in_notation).map(Charge::One);
+        found.charge = charge.or(elsewhere.unwrap_or_default());
+        // Tools write -1 where they have none. Such a row passes no cut.
+        found.q_value = self.number(Role::QValue, "q_value")?.filter(|&it| it >= 0.0);
+        if let Some((column, kind)) = self.columns.score {
+            found.score = self.row.number(Some(column))?.and_then(|value| kind.of(value));
+        }
+        found.rejected = found.score.is_some_and(Score::is_too_weak)
+            || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected");
+        match self.marked_as_decoy()?.max(our_id.map(|id| id.decoy)) {
+            Some(decoy) => found.decoy = decoy,
+            None => self.judge_by_proteins(&mut found),
+        }
+        if !found.decoy {
+            found.fault = self.add_masses(&mut found).err();
+        }
+        Ok(Some(Match { line: Some(self.row.line), notation, peptide, ..found }))
+    }
+
+    /// `flag` is the role's name in `--column`.
+    fn number(&self, role: Role, flag: &str) -> Result<Option<f64>, String> {
+        self.row.number(self.columns.of(role)).map_err(|why| format!("{why}; {}", leave_out(flag)))
+    }
+
+    /// A match with only its run and its spectrum.
+    fn spectrum(&self, metadata: &Metadata, id: Option<&PercolatorId<'_>>) -> Match {
+        let (column, numbers) = self.columns.spectrum;
+        // MS-GF+ has -1 for the scan of an MGF's spectrum, and its index in the id.
+        let cell = self.row.bytes(Some(column)).filter(|&scan| scan != b"-1");
+        let cell = cell.or(self.row.bytes(self.columns.of(Role::Id))).unwrap_or_default();
+        // A title must lose the same letters here as it does in the run's file.
+        let (named, text) = (decode(cell), fields::string(cell));
+        let numbered = |number: &str| format!("file_{number}");
+        let mut run = self.text(Role::Run).or_else(|| id?.run.map(String::from));
+        run = run.or_else(|| self.text(Role::RunNumber).as_deref().or(id?.crux_file).map(numbered));
+        let spectrum = match (self.columns.notation, text.split_once(':')) {
+            (_, Some((key, spectra))) if key.starts_with("ms_run[") => {
+                run = Some(metadata.runs.get(key).map_or(key, String::as_str).to_owned());
+                spectra.split("|ms_run[").next().unwrap_or(spectra)
+            }
+            // PEAKS lists the scans that it has merged, each after its file's number: `F1:17;F1:19`.
+            (Notation::Peaks, in_file) => {
+                run = run.or(in_file.map(|(file, _)| numbered(file.trim_start_matches('F'))));
+                in_file.map_or(&*text, |(_, scans)| scans).split([';', ' ']).next().unwrap_or("")
             }
             // FragPipe's file may be one `interact.pep.xml` for all runs: `run.17.17.2` is surer.
-            _ if matches!(self.columns.sites, Sites::FragPipe(_))
-                && let Some(run) = named.rsplitn(4, '.').nth(3) =>
-            {
-                (Some(run_path(run)), named)
+            (Notation::FragPipe, _) => {
+                run = named.rsplitn(4, '.').nth(3).map(String::from).or(run);
+                &text
             }
-            _ => {
-                let run = self.cell(self.columns.run).or_else(|| self.percolator_id()?.run);
-                (run.map(run_path), named)
-            }
-        }
+            _ => &text,
+        };
+        // Spreadsheets and R write a whole number as `17.0` or `1e+05`.
+        let whole = spectrum.replace(',', ".").parse().ok().filter(|it: &f64| it.fract() == 0.0);
+        let whole = whole.filter(|_| numbers == Numbers::Scans).map(|scan| scan.to_string());
+        let (spectrum, references) = self.references(whole.unwrap_or_else(|| spectrum.to_owned()));
+        let run = run.map_or_else(|| metadata.only_run.clone(), |run| run_path(&run));
+        Match { run, spectrum, references, ..Match::default() }
     }
 
     /// The surest name of the spectrum, and all that may find it. Percolator needs a number for each
     /// spectrum, but any will do, so an id beside a column of scans may know better.
-    fn references(&self, spectrum: &'a str) -> (&'a str, Vec<Reference>) {
+    fn references(&self, spectrum: String) -> (String, Vec<Reference>) {
         let numbers = self.columns.spectrum.1;
-        let id = self.cell(self.columns.percolator_id);
-        if id == Some(spectrum) {
-            return (spectrum, id_references(spectrum, numbers));
+        let id = self.row.bytes(self.columns.of(Role::Id)).map(fields::string);
+        if let Some(id) = id.as_ref().filter(|&id| *id == spectrum) {
+            return (spectrum, id_references(id, numbers));
         }
-        let mut found = references(spectrum, numbers);
-        let may_know_better = numbers == Numbers::Scans;
-        let Some(id) = id.filter(|_| may_know_better) else { return (spectrum, found) };
+        let mut found = references(&spectrum, numbers);
+        let Some(id) = id.filter(|_| numbers == Numbers::Scans) else { return (spectrum, found) };
         // psm_utils counts its rows there. It is known by the empty flanks of its `.PEPK.`.
-        let peptide = self.cell(Some(self.columns.peptide)).unwrap_or_default();
+        let peptide = self.text(Role::PlainPeptide).unwrap_or_default();
         let counts_rows = peptide.starts_with('.') && peptide.ends_with('.');
-        let in_id = id_references(id, Numbers::Titles).iter().find_map(Reference::scan);
+        let in_id = id_references(&id, Numbers::Titles).iter().find_map(Reference::scan);
         let is_contradicted = in_id.is_some_and(|_| found.iter().all(|it| it.scan() != in_id));
         if self.columns.is_pin && (counts_rows || is_contradicted) {
-            return (id, id_references(id, Numbers::Either));
+            let found = id_references(&id, Numbers::Either);
+            return (id, found);
         }
         // Other tools count their rows in the id.
-        if id.parse::<u64>().is_err() {
-            found.push(Reference::Title(id.to_owned()));
-        }
+        found.extend(id.parse::<u64>().is_err().then_some(Reference::Title(id)));
         (spectrum, found)
     }
 
-    fn pin_id(&self) -> Option<PinId> {
-        PinId::parse(self.cell(self.columns.percolator_id)?)
+    fn add_masses(&self, found: &mut Match) -> Result<(), String> {
+        let mass = |role, flag| self.number(role, flag).map(|it| it.filter(|&it| it > 0.0));
+        let charge = found.charge.known().map(f64::from);
+        let neutral = mass(Role::Mass, "precursor_mz")?.zip(charge);
+        found.precursor_mz =
+            mass(Role::Mz, "precursor_mz")?.or(neutral.map(|(mass, z)| mass / z + PROTON));
+        let calculated = |role| mass(role, "calculated_mass");
+        found.calculated_mass = calculated(Role::CalculatedMass)?
+            .or(calculated(Role::CalculatedMh)?.map(|mh| mh - PROTON))
+            .or(calculated(Role::CalculatedMz)?.zip(charge).map(|(mz, z)| (mz - PROTON) * z));
+        Ok(())
     }
 
-    /// Our own ids end in a title, which may look like one of these.
-    fn percolator_id(&self) -> Option<PercolatorId<'a>> {
-        PercolatorId::parse(self.cell(self.columns.percolator_id)?)
-            .filter(|_| self.pin_id().is_none())
-    }
-
-    /// Crux's number for the run, and what the table calls it.
-    fn crux_file(&self) -> Option<(u32, &'static str)> {
-        let in_column = self.cell(self.columns.crux_file).and_then(|cell| cell.parse().ok());
-        let in_id = || Some((self.percolator_id()?.crux_file?, "target_"));
-        in_column.map(|file| (file, "file_idx ")).or_else(in_id)
-    }
-
-    /// Percolator's results have ranked the matches anew, but keep the engine's ids.
-    fn rank(&self) -> Option<u64> {
-        let in_id = || Some(self.percolator_id().filter(|_| self.columns.is_pin)?.rank);
-        self.cell(self.columns.rank).and_then(leading_integer).or_else(in_id)
-    }
-
-    fn charge(&self) -> Result<Charge, Fault> {
-        let stated = Charge::parse(self.cell(self.columns.charge).unwrap_or_default().as_bytes())?;
-        Ok(stated.or(self.percolator_id().map_or(Charge::Unstated, |id| Charge::One(id.charge))))
-    }
-
-    fn precursor_mz(&self, charge: Charge) -> Option<f64> {
-        let value = |column| fields::mass("m/z", self.cell(column)?.as_bytes()).ok()?;
-        let from_mass = || Some(value(self.columns.neutral_mass)? / f64::from(charge.known()?));
-        value(self.columns.precursor_mz).or_else(|| Some(from_mass()? + PROTON))
-    }
-
-    /// A row without a q-value passes no cut. Tools write -1 where they have none.
-    fn q_value(&self) -> Result<Option<f64>, Fault> {
-        let text = self.cell(self.columns.q_value);
-        let q_value =
-            text.map(|text| fields::number("the q-value", text.as_bytes())).transpose()?;
-        Ok(q_value.filter(|&q_value| q_value >= 0.0))
-    }
-
-    fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
-        let list = |column| self.cell(Some(column)).unwrap_or_default();
-        let is_plain = self.columns.plain_peptide == Some(self.columns.peptide)
-            || self.cell(Some(self.columns.peptide)).is_none();
-        let inline = |text| match self.columns.further_list.filter(|_| is_plain) {
-            Some(column) => Peptide::with_further_list(text, list(column)),
-            None => Peptide::with_list(text, SiteList::NONE),
+    /// `None` if the columns of marks are blank.
+    fn marked_as_decoy(&self) -> Result<Option<bool>, String> {
+        let read = |role, flag, decoy: &str, target: &str| {
+            let Some(cell) = self.text(role) else { return Ok(None) };
+            let verdict = |mark: &str| {
+                let is_in = |marks: &str| marks.split(' ').any(|it| it.eq_ignore_ascii_case(mark));
+                (is_in(decoy) || is_in(target)).then(|| is_in(decoy))
+            };
+            // MetaMorpheus has a mark for each of a peptide's proteins: `T|D`.
+            let mut marks = cell.split('|').map(|mark| verdict(mark.trim_end_matches(".0")));
+            let is_decoy = marks.try_fold(false, |any, mark| Some(any | mark?));
+            is_decoy.map(Some).ok_or_else(|| {
+                let what = format!("marks neither a decoy ({decoy}) nor a target ({target})");
+                format!("{}; {}", self.row.complaint(self.columns.of(role), &what), leave_out(flag))
+            })
         };
-        match self.columns.sites {
-            // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
-            Sites::Inline if self.columns.percolator_id.is_some() => match notation.as_bytes() {
-                [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-'] => {
-                    inline(&notation[..notation.len() - 2])
-                }
-                _ => inline(notation),
-            },
-            Sites::Inline => inline(notation),
-            Sites::MzTab(column) if SiteList::is_prides(list(column)) => {
-                Peptide::with_list(notation, SiteList::Pride(list(column)))
-            }
-            Sites::MzTab(column) | Sites::Other(column) => {
-                Peptide::with_any_list(notation, list(column))
-            }
-            Sites::FragPipe(column) => {
-                Peptide::with_list(notation, SiteList::FragPipe(list(column)))
-            }
-        }
+        let by_mark =
+            read(Role::Decoy, "decoy", "1 true yes y + decoy d", "0 false no n target t c")?;
+        Ok(by_mark.max(read(Role::Label, "label", "-1 false decoy", "1 +1 true target")?))
     }
 
-    fn agreeing_with_lists(&self, peptide: Peptide) -> Result<Peptide, PeptideError> {
-        let mut lists = self.columns.lists.iter().filter_map(|&column| self.cell(Some(column)));
-        lists.try_for_each(|list| peptide.check_deamidation(list)).map(|()| peptide)
-    }
-
-    /// A column of these names may hold something else, such as isotope labels. The proteins then decide.
-    fn is_decoy(&self) -> bool {
-        let is_one_of =
-            |cell: &str, words: &[&str]| words.iter().any(|it| fields::is(cell.as_bytes(), it));
-        let read = |column, decoy: &[&str], target: &[&str]| {
-            let cell =
-                self.cell(column).filter(|it| is_one_of(it, decoy) || is_one_of(it, target))?;
-            Some(is_one_of(cell, decoy))
+    /// One in doubt counts as a decoy in an estimate of q-values, and is a problem if it passes.
+    fn judge_by_proteins(&self, found: &mut Match) {
+        let column = self.columns.of(Role::Proteins);
+        let runs_on = self.row.overflow().filter(|_| column == Some(self.columns.count - 1));
+        let list = Vec::from_iter(self.row.text(column).into_iter().chain(runs_on)).join("\t");
+        let proteins = match self.rules.protein_separator {
+            Some(separator) => Proteins::of(list.split([separator, '\t']), is_decoy_protein),
+            None => Proteins::in_list(&list, &[',', ';', '\t'], is_decoy_protein),
         };
-        let by_mark = read(
-            self.columns.decoy,
-            &["1", "true", "yes", "y", "+", "decoy", "d"],
-            &["0", "false", "no", "n", "target", "t", "c"],
-        );
-        let by_label =
-            read(self.columns.label, &["-1", "false", "decoy"], &["1", "+1", "true", "target"]);
-        let by_id = self.pin_id().map(|id| id.decoy);
-        by_mark.max(by_label).max(by_id).unwrap_or_else(|| self.has_only_decoy_proteins())
+        found.decoy = proteins != Proteins::Target;
+        let what = "is a decoy whose description may hide a target; name what parts two proteins \
+                    with --protein-separator";
+        found.fault = (proteins == Proteins::InDoubt).then(|| self.row.complaint(column, what));
     }
+}
 
-    /// Percolator's list runs on past the last column.
-    fn has_only_decoy_proteins(&self) -> bool {
-        let Some(first) = self.columns.proteins else { return false };
-        let count = if first + 1 == self.columns.count { usize::MAX } else { 1 };
-        let lists = self.cells.iter().skip(first).take(count);
-        let names = lists.flat_map(|list| proteins_in(list, &[',', ';'])).map(str::trim);
-        let mut names = names.filter(|name| !name.is_empty()).peekable();
-        names.peek().is_some() && names.all(is_decoy_protein)
-    }
+fn leave_out(flag: &str) -> String {
+    format!("correct it, or leave the column unread with --column {flag}=none")
 }

@@ -9,7 +9,7 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
-use crate::proteins::are_decoy_proteins;
+use crate::proteins::Proteins;
 use crate::record::Record;
 use crate::text::excerpt;
 
@@ -138,7 +138,7 @@ impl Header {
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.decoy |= fields::is_yes(value);
         } else if is(key, "Protein") {
-            record.decoy |= are_decoy_proteins(value);
+            record.add_proteins(Proteins::in_library(value));
         }
         Ok(())
     }

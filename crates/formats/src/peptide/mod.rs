@@ -6,6 +6,7 @@
 //! - Parsing a canonical string gives the same string.
 
 mod composition;
+mod engines;
 mod fixed;
 mod merged;
 mod modification;
@@ -18,6 +19,7 @@ mod unimod;
 use spectra::Entry;
 
 pub use self::composition::{Composition, PlacedModification};
+pub(crate) use self::engines::{Notation, names_no_modification};
 pub use self::fixed::{FixedModification, FixedModificationError};
 pub use self::merged::former_name;
 use self::modification::Modification;
@@ -25,10 +27,9 @@ pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::{Origin, SiteList};
-use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
-const WATER: f64 = 18.010_564_684;
+pub(crate) const WATER: f64 = 18.010_564_684;
 /// A whole number may be half a dalton from the true mass, and as far from the one that it suggests.
 const MAX_ROUNDING_DA: f64 = 1.0;
 /// Each suggestion is a search of all Unimod's names.
@@ -55,11 +56,6 @@ pub enum PeptideError {
     Unexpected(String),
     #[error("the listed modification \"{0}\" does not fit its sequence")]
     Site(String),
-    #[error(
-        "the notation of its modifications, \"{0}\", is unknown; write them into the sequence, \
-         like PEM[Oxidation]K"
-    )]
-    UnknownList(String),
 }
 
 /// A peptide in canonical form.
@@ -92,47 +88,22 @@ impl Peptide {
         draft.finish()
     }
 
-    /// For a table's column of modifications, in whatever notation. Words that give no sites, such as
-    /// MaxQuant's `Oxidation (M)`, are passed over only if the sequence shows as many modifications.
-    pub(crate) fn with_any_list(text: &str, list: &str) -> Result<Self, PeptideError> {
-        let mut draft = notation::parse_within(text, usize::MAX)?;
-        match SiteList::recognise(list, draft.modifications.is_empty()) {
-            Some(sites) => draft.add_listed(sites.parse(&draft.residues)?),
-            None if site_list::count_words(list) <= draft.modifications.len() => {}
-            None => return Err(PeptideError::UnknownList(excerpt(list))),
-        }
-        draft.finish()
+    /// Proteome Discoverer keeps a protein's first methionine, and lists its loss as a modification.
+    pub(crate) fn without_lost_methionine(self) -> Result<Self, PeptideError> {
+        let losses = [("[Met-loss]-M", ""), ("[Met-loss+Acetyl]-M", "[Acetyl]-")];
+        let clipped = losses.iter().find_map(|(lost, kept)| {
+            Some(
+                [kept, self.proforma.strip_prefix(lost).filter(|it| !it.starts_with('['))?]
+                    .concat(),
+            )
+        });
+        clipped.map_or(Ok(self), |text| Self::parse(&text))
     }
 
-    /// For a column that may only remark on the sequence. A list that cannot be read is passed
-    /// over if the sequence shows as many modifications.
-    pub(crate) fn with_further_list(text: &str, list: &str) -> Result<Self, PeptideError> {
-        Self::with_any_list(text, list).or_else(|error| {
-            let draft = notation::parse_within(text, usize::MAX)?;
-            let shown = draft.modifications.len();
-            let is_complete = site_list::count_remarked(list, shown == 0) <= shown;
-            if is_complete { draft.finish() } else { Err(error) }
-        })
-    }
-
-    /// Fails if the list has a deamidation and the peptide none. The check of the mass finds other
-    /// losses, but takes this one for an isotope error.
-    pub(crate) fn check_deamidation(&self, list: &str) -> Result<(), PeptideError> {
-        let names_one = |text: &str| {
-            // After another residue, the number is more likely a site's probability.
-            let masses = ["N(0.98", "Q(0.98", "R(0.98", "+0.98", "_0.98"];
-            text.to_ascii_lowercase().contains("deamid")
-                || masses.iter().any(|it| text.contains(it))
-        };
-        if !names_one(list) || names_one(&self.proforma) {
-            return Ok(());
-        }
-        let placed = notation::parse(&self.proforma)?.modifications;
-        let may_be_one = |it: &Modification| it.mass().is_none_or(|mass| mass.round() == 1.0);
-        match placed.iter().any(|(_, it)| may_be_one(it)) {
-            true => Ok(()),
-            false => Err(PeptideError::Site(excerpt(list))),
-        }
+    /// How far its mass may be off, because some modification is known only by a rounded mass.
+    pub(crate) fn rounding(&self) -> f64 {
+        let placed = notation::parse(&self.proforma).map_or(Vec::new(), |it| it.modifications);
+        placed.iter().map(|(_, modification)| modification.rounding()).sum()
     }
 
     /// With these on every site of theirs that carries nothing yet.

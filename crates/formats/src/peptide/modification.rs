@@ -54,6 +54,12 @@ impl Modification {
         self.mass().is_some_and(|mass| (mass - known.mass).abs() > tolerance)
     }
 
+    /// How far a mass that is written with few decimals may be from the true one.
+    pub fn rounding(&self) -> f64 {
+        let Self::Shift(text) = self else { return 0.0 };
+        decimals(text).filter(|&decimals| decimals < 3).map_or(0.0, unimod::tolerance)
+    }
+
     pub fn accession(&self) -> Option<u32> {
         if let Self::Known(known) = self { Some(known.accession) } else { None }
     }

@@ -1,6 +1,6 @@
 //! Modifications that a file lists apart from the sequence, by position.
 
-use super::modification::{Modification, Termini, resolve, shift};
+use super::modification::{Modification, Termini, is_mass, resolve, shift};
 use super::notation::bracketed;
 use super::placing::Placing;
 use super::unimod::Known;
@@ -103,28 +103,6 @@ impl<'a> SiteList<'a> {
             _ => None,
         }
     }
-}
-
-/// How many modifications a list of an unknown notation names, at the least.
-pub(super) fn count_words(list: &str) -> usize {
-    let nothing = ["", "-", "0", "[]", "none", "n/a", "unmodified"];
-    let is_nothing =
-        |item: &&str| nothing.iter().any(|word| word.eq_ignore_ascii_case(item.trim()));
-    super::alternatives(list).filter(|item| !is_nothing(item)).count()
-}
-
-/// As [`count_words`], but without denials, or sites such as the `M2` of `Oxidation,M2`. A bare
-/// sequence may leave carbamidomethylation to the fixed modifications: its mass would miss it.
-pub(super) fn count_remarked(list: &str, sequence_is_bare: bool) -> usize {
-    let names_nothing = |item: &str| {
-        let item = item.trim().to_ascii_lowercase();
-        let is_site = matches!(item.as_bytes(), [b'a'..=b'z', number @ ..]
-            if !number.is_empty() && number.iter().all(u8::is_ascii_digit));
-        ["false", "no", "0.0"].contains(&item.as_str())
-            || (is_site && !sequence_is_bare)
-            || (sequence_is_bare && ["carbamidomethyl", "carbamidomethylation"].contains(&&*item))
-    };
-    super::alternatives(list).filter(|item| !names_nothing(item)).map(count_words).sum()
 }
 
 type Allows = fn(&Known, Place) -> bool;
@@ -264,7 +242,10 @@ fn pride(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
             .and_then(|position| counted_from_one(position, residues))
             .ok_or_else(|| misfit(item))?
     };
-    // A fragment's neutral loss may follow the name.
+    // A fragment's neutral loss may follow the name, or stand alone. It is no part of the peptide.
+    if name.starts_with('[') && name.contains("MS:1001524") {
+        return Ok(());
+    }
     let name = name.split_once("|[").map_or(name, |(name, _)| name);
     placing.add(name.strip_prefix("CHEMMOD:").unwrap_or(name), site, Termini::Distinct)
 }
@@ -296,6 +277,8 @@ fn discoverer(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError>
         }),
     };
     let name = name.strip_prefix("Prot)(").unwrap_or(name);
+    // A number there is a site's probability.
+    let site = site.filter(|_| !is_mass(name));
     placing.add(name, site.ok_or_else(|| misfit(item))?, Termini::Distinct)
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use spectramesh_formats::{Identifications, LibraryItem, PeptideRules, read_library};
+use spectramesh_formats::{LibraryItem, PeptideRules, read_library};
 
 use crate::any_mass;
 use crate::merged_runs;
@@ -85,11 +85,11 @@ fn entries(items: impl Iterator<Item = LibraryItem>) -> String {
 /// The entries of a run with these titles.
 fn pairings(table: &str, titles: &[&str]) -> String {
     let run = merged_runs::mgf(&Vec::from_iter(titles.iter().map(|&title| (title, 500.0))));
-    let Ok(table) = Identifications::read(table.as_bytes(), "table", None) else {
+    let Ok(table) = crate::unchecked_table(table.as_bytes(), None) else {
         return "faulty".to_owned();
     };
     let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap();
-    entries(items.with_rules(any_mass()).flatten())
+    entries(items.flatten())
 }
 
 #[test]

@@ -2,18 +2,18 @@
 
 use std::io::Cursor;
 
-use spectramesh_formats::{Confidence, Identifications, LibraryItem};
+use spectramesh_formats::{Confidence, LibraryItem};
 
-use crate::any_mass;
 use crate::more_samples::{MZIDENTML, MZXML, PEPXML};
 use crate::samples::MGF;
+use crate::unchecked_table;
 
 const FIRST: &str = "0 [Acetyl]-PEM[Oxidation]K";
 
 /// Each item as its index and peptide, `decoy`, or its problem.
 fn annotate(table: &str, run: &str, max_q: Option<f64>) -> Vec<String> {
-    let passing = Identifications::read(table.as_bytes(), "table", max_q).unwrap();
-    let items = passing.annotate(Cursor::new(run), "run.mgf").unwrap().with_rules(any_mass());
+    let passing = unchecked_table(&table, max_q).unwrap();
+    let items = passing.annotate(Cursor::new(run), "run.mgf").unwrap();
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
@@ -54,7 +54,7 @@ fn mzidentml_gives_its_first_ranks_that_pass_and_marks_its_decoys() {
     assert_eq!(annotate(&MZIDENTML.replace("'E1'", "'E2'"), MGF, None), [FIRST, "decoy"]);
     let rejected = MZIDENTML.replace("passThreshold=\"1\"", "passThreshold=\"false\"");
     assert_eq!(annotate(&rejected, MGF, None), [FIRST]);
-    let read = Identifications::read(rejected.as_bytes(), "table", None).unwrap();
+    let read = unchecked_table(&rejected, None).unwrap();
     assert_eq!(read.summary().rejected, 1);
     let linked = MZIDENTML.replace("MS:1001460", "MS:1002509");
     assert!(annotate(&linked, MGF, None)[0].contains("several peptides"));
@@ -64,7 +64,7 @@ fn mzidentml_gives_its_first_ranks_that_pass_and_marks_its_decoys() {
 fn xml_that_is_cut_off_is_refused_whole() {
     for file in [PEPXML, MZIDENTML] {
         for length in 0..file.len() {
-            assert!(Identifications::read(&file.as_bytes()[..length], "table", None).is_err());
+            assert!(unchecked_table(&file.as_bytes()[..length], None).is_err());
         }
     }
 }
@@ -91,7 +91,7 @@ fn decoys_give_q_values_to_a_table_without_any() {
         table +=
             &format!("{scan}\t2\t{scan}\tPEPK\t{protein}\n{scan}\t3\t{scan}.5\tAAK\tDECOY_P\n");
     }
-    let read = |table: &str, max_q| Identifications::read(table.as_bytes(), "table", Some(max_q));
+    let read = |table: &str, max_q| unchecked_table(&table, Some(max_q));
     let passing = |max_q| read(&table, max_q).unwrap().summary().passing;
     assert_eq!([0.004, 0.005, 0.01, 0.012].map(passing), [0, 200, 249, 258]);
     assert_eq!(read(&table, 0.01).unwrap().summary().confidence, Confidence::Decoys);

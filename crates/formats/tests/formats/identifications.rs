@@ -1,17 +1,17 @@
 use std::io::Cursor;
 
-use spectramesh_formats::{FileError, Identifications, LibraryItem, Problem};
+use spectramesh_formats::{FileError, LibraryItem, Problem};
 
 use crate::samples::{MGF, MZTAB, TSV, mzml};
-use crate::{any_mass, as_entry, assert_problem};
+use crate::{as_entry, assert_problem, unchecked_table};
 
 fn annotate(
     table: &str,
     run: &str,
     run_name: &str,
 ) -> Result<Vec<Result<LibraryItem, Problem>>, FileError> {
-    let passing = Identifications::read(table.as_bytes(), "table", Some(0.01))?;
-    Ok(passing.annotate(Cursor::new(run), run_name)?.with_rules(any_mass()).collect())
+    let passing = unchecked_table(&table, Some(0.01))?;
+    Ok(passing.annotate(Cursor::new(run), run_name)?.collect())
 }
 
 /// The index, peptide and charge of each entry.
@@ -161,9 +161,9 @@ fn a_negative_q_value_is_none() {
 #[test]
 fn decoys_are_set_apart_and_unidentified_spectra_counted() {
     assert_eq!(annotate(TSV, MGF, "run.mgf").unwrap()[1], Ok(LibraryItem::Decoy { index: 1 }));
-    let strict = Identifications::read(TSV.as_bytes(), "table", Some(0.001)).unwrap();
+    let strict = unchecked_table(&TSV, Some(0.001)).unwrap();
     let mut run = strict.annotate(Cursor::new(MGF), "run.mgf").unwrap();
-    assert_eq!((run.by_ref().count(), run.unidentified()), (1, 1));
+    assert_eq!((run.by_ref().count(), run.unidentified), (1, 1));
 }
 
 #[test]
@@ -206,5 +206,5 @@ fn a_cut_is_never_skipped_for_want_of_q_values() {
         let error = annotate(table, MGF, "run.mgf").unwrap_err().to_string();
         assert!(error.contains(reason), "{error}");
     }
-    assert!(Identifications::read(&b"scan\tpeptide\n7\tPEPK\n"[..], "table", None).is_ok());
+    assert!(unchecked_table(&b"scan\tpeptide\n7\tPEPK\n"[..], None).is_ok());
 }

@@ -9,7 +9,6 @@ mod dated_titles;
 mod decoys;
 mod doubtful_readings;
 mod engines;
-mod foreign_tables;
 mod identifications;
 mod invariants;
 mod libraries;
@@ -24,6 +23,7 @@ mod peptides;
 mod precursors;
 mod pride_cluster;
 mod real_files;
+mod real_matches;
 mod revision;
 mod run_names;
 mod samples;
@@ -32,12 +32,23 @@ mod transitions;
 
 use spectra::{Entry, Spectrum};
 use spectramesh_formats::{
-    LibraryItem, NamedSpectrum, PeptideRules, Problem, read_library, read_queries,
+    FileError, Identifications, LibraryItem, NamedSpectrum, PeptideRules, Problem, TableRules,
+    read_library, read_queries,
 };
 
 /// For the tests of syntax, whose precursors are made up. `precursors` tests the masses.
 fn any_mass() -> PeptideRules {
     PeptideRules { any_mass: true, ..PeptideRules::default() }
+}
+
+/// For the tests of a table's syntax, whose precursors and peaks are made up. `checks` tests those.
+fn unchecked_table(
+    table: impl AsRef<[u8]>,
+    max_q: Option<f64>,
+) -> Result<Identifications, FileError> {
+    let rules =
+        TableRules { max_q, skips_ions: true, peptides: any_mass(), ..TableRules::default() };
+    Identifications::read_with(table.as_ref(), "table", rules)
 }
 
 fn library(file: impl AsRef<[u8]>) -> Vec<Result<LibraryItem, Problem>> {

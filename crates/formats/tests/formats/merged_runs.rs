@@ -2,9 +2,9 @@
 
 use std::io::Cursor;
 
-use spectramesh_formats::{Identifications, LibraryItem};
+use spectramesh_formats::LibraryItem;
 
-use crate::any_mass;
+use crate::unchecked_table;
 
 pub fn mgf(spectra: &[(&str, f64)]) -> String {
     let entry = |(title, mz): &(&str, f64)| {
@@ -15,14 +15,14 @@ pub fn mgf(spectra: &[(&str, f64)]) -> String {
 
 /// Each entry's index and peptide, and each problem.
 pub fn annotate(table: &str, run: &str, path: &str) -> String {
-    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let table = unchecked_table(&table, None).unwrap();
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
         Err(problem) => format!("{problem}"),
     };
     match table.annotate(Cursor::new(run), path) {
-        Ok(items) => Vec::from_iter(items.with_rules(any_mass()).map(describe)).join(", "),
+        Ok(items) => Vec::from_iter(items.map(describe)).join(", "),
         Err(error) => error.to_string(),
     }
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::io::Cursor;
 use std::path::PathBuf;
 
-use spectramesh_formats::{Composition, Identifications, LibraryItem, inspect};
+use spectramesh_formats::{Composition, Identifications, LibraryItem, TableRules, inspect};
 
 use crate::{as_entry, entries, library, spectra};
 
@@ -15,7 +15,7 @@ fn data_folder() -> PathBuf {
         .into()
 }
 
-fn read(name: &str) -> Vec<u8> {
+pub fn read(name: &str) -> Vec<u8> {
     fs::read(data_folder().join(name)).unwrap()
 }
 
@@ -128,7 +128,8 @@ fn a_run_and_its_table_become_a_library() {
 fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
     let table = read("identifications/yeast_hcd.comet.txt");
     let run = read("queries/yeast_hcd.mzML");
-    let identifications = Identifications::read(&table[..], "comet.txt", None).unwrap();
+    let rules = TableRules { skips_ions: true, ..TableRules::default() };
+    let identifications = Identifications::read_with(&table[..], "comet.txt", rules).unwrap();
     let items = identifications.annotate(Cursor::new(&run), "yeast_hcd.mzML").unwrap();
     let targets = items.filter(|item| !matches!(item, Ok(LibraryItem::Decoy { .. })));
     let entries: Vec<_> = targets.map(as_entry).collect();
@@ -141,16 +142,12 @@ fn comets_three_outputs_give_the_same_library() {
     let run = read("queries/yeast_hcd.mzML");
     let library = |ending: &str, max_q| {
         let table = read(&format!("identifications/yeast_hcd.comet.{ending}"));
-        let passing = Identifications::read(&table[..], ending, max_q).unwrap();
         let fixed = Vec::from_iter((ending == "pin").then(|| "+57.021464@C".parse().unwrap()));
-        let rules = spectramesh_formats::PeptideRules { fixed, any_mass: false };
-        Vec::from_iter(
-            passing
-                .annotate(Cursor::new(&run), "run")
-                .unwrap()
-                .with_rules(rules)
-                .map(Result::unwrap),
-        )
+        let peptides = spectramesh_formats::PeptideRules { fixed, any_mass: false };
+        let rules =
+            TableRules { max_q, peptides, skips_ions: max_q.is_none(), ..TableRules::default() };
+        let passing = Identifications::read_with(&table[..], ending, rules).unwrap();
+        Vec::from_iter(passing.annotate(Cursor::new(&run), "run").unwrap().map(Result::unwrap))
     };
     // By e-value, 48 targets come before the first decoy.
     for (max_q, count) in [(None, 99), (Some(0.03), 48)] {

@@ -5,17 +5,15 @@ use std::io::Cursor;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use spectramesh_formats::Identifications;
-
-use crate::{any_mass, as_entry, merged_runs};
+use crate::{as_entry, merged_runs, unchecked_table};
 
 /// The peptides that the table gives a run whose only spectrum is scan 5, or why it is refused.
 fn peptides(table: impl AsRef<[u8]>, run_name: impl AsRef<Path>) -> String {
     let run = Cursor::new("BEGIN IONS\nSCANS=5\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
-    let table = Identifications::read(table.as_ref(), "table", None);
+    let table = unchecked_table(table.as_ref(), None);
     match table.and_then(|table| table.annotate(run, run_name)) {
         Ok(items) => {
-            let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+            let sound = items.filter(Result::is_ok);
             sound.map(|item| as_entry(item).peptide).collect()
         }
         Err(error) => error.to_string(),
@@ -71,8 +69,8 @@ fn a_latin_1_table_keeps_its_runs_apart_and_still_finds_its_titles() {
     assert_eq!(["Äl.mgf", "Öl.mgf"].map(|run| peptides(table, run)), ["", "EEK"]);
 
     let run = Cursor::new(b"BEGIN IONS\nTITLE=\xd6l\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
-    let table = Identifications::read(&b"title\tpeptide\n\xd6l\tEEK\n"[..], "table", None);
-    let items = table.unwrap().annotate(run, "run.mgf").unwrap().with_rules(any_mass());
+    let table = unchecked_table(&b"title\tpeptide\n\xd6l\tEEK\n"[..], None);
+    let items = table.unwrap().annotate(run, "run.mgf").unwrap();
     assert_eq!(items.flatten().count(), 1);
 }
 
@@ -93,9 +91,9 @@ fn runs_that_only_titles_name_are_not_taken_for_one() {
             )
         };
         let table = "title\tpeptide\na.1.1.2\tAAK\nb.2.2.2\tEEK\n";
-        let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+        let table = unchecked_table(&table, None).unwrap();
         let items = table.annotate(Cursor::new(spectrum(1) + &spectrum(2)), "run.mgf").unwrap();
-        let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+        let sound = items.filter(Result::is_ok);
         String::from_iter(sound.map(|item| as_entry(item).peptide))
     };
     assert_eq!(["a", "b"].map(identified), ["AAK", "EEK"]);
@@ -117,10 +115,10 @@ fn two_runs(forms: [&str; 2], [own, other]: [&str; 2], path: &str) -> String {
     };
     let (first, second) = (title(in_table, own, "101"), title(in_table, other, "102"));
     let table = format!("title\tpeptide\n{first}\tAAK\n{second}\tEEK\n");
-    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let table = unchecked_table(&table, None).unwrap();
     match table.annotate(Cursor::new(spectrum("101") + &spectrum("102")), path) {
         Ok(items) => {
-            let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+            let sound = items.filter(Result::is_ok);
             sound.map(|item| as_entry(item).peptide).collect()
         }
         Err(error) => error.to_string(),

@@ -2,9 +2,9 @@
 
 use std::io::Cursor;
 
-use spectramesh_formats::{Identifications, LibraryItem};
+use spectramesh_formats::LibraryItem;
 
-use crate::any_mass;
+use crate::unchecked_table;
 
 /// Each spectrum is a title and an m/z.
 fn peptides(table: &str, max_q: Option<f64>, spectra: &[(&str, u32)]) -> String {
@@ -12,8 +12,8 @@ fn peptides(table: &str, max_q: Option<f64>, spectra: &[(&str, u32)]) -> String 
         format!("BEGIN IONS\nTITLE={title}\nPEPMASS={mz}\nCHARGE=2+\n200 5\nEND IONS\n")
     }));
     let table = table.replace('|', "\t");
-    let table = Identifications::read(table.as_bytes(), "table", max_q).unwrap();
-    let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap().with_rules(any_mass());
+    let table = unchecked_table(&table, max_q).unwrap();
+    let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap();
     let peptides = items.map(|item| match item {
         Ok(LibraryItem::Entry(entry)) => entry.peptide,
         _ => "faulty".to_owned(),

@@ -1,0 +1,183 @@
+//! Putting on each spectrum the best of its matches.
+
+use std::collections::HashMap;
+
+use super::checks::{Checked, objection};
+use super::ions::Tolerance;
+use super::locate::Location;
+use super::table::Match;
+use crate::fields::Charge;
+use crate::problem::{Fault, FileError, Finding, Problem};
+use crate::reader::Records;
+use crate::record::{LibraryItem, Record};
+use crate::text::excerpt;
+
+/// A search that reports several peptides for each spectrum has thousands.
+const MAX_LISTED_FURTHER_MATCHES: u64 = 100;
+
+/// The identified spectra in the run's order, and then a problem for each row that found no spectrum.
+pub struct AnnotatedRun<'a> {
+    records: Records<'a>,
+    table_file: String,
+    /// By the index of their spectrum, the best first.
+    located: HashMap<u32, Vec<(Match, Checked)>>,
+    /// The last comes first.
+    unlocated: Vec<(Match, Location)>,
+    tolerance: Tolerance,
+    objection: Option<String>,
+    /// The spectra so far that became no entry for want of a match.
+    pub unidentified: u64,
+    /// The matches so far that their spectra's ions do not bear out.
+    pub unsupported: u64,
+    /// Those that lost their spectrum to a better one.
+    pub further: u64,
+    /// All that are unsupported, and the first of the further ones.
+    pub left_out: Vec<Problem>,
+}
+
+/// Less is better. The instrument's own precursor decides, then the q-value, the score and the mass.
+fn merit((row, checked): &(Match, Checked)) -> impl PartialOrd + use<> {
+    let q_value = row.q_value.unwrap_or(f64::INFINITY);
+    (checked.is_second_peptide, q_value, row.score.is_none(), row.score, checked.is_inexact)
+}
+
+impl<'a> AnnotatedRun<'a> {
+    pub(super) fn new(
+        records: Records<'a>,
+        table_file: String,
+        rows: impl DoubleEndedIterator<Item = (Match, Location)>,
+    ) -> Self {
+        let (mut located, mut unlocated) = (HashMap::<u32, Vec<_>>::new(), Vec::new());
+        for (row, location) in rows.rev() {
+            match location {
+                Location::Entry(index, checked) => {
+                    located.entry(index).or_default().push((row, *checked));
+                }
+                _ => unlocated.push((row, location)),
+            }
+        }
+        for rows in located.values_mut() {
+            rows.sort_by(|a, b| {
+                let by_merit = merit(a).partial_cmp(&merit(b)).expect("no q-value is a NaN");
+                by_merit.then(a.0.line.cmp(&b.0.line))
+            });
+        }
+        let best = || located.values().filter(|rows| !rows[0].0.decoy).map(|rows| &rows[0].1);
+        let tolerance = Tolerance::of_run(best().filter_map(|checked| checked.ions));
+        let is_contradicted = |it: &&(Match, _)| matches!(it.1, Location::Contradicted);
+        let objection =
+            objection(best(), unlocated.iter().filter(is_contradicted).count(), tolerance);
+        let (unidentified, unsupported, further, left_out) = Default::default();
+        Self {
+            records,
+            table_file,
+            located,
+            unlocated,
+            tolerance,
+            objection,
+            unidentified,
+            unsupported,
+            further,
+            left_out,
+        }
+    }
+
+    /// The first hundred oddities in entries that were read all the same.
+    pub fn warnings(&self) -> &[Problem] {
+        &self.records.warnings
+    }
+
+    /// No entry may be used unless this succeeds. The problems among the items say more.
+    pub fn check_table_is_of_run(&self) -> Result<(), FileError> {
+        let file = format!("{} with {}", self.table_file, self.records.file);
+        self.objection
+            .clone()
+            .map_or(Ok(()), |reason| Err(FileError::Identifications { file, reason }))
+    }
+
+    /// Whether any match is left for it. mzTab repeats a match for each of its proteins.
+    fn identify(&mut self, record: &mut Record, rows: Vec<(Match, Checked)>) -> bool {
+        let (mut best, mut charge) = (None, Charge::Unstated);
+        (record.peptide, record.decoy) = (None, true);
+        for pair in rows {
+            let (own_merit, (row, checked)) = (merit(&pair), pair);
+            let is_decoy = row.decoy && row.fault.is_none();
+            let peptide = checked.outcome.clone().map(|(peptide, _)| peptide);
+            if best.as_ref().is_some_and(|best| *best != own_merit) {
+                if !is_decoy && record.peptide.as_ref() != Some(&peptide) {
+                    self.further += 1;
+                    if self.further <= MAX_LISTED_FURTHER_MATCHES {
+                        self.leave_out(&row, "the spectrum has a better match".into());
+                    }
+                }
+            } else if let Some(reason) = self.doubt_of_ions(&checked).filter(|_| !is_decoy) {
+                self.unsupported += 1;
+                self.leave_out(&row, reason);
+            } else {
+                if let (None, Ok((_, mz))) = (&best, &checked.outcome) {
+                    record.precursor_mz = Some(*mz);
+                }
+                record.add_reading(peptide);
+                record.decoy &= is_decoy;
+                (best, charge) = (Some(own_merit), charge.and(checked.charge));
+            }
+        }
+        record.charge = charge;
+        best.is_some()
+    }
+
+    fn doubt_of_ions(&self, checked: &Checked) -> Option<String> {
+        let ions = checked.ions?;
+        let (found, tolerance) = (ions.found(self.tolerance), self.tolerance.in_daltons());
+        if ions.shows_deamidation {
+            return Some("the precursor and the ions are those of a deamidated form".into());
+        }
+        (!ions.are_enough(self.tolerance)).then(|| {
+            format!("only {found} of the strongest peaks are its b or y ions, at {tolerance} Da")
+        })
+    }
+
+    fn leave_out(&mut self, row: &Match, reason: String) {
+        let (peptide, spectrum) = (excerpt(&row.notation), excerpt(&row.spectrum));
+        let fault = Fault::Row(format!("{peptide} on \"{spectrum}\" is left out: {reason}"));
+        self.left_out.push(Finding::between_entries(fault, row.line).in_file(&self.table_file));
+    }
+
+    fn next_orphan(&mut self) -> Option<Problem> {
+        let (row, location) = self.unlocated.pop()?;
+        let (spectrum, run) = (excerpt(&row.spectrum), self.records.file.clone());
+        let fault = match location {
+            Location::Ambiguous => Fault::SeveralSpectra { spectrum, run },
+            Location::InDoubt => Fault::DoubtfulScan { spectrum, run },
+            _ => Fault::Orphan { spectrum, run },
+        };
+        Some(Finding::between_entries(fault, row.line).in_file(&self.table_file))
+    }
+}
+
+impl Iterator for AnnotatedRun<'_> {
+    type Item = Result<LibraryItem, Problem>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let item = loop {
+            match self.records.next() {
+                None => return self.next_orphan().map(Err),
+                Some(Ok(mut record)) => {
+                    let rows = self.located.remove(&record.index).unwrap_or_default();
+                    if self.identify(&mut record, rows) {
+                        break self.records.library_item(record);
+                    }
+                    self.unidentified += 1;
+                }
+                Some(Err(finding)) => {
+                    // The spectra that were not reached explain the rows that are left.
+                    if finding.fault.ends_reading() {
+                        self.unlocated.clear();
+                    }
+                    break Err(finding);
+                }
+            }
+        };
+        Some(item.map_err(|finding| finding.in_file(&self.records.file)))
+    }
+}

@@ -1,0 +1,151 @@
+//! Holding a match against its engine's mass and its spectrum, and a table against its run.
+
+use super::TableRules;
+use super::ions::{Ions, Tolerance};
+use super::locate::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT};
+use super::table::Match;
+use crate::fields::Charge;
+use crate::peptide::{Composition, PROTON, Peptide, PeptideError};
+use crate::problem::Fault;
+use crate::record::{Record, peptide_fault};
+use crate::text::excerpt;
+
+/// Far less than a deamidation.
+const CALCULATED_MASS_TOLERANCE: f64 = 0.05;
+/// Engines leave some fixed modifications out of their masses. Each choice of so many is tried.
+const MAX_OPTIONAL_FIXED: usize = 6;
+
+/// A match on one spectrum.
+#[derive(Clone)]
+pub(super) struct Checked {
+    /// With its fixed modifications, and its own m/z.
+    pub outcome: Result<(Peptide, f64), Fault>,
+    pub charge: Charge,
+    /// It was isolated along with the ion that the instrument chose.
+    pub is_second_peptide: bool,
+    /// Its mass is not that ion's, even but for isotopes.
+    pub is_inexact: bool,
+    pub ions: Option<Ions>,
+}
+
+pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked {
+    let charge = row.charge.or(record.charge);
+    let distance = row.precursor_mz.zip(record.precursor_mz).map_or(0.0, |(a, b)| (a - b).abs());
+    let is_second_peptide = distance > MAX_PRECURSOR_DISAGREEMENT
+        || record.charge.known().is_some_and(|own| charge.known().is_some_and(|it| it != own));
+    let outcome = weigh(row, record, charge, rules);
+    let mut checked = Checked { outcome, charge, is_second_peptide, is_inexact: false, ions: None };
+    match (&checked.outcome, charge.known(), record.precursor_mz) {
+        (Ok((peptide, mz)), Some(charge), Some(chosen)) if !rules.peptides.any_mass => {
+            let steps = (chosen - mz) * f64::from(charge) / ISOTOPE_STEP;
+            checked.is_inexact = (steps - steps.round()).abs() > 0.05 || steps.abs() > 4.0;
+            let is_measured = !peptide.has_hidden_mass() && !is_second_peptide;
+            let mass = (if is_measured { chosen } else { *mz } - PROTON) * f64::from(charge);
+            let parts = Composition::of(peptide.proforma()).ok().filter(|_| !rules.skips_ions);
+            let peaks = [&record.peaks.mz[..], &record.peaks.intensity[..]];
+            checked.ions = parts.map(|parts| Ions::count(&parts, mass, charge, peaks));
+        }
+        (Err(Fault::Mass { .. }), ..) => checked.is_inexact = true,
+        _ => {}
+    }
+    checked
+}
+
+fn weigh(
+    row: &Match,
+    record: &Record,
+    charge: Charge,
+    rules: &TableRules,
+) -> Result<(Peptide, f64), Fault> {
+    let written = row.peptide.clone().and_then(Peptide::without_lost_methionine);
+    let written = written.map_err(|error| peptide_fault(&row.notation, error))?;
+    row.fault.clone().map_or(Ok(()), |fault| Err(Fault::Row(fault)))?;
+    let fixed = &rules.peptides.fixed;
+    let peptide = written.clone().with_fixed(fixed).map_err(Fault::WithFixed)?;
+    let chosen = record.precursor_mz.ok_or(Fault::NoPrecursor("it in the run"))?;
+    let charge = charge.known().ok_or(Fault::NoSingleCharge)?;
+    let measured = [row.precursor_mz.unwrap_or(chosen), chosen];
+    let mz_of = |mass: f64| mass / f64::from(charge) + PROTON;
+    let name = excerpt(peptide.proforma());
+    if rules.peptides.any_mass {
+        return Ok((peptide, chosen));
+    }
+    if peptide.has_hidden_mass() {
+        let calculated = row.calculated_mass.map(mz_of);
+        let is_near = |mz: &f64| (mz - measured[0]).abs() <= MAX_PRECURSOR_DISAGREEMENT;
+        return Ok((peptide, calculated.filter(is_near).unwrap_or(measured[0])));
+    }
+
+    let own_mz = mz_of(peptide.known_mass());
+    let is_own = |mz: &f64| (mz - own_mz).abs() * f64::from(charge) < 0.5;
+    let unread = row.remark.as_ref().filter(|_| !measured.iter().any(is_own));
+    if let [Some(mismatch), Some(_)] = measured.map(|mz| peptide.mismatch(mz, charge)) {
+        let fault = Fault::Mass { peptide: name, mismatch };
+        return Err(unread.map_or(fault.clone(), |it| Fault::Row(format!("{fault}. {}", hint(it)))));
+    }
+    let with_some_fixed = |choice: usize| -> Result<Peptide, PeptideError> {
+        let chosen = fixed.iter().zip(0..).filter(|(_, at)| choice.unbounded_shr(*at) & 1 == 0);
+        written.clone().with_fixed(&Vec::from_iter(chosen.map(|(it, _)| it.clone())))
+    };
+    let rounding = peptide.rounding();
+    match (row.calculated_mass, unread) {
+        (Some(calculated), _) => {
+            let mut forms = (0..1 << fixed.len().min(MAX_OPTIONAL_FIXED)).flat_map(with_some_fixed);
+            let tolerance = CALCULATED_MASS_TOLERANCE + rounding;
+            if !forms.any(|form| (form.known_mass() - calculated).abs() <= tolerance) {
+                let (own, peptide) = (peptide.known_mass(), name);
+                return Err(Fault::CalculatedMass { peptide, own, calculated });
+            }
+        }
+        // What is not read may be a deamidation, which would pass for an isotope peak.
+        (None, Some(remark)) => {
+            let doubt = format!("\"{name}\" does not have its precursor's very mass");
+            return Err(Fault::Row(format!("{doubt}. {}", hint(remark))));
+        }
+        (None, None) => {}
+    }
+    // A modification that is known only as `+123` gives no better m/z than the instrument does.
+    let is_same = |mz: &f64| (mz - own_mz).abs() * f64::from(charge) <= rounding;
+    let stated = row.calculated_mass.map(mz_of).into_iter().chain(measured).find(is_same);
+    Ok((peptide, stated.filter(|_| rounding > 0.001).unwrap_or(own_mz)))
+}
+
+fn hint(remark: &str) -> String {
+    format!(
+        "{remark}, and may name a modification that the peptide lacks. Write it into the peptide, \
+         or say which column lists the sites with --column modifications=NAME. If the peptides are \
+         complete, pass --column modifications=none"
+    )
+}
+
+/// Why a table cannot be trusted for its run. About one in a thousand of another run's matches has
+/// the right mass by chance, so it is not enough to leave out those that have not.
+pub(super) fn objection<'a>(
+    best: impl Iterator<Item = &'a Checked>,
+    contradicted: usize,
+    tolerance: Tolerance,
+) -> Option<String> {
+    let (mut sound, mut weak, mut misfits) = (0, 0, contradicted);
+    for checked in best {
+        match (&checked.outcome, checked.ions) {
+            (Err(Fault::Mass { .. }), _) => misfits += 1,
+            (Err(_), _) => {}
+            (_, Some(ions)) if !ions.beats_reversed(tolerance) => weak += 1,
+            _ => sound += 1,
+        }
+    }
+    let counts =
+        format!("only {sound} of its {} matches fit their spectra", sound + weak + misfits);
+    (sound < weak + misfits).then(|| match misfits > weak {
+        true => format!(
+            "{counts}, and {misfits} contradict them by precursor or mass. Give this run's own \
+             table, and name with --fixed-modification any modification that it leaves out. If it \
+             holds several runs, name them in a column called run"
+        ),
+        false => format!(
+            "{counts}: {weak} explain the peaks no better than their reversed peptides. Give this \
+             run's own table, and centroided spectra. If the spectra have few b and y ions, as those \
+             of ETD and of glycopeptides do, pass --skip-ion-check"
+        ),
+    })
+}

@@ -1,0 +1,142 @@
+//! How each search engine's table writes a peptide, in its sequence and its list of modifications.
+
+use super::modification::Modification;
+use super::notation::{self, alternatives};
+use super::{Peptide, PeptideError, SiteList};
+use crate::text::excerpt;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Notation {
+    /// Any notation in the sequence. A list is read if it has the syntax of one of those below.
+    Ours,
+    /// `_(ac)PEM(ox)K_` beside `Acetyl (Protein N-term),Oxidation (M)`, without the fixed ones.
+    MaxQuant,
+    /// `PEM[147]CK` beside `3M(15.9949), 4C(57.0215)`. Either may have what the other lacks.
+    FragPipe,
+    /// `K.PEM[15.9949]CK.A` beside `3_V_15.994900,4_S_57.021464`.
+    Comet,
+    /// `PEM[Common Variable:Oxidation on M]K`, or several such with `|` between them.
+    MetaMorpheus,
+    /// `[K].PEmK.[A]` beside `M3(Oxidation)`.
+    Discoverer,
+    /// `PEM(+15.99)A(sub G)K`, where the A has taken a G's place.
+    Peaks,
+    /// As ours, but MSFragger puts the charge before the next residue: `K.PEPK2.A`.
+    Percolator,
+}
+
+/// MetaMorpheus's and UniProt's names that Unimod lacks, each with its accession there.
+#[rustfmt::skip]
+const METAMORPHEUS_NAMES: [(&str, u32); 34] = [
+    ("3,4-dihydroxyproline", 425), ("ADP-ribosylation", 213), ("Amidation", 2), ("Biotinylation", 3),
+    ("Butyrylation", 1289), ("Calcium", 951), ("Carboxylation", 299), ("Carboxymethylation", 6),
+    ("Citrullination", 7), ("Crotonylation", 1363), ("Cu[I]", 531), ("Dimethylated arginine", 36),
+    ("Fe[II]", 952), ("Fe[III]", 1870), ("Formylation", 122), ("GG (Ubiquitination Site)", 121),
+    ("Glutarylation", 1848), ("Hydroxylation", 35), ("Magnesium", 956), ("Malonylation", 747),
+    ("Myristoylation", 45), ("N6,N6,N6-trimethyllysine", 37), ("N6-(2-hydroxyisobutyryl)lysine", 1849),
+    ("N6-butyryllysine", 1289), ("N6-crotonyllysine", 1363), ("N6-glutaryllysine", 1848),
+    ("Palmitoylation", 47), ("Potassium", 530), ("Propionamidation", 24), ("Propionylation", 58),
+    ("Sodium", 30), ("Succinylation", 64), ("Sulfonation", 40), ("Zinc", 954),
+];
+
+type Parsed = Result<Peptide, PeptideError>;
+
+pub(crate) fn names_no_modification(list: &str) -> bool {
+    let nothing = ["", "-", "0", "0.0", "[]", "none", "n/a", "unmodified", "false", "no"];
+    nothing.iter().any(|word| word.eq_ignore_ascii_case(list))
+}
+
+impl Notation {
+    /// Also says whether the list was understood. `plain` is a bare sequence beside `text`.
+    pub fn read(self, text: &str, plain: Option<&str>, list: Option<&str>) -> (Parsed, bool) {
+        let sites = list.unwrap_or_default();
+        let peptide = match (self, text.as_bytes()) {
+            (Self::MaxQuant, _) => Peptide::parse(&spell_out(text, sites)),
+            (Self::FragPipe, _) => fragpipe(text, plain.unwrap_or(text), sites),
+            (Self::Comet, _) => Peptide::with_list(text, SiteList::Comet(sites)),
+            (Self::MetaMorpheus, _) => metamorpheus(text),
+            (Self::Discoverer, _) => {
+                let residues = text.split('.').nth(1).unwrap_or(text).to_ascii_uppercase();
+                Peptide::with_list(&residues, SiteList::Discoverer(sites))
+            }
+            (Self::Peaks, _) => {
+                let mut parts = text.split("(sub ");
+                let first = parts.next().unwrap_or_default().to_owned();
+                Peptide::parse(&parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")")))
+            }
+            (Self::Percolator, [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-']) => {
+                return with_any_list(&text[..text.len() - 2], list);
+            }
+            (Self::Ours | Self::Percolator, _) => return with_any_list(text, list),
+        };
+        (peptide, true)
+    }
+}
+
+fn with_any_list(text: &str, list: Option<&str>) -> (Parsed, bool) {
+    let Some(list) = list else { return (Peptide::parse(text), true) };
+    let shown = notation::parse(text).map_or(Vec::new(), |draft| draft.modifications);
+    let Some(sites) = SiteList::recognise(list, shown.is_empty()) else {
+        return (Peptide::parse(text), false);
+    };
+    // A number that Unimod does not know may be a site's probability, and must not replace a name.
+    let keeps_names = |peptide: Peptide| {
+        let merged = notation::parse(peptide.proforma())?.modifications;
+        let was_named = |site| shown.iter().any(|(at, it)| at == site && it.is_known());
+        let is_replaced =
+            merged.iter().any(|(site, it)| matches!(it, Modification::Shift(_)) && was_named(site));
+        if is_replaced { Err(PeptideError::Site(excerpt(list))) } else { Ok(peptide) }
+    };
+    (Peptide::with_list(text, sites).and_then(keeps_names), true)
+}
+
+/// The list has exact masses. After a search with mass offsets, only the sequence may show one.
+fn fragpipe(modified: &str, plain: &str, list: &str) -> Parsed {
+    let listed = Peptide::with_list(plain, SiteList::FragPipe(list))?;
+    let shown = Peptide::with_list(modified, SiteList::FragPipe(list)).ok();
+    Ok(shown.filter(|it| (it.known_mass() - listed.known_mass()).abs() > 0.5).unwrap_or(listed))
+}
+
+fn metamorpheus(text: &str) -> Parsed {
+    if text.contains('|') {
+        return Err(PeptideError::Several);
+    }
+    // ProForma allows a further spelling after a bar.
+    let with_accession = |text: String, (name, accession): &(&str, u32)| {
+        text.replace(&format!(":{name} on "), &format!("|UNIMOD:{accession}|"))
+    };
+    Peptide::parse(&METAMORPHEUS_NAMES.iter().fold(text.to_owned(), with_accession))
+}
+
+/// MaxQuant up to 1.6.7 writes the first two letters of a modification's name, and lists the names.
+fn spell_out(text: &str, list: &str) -> String {
+    // A count may stand first: `2 Oxidation (M)`.
+    let names = Vec::from_iter(alternatives(list).map(|name| match name.trim().split_once(' ') {
+        Some((count, name)) if count.parse::<u8>().is_ok() => name,
+        _ => name.trim(),
+    }));
+    let mut parts = text.split('(');
+    let mut spelt = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let residue = spelt.chars().next_back().filter(char::is_ascii_uppercase);
+        let coded = part.split_once(')').filter(|(code, _)| code.len() == 2);
+        let meant = coded.and_then(|(code, rest)| {
+            let mut meant = names.iter().filter(|name| {
+                let sites = name.rsplit_once(" (").map(|(_, sites)| sites);
+                let fits = match (sites, residue) {
+                    (Some(sites), _) if sites.contains("N-term") => residue.is_none(),
+                    (Some(sites), _) if sites.contains("C-term") => true,
+                    (Some(sites), _) => residue.is_some_and(|residue| sites.contains(residue)),
+                    (None, _) => true,
+                };
+                fits && name.to_ascii_lowercase().starts_with(code)
+            });
+            Some((meant.next().filter(|_| meant.next().is_none())?, rest))
+        });
+        spelt += &match meant {
+            Some((name, rest)) => format!("({}){rest}", name.trim_start_matches("N-term ")),
+            None => format!("({part}"),
+        };
+    }
+    spelt
+}

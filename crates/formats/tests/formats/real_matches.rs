@@ -1,0 +1,124 @@
+//! What the check of ions makes of real spectra. `--nocapture` prints the figures of `journal/dialects.md`.
+
+use std::io::Cursor;
+
+use spectra::Entry;
+use spectramesh_formats::{Identifications, LibraryItem, Peptide, mgf};
+
+use crate::real_files::read;
+use crate::{library, queries};
+
+const LABELLED: [(&str, &str); 4] = [
+    ("federation/queries.mgf.gz", "federation/truth.tsv"),
+    ("runs/sml.mgf.gz", "runs/sml.truth.tsv"),
+    ("pairs/hek293_hcd/queries.mgf.gz", "pairs/hek293_hcd/truth.tsv"),
+    ("pairs/proteometools_hcd/queries.mgf.gz", "pairs/proteometools_hcd/truth.tsv"),
+];
+const LIBRARIES: [&str; 12] = [
+    "federation/labs/massivekb-500.mgf.gz",
+    "federation/labs/nist-cho.mgf.gz",
+    "federation/labs/hela-maxquant.mgf.gz",
+    "federation/labs/casanovo-mouse.mgf.gz",
+    "libraries/proteometools_seq.mgf.gz",
+    "libraries/pride_export_seq.mgf.gz",
+    "libraries/winnow_unimod_seq.mgf.gz",
+    "libraries/nist_cho_hcd.msp.gz",
+    "libraries/metamorpheus.msp",
+    "libraries/spectrast_human_plasma.sptxt",
+    "libraries/spectrast_phospho.sptxt",
+    "libraries/spectrast_fetal_brain.mzSpecLib.txt",
+];
+
+/// Each set's name, and its spectra with their measured precursors and true peptides.
+fn sets() -> Vec<(&'static str, Vec<Entry>)> {
+    let labelled = LABELLED.map(|(run, truth)| {
+        let spectra = Vec::from_iter(queries(read(run)).into_iter().flatten());
+        let truth = String::from_utf8(read(truth)).unwrap();
+        let entries = truth.lines().skip(1).map(|line| {
+            let cells = Vec::from_iter(line.split('\t'));
+            let mut spectrum =
+                spectra.iter().find(|it| it.id == cells[0]).unwrap().spectrum.clone();
+            spectrum.charge = cells[2].parse().ok();
+            Entry { index: 0, peptide: cells[1].to_owned(), usi: None, spectrum }
+        });
+        (run, entries.collect())
+    });
+    let libraries = LIBRARIES.map(|name| (name, sound(library(read(name)))));
+    labelled.into_iter().chain(libraries).collect()
+}
+
+fn sound<E>(items: impl IntoIterator<Item = Result<LibraryItem, E>>) -> Vec<Entry> {
+    let entries = items.into_iter().filter_map(|item| match item {
+        Ok(LibraryItem::Entry(entry)) => Some(entry),
+        _ => None,
+    });
+    entries.collect()
+}
+
+/// The entries that are saved, how many are left out for their ions, and whether the table passes.
+fn deposit(entries: &[Entry]) -> (Vec<Entry>, usize, bool) {
+    let (mut run, mut table) = (Vec::new(), "title\tpeptide\n".to_owned());
+    for (place, entry) in entries.iter().enumerate() {
+        mgf::write_query(&mut run, &format!("s{place}"), &entry.spectrum).unwrap();
+        table += &format!("s{place}\t{}\n", entry.peptide);
+    }
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let mut items = table.annotate(Cursor::new(run), "run.mgf").unwrap();
+    (sound(&mut items), items.unsupported as usize, items.check_table_is_of_run().is_ok())
+}
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn under_one_in_a_hundred_true_matches_is_left_out() {
+    let (mut all, mut lost) = (0, 0);
+    for (name, entries) in sets() {
+        let (saved, unsupported, passes) = deposit(&entries);
+        let tens = entries.chunks_exact(10).filter(|ten| !deposit(ten).2).count();
+        println!(
+            "{name}: {unsupported} of {} left out, {} saved; {tens} tables of ten refused",
+            entries.len(),
+            saved.len()
+        );
+        assert!(passes, "{name}");
+        (all, lost) = (all + entries.len(), lost + unsupported);
+    }
+    println!("true matches: {lost} of {all} left out");
+    assert!(100 * lost < all);
+}
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn most_other_peptides_of_the_right_mass_are_left_out_and_a_table_of_them_is_refused() {
+    let (mut all, mut kept) = (0, 0);
+    for (name, entries) in sets().into_iter().filter(|(_, entries)| entries.len() >= 100) {
+        // An isomer that keeps the last residue, as another run's tryptic peptide would.
+        let isomers =
+            Vec::from_iter(entries.iter().filter(|it| !it.peptide.contains('[')).map(|entry| {
+                let (front, last) = entry.peptide.split_at(entry.peptide.len() - 1);
+                let mut residues = Vec::from_iter(front.chars());
+                residues.sort_by_key(|&residue| (residue as usize * 7 + front.len()) % 23);
+                Entry { peptide: String::from_iter(residues) + last, ..entry.clone() }
+            }));
+        assert!(isomers.is_empty() || !deposit(&isomers).2, "{name}");
+        let (saved, ..) = deposit(&[&entries[..], &isomers].concat());
+        let wrong = saved.iter().filter(|it| it.index as usize >= entries.len()).count();
+        println!("{name}: {wrong} of {} isomers kept", isomers.len());
+        (all, kept) = (all + isomers.len(), kept + wrong);
+    }
+    println!("isomers: {kept} of {all} kept");
+    assert!(5 * kept < all);
+}
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn most_lost_deamidations_show_in_the_ions() {
+    let mut entries = Vec::from_iter(sets().into_iter().take(6).flat_map(|(_, entries)| entries));
+    entries.retain(|entry| entry.peptide.contains("[Deamidated]"));
+    for entry in &mut entries {
+        let lost = entry.peptide.replacen("[Deamidated]", "", 1);
+        entry.peptide = Peptide::parse(&lost).unwrap().into_proforma();
+    }
+    let kept = deposit(&entries).0.len();
+    println!("lost deamidations: {kept} of {} kept", entries.len());
+    assert!(2 * kept < entries.len());
+}
