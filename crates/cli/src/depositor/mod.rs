@@ -169,22 +169,25 @@ impl Selection {
         let mut items = passing.annotate(run.rewound()?, path)?;
         items.try_for_each(|item| out.add(item))?;
         out.warn_of(items.warnings());
-        out.warn_of(&items.left_out);
+        out.warn_of(&items.left_out.listed);
         items.check_table_is_of_run()?;
-        let (identified, others) = (out.receipt.spectra, items.unidentified);
-        let unsupported = (items.unsupported > 0).then(|| {
+        let (identified, others) = (out.receipt.spectra, items.left_out.spectra);
+        let unsupported = (items.left_out.unsupported > 0).then(|| {
             format!(
                 "{} matches are left out because their spectra lack their b and y ions; \
                  --skip-ion-check keeps them",
-                items.unsupported
+                items.left_out.unsupported
             )
         });
         if identified == 0 {
             bail!(unsupported.unwrap_or_else(|| nothing_passes(name, &summary, max_q)));
         }
         out.receipt.warnings.extend(unsupported);
-        out.receipt.warnings.extend((items.further > 0).then(|| {
-            format!("{} matches are left out because their spectra have better ones", items.further)
+        out.receipt.warnings.extend((items.left_out.further > 0).then(|| {
+            format!(
+                "{} matches are left out because their spectra have better ones",
+                items.left_out.further
+            )
         }));
         out.account
             .push(format!("{name}: {identified} spectra are identified and {others} are not"));

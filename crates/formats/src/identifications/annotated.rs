@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use super::checks::{Checked, objection};
-use super::ions::Tolerance;
 use super::locate::Location;
 use super::table::Match;
 use crate::fields::Charge;
+use crate::peptide::Tolerance;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, Record};
@@ -25,14 +25,19 @@ pub struct AnnotatedRun<'a> {
     unlocated: Vec<(Match, Location)>,
     tolerance: Tolerance,
     objection: Option<String>,
-    /// The spectra so far that became no entry for want of a match.
-    pub unidentified: u64,
-    /// The matches so far that their spectra's ions do not bear out.
+    pub left_out: LeftOut,
+}
+
+/// What has become no entry so far, although nothing is faulty.
+#[derive(Default)]
+pub struct LeftOut {
+    pub spectra: u64,
+    /// Matches that their spectra's ions do not bear out.
     pub unsupported: u64,
-    /// Those that lost their spectrum to a better one.
+    /// Matches that lost their spectrum to a better one.
     pub further: u64,
     /// All that are unsupported, and the first of the further ones.
-    pub left_out: Vec<Problem>,
+    pub listed: Vec<Problem>,
 }
 
 /// Less is better. The instrument's own precursor decides, then the q-value, the score and the mass.
@@ -67,19 +72,8 @@ impl<'a> AnnotatedRun<'a> {
         let is_contradicted = |it: &&(Match, _)| matches!(it.1, Location::Contradicted);
         let objection =
             objection(best(), unlocated.iter().filter(is_contradicted).count(), tolerance);
-        let (unidentified, unsupported, further, left_out) = Default::default();
-        Self {
-            records,
-            table_file,
-            located,
-            unlocated,
-            tolerance,
-            objection,
-            unidentified,
-            unsupported,
-            further,
-            left_out,
-        }
+        let left_out = LeftOut::default();
+        Self { records, table_file, located, unlocated, tolerance, objection, left_out }
     }
 
     /// The first hundred oddities in entries that were read all the same.
@@ -105,13 +99,13 @@ impl<'a> AnnotatedRun<'a> {
             let peptide = checked.outcome.clone().map(|(peptide, _)| peptide);
             if best.as_ref().is_some_and(|best| *best != own_merit) {
                 if !is_decoy && record.peptide.as_ref() != Some(&peptide) {
-                    self.further += 1;
-                    if self.further <= MAX_LISTED_FURTHER_MATCHES {
+                    self.left_out.further += 1;
+                    if self.left_out.further <= MAX_LISTED_FURTHER_MATCHES {
                         self.leave_out(&row, "the spectrum has a better match".into());
                     }
                 }
             } else if let Some(reason) = self.doubt_of_ions(&checked).filter(|_| !is_decoy) {
-                self.unsupported += 1;
+                self.left_out.unsupported += 1;
                 self.leave_out(&row, reason);
             } else {
                 if let (None, Ok((_, mz))) = (&best, &checked.outcome) {
@@ -129,9 +123,6 @@ impl<'a> AnnotatedRun<'a> {
     fn doubt_of_ions(&self, checked: &Checked) -> Option<String> {
         let ions = checked.ions?;
         let (found, tolerance) = (ions.found(self.tolerance), self.tolerance.in_daltons());
-        if ions.shows_deamidation {
-            return Some("the precursor and the ions are those of a deamidated form".into());
-        }
         (!ions.are_enough(self.tolerance)).then(|| {
             format!("only {found} of the strongest peaks are its b or y ions, at {tolerance} Da")
         })
@@ -140,7 +131,9 @@ impl<'a> AnnotatedRun<'a> {
     fn leave_out(&mut self, row: &Match, reason: String) {
         let (peptide, spectrum) = (excerpt(&row.notation), excerpt(&row.spectrum));
         let fault = Fault::Row(format!("{peptide} on \"{spectrum}\" is left out: {reason}"));
-        self.left_out.push(Finding::between_entries(fault, row.line).in_file(&self.table_file));
+        self.left_out
+            .listed
+            .push(Finding::between_entries(fault, row.line).in_file(&self.table_file));
     }
 
     fn next_orphan(&mut self) -> Option<Problem> {
@@ -167,7 +160,7 @@ impl Iterator for AnnotatedRun<'_> {
                     if self.identify(&mut record, rows) {
                         break self.records.library_item(record);
                     }
-                    self.unidentified += 1;
+                    self.left_out.spectra += 1;
                 }
                 Some(Err(finding)) => {
                     // The spectra that were not reached explain the rows that are left.

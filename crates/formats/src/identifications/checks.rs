@@ -1,19 +1,13 @@
 //! Holding a match against its engine's mass and its spectrum, and a table against its run.
 
 use super::TableRules;
-use super::ions::{Ions, Tolerance};
 use super::locate::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT};
 use super::table::Match;
 use crate::fields::Charge;
-use crate::peptide::{Composition, PROTON, Peptide, PeptideError};
+use crate::peptide::{Composition, Ions, PROTON, Peptide, PeptideError, Tolerance};
 use crate::problem::Fault;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
-
-/// Far less than a deamidation.
-const CALCULATED_MASS_TOLERANCE: f64 = 0.05;
-/// Engines leave some fixed modifications out of their masses. Each choice of so many is tried.
-const MAX_OPTIONAL_FIXED: usize = 6;
 
 /// A match on one spectrum.
 #[derive(Clone)]
@@ -39,8 +33,7 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
         (Ok((peptide, mz)), Some(charge), Some(chosen)) if !rules.peptides.any_mass => {
             let steps = (chosen - mz) * f64::from(charge) / ISOTOPE_STEP;
             checked.is_inexact = (steps - steps.round()).abs() > 0.05 || steps.abs() > 4.0;
-            let is_measured = !peptide.has_hidden_mass() && !is_second_peptide;
-            let mass = (if is_measured { chosen } else { *mz } - PROTON) * f64::from(charge);
+            let mass = (mz - PROTON) * f64::from(charge);
             let parts = Composition::of(peptide.proforma()).ok().filter(|_| !rules.skips_ions);
             let peaks = [&record.peaks.mz[..], &record.peaks.intensity[..]];
             checked.ions = parts.map(|parts| Ions::count(&parts, mass, charge, peaks));
@@ -57,7 +50,8 @@ fn weigh(
     charge: Charge,
     rules: &TableRules,
 ) -> Result<(Peptide, f64), Fault> {
-    let written = row.peptide.clone().and_then(Peptide::without_lost_methionine);
+    let written = row.peptide.clone().unwrap_or(Err(PeptideError::Empty));
+    let written = written.and_then(Peptide::without_lost_methionine);
     let written = written.map_err(|error| peptide_fault(&row.notation, error))?;
     row.fault.clone().map_or(Ok(()), |fault| Err(Fault::Row(fault)))?;
     let fixed = &rules.peptides.fixed;
@@ -83,27 +77,22 @@ fn weigh(
         let fault = Fault::Mass { peptide: name, mismatch };
         return Err(unread.map_or(fault.clone(), |it| Fault::Row(format!("{fault}. {}", hint(it)))));
     }
-    let with_some_fixed = |choice: usize| -> Result<Peptide, PeptideError> {
-        let chosen = fixed.iter().zip(0..).filter(|(_, at)| choice.unbounded_shr(*at) & 1 == 0);
-        written.clone().with_fixed(&Vec::from_iter(chosen.map(|(it, _)| it.clone())))
-    };
-    let rounding = peptide.rounding();
     match (row.calculated_mass, unread) {
-        (Some(calculated), _) => {
-            let mut forms = (0..1 << fixed.len().min(MAX_OPTIONAL_FIXED)).flat_map(with_some_fixed);
-            let tolerance = CALCULATED_MASS_TOLERANCE + rounding;
-            if !forms.any(|form| (form.known_mass() - calculated).abs() <= tolerance) {
-                let (own, peptide) = (peptide.known_mass(), name);
-                return Err(Fault::CalculatedMass { peptide, own, calculated });
-            }
+        (Some(calculated), _) if !written.may_weigh(calculated, fixed) => {
+            return Err(Fault::CalculatedMass {
+                peptide: name,
+                own: peptide.known_mass(),
+                calculated,
+            });
         }
         // What is not read may be a deamidation, which would pass for an isotope peak.
         (None, Some(remark)) => {
             let doubt = format!("\"{name}\" does not have its precursor's very mass");
             return Err(Fault::Row(format!("{doubt}. {}", hint(remark))));
         }
-        (None, None) => {}
+        _ => {}
     }
+    let rounding = peptide.rounding();
     // A modification that is known only as `+123` gives no better m/z than the instrument does.
     let is_same = |mz: &f64| (mz - own_mz).abs() * f64::from(charge) <= rounding;
     let stated = row.calculated_mass.map(mz_of).into_iter().chain(measured).find(is_same);

@@ -23,7 +23,7 @@ pub(super) const OURS: Dialect = Dialect {
         (Id, "psmid specid"),
         (Peptide, "proforma peptidoform fullsequence modifiedsequence modifiedpeptide"),
         (PlainPeptide, "peptide sequence seq"),
-        (Modifications, "modifications modification mods modificationinfo"),
+        (Modifications, "assignedmodifications modifications modification mods modificationinfo"),
         (Remarks, "modificationinfo variablemodifications variablemods ptms ptm"),
         (Charge, "charge precursorcharge z"),
         (Mz, "precursormz expmasstocharge observedmz spectrumprecursormz precursor mz"),
@@ -40,7 +40,7 @@ pub(super) const OURS: Dialect = Dialect {
 };
 
 const MZTAB: Dialect = Dialect {
-    required: &["psh", "spectraref"],
+    required: &["spectraref"],
     columns: &[
         (Peptide, "optglobalcvms1003169proformapeptidoformsequence"),
         (CalculatedMz, "calcmasstocharge"),
@@ -59,11 +59,7 @@ const MAXQUANT: Dialect = Dialect {
 
 const FRAGPIPE: Dialect = Dialect {
     required: &["spectrum", "peptide", "assignedmodifications"],
-    columns: &[
-        (Modifications, "assignedmodifications"),
-        (CalculatedMass, "calculatedpeptidemass"),
-        (Probability, "probability"),
-    ],
+    columns: &[(CalculatedMass, "calculatedpeptidemass"), (Probability, "probability")],
     notation: Notation::FragPipe,
 };
 

@@ -38,14 +38,14 @@ pub(super) enum Location {
 
 /// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Agreement {
-    title: bool,
+pub(super) struct Agreement {
+    pub title: bool,
     /// Their precursors allow it. A title that fails this leaves its row no spectrum.
     plausible: bool,
     /// Both titles start with the same run, as in `run7.17.17.2`.
-    run: bool,
+    pub run: bool,
     /// The same, though perhaps in two forms, such as `run7` and `run7.raw`.
-    run_in_any_form: bool,
+    pub run_in_any_form: bool,
     /// It is of the ion that the instrument chose, and of no other in its window.
     near: bool,
     scan: bool,
@@ -53,6 +53,8 @@ struct Agreement {
     position: bool,
     charge: bool,
     precursor: bool,
+    /// The spectrum's title names a run.
+    pub has_run: bool,
 }
 
 impl Agreement {
@@ -83,7 +85,13 @@ pub(super) fn locate(
         let scan = record.stated_scan().or_else(|| survey.scan(name?));
         let doubted = name.filter(|_| scan.is_none()).map(|name| Reference::Scan(name.scan));
         doubted_scans.extend(doubted.filter(|scan| places.contains_key(scan)));
-        let names = names_of(&record, scan);
+        let position = record.position_in_file();
+        // Its title may name another scan than its place does. Only the ions can then tell.
+        let ordinal = (name.is_none() || !rules.skips_ions).then_some(position + 1);
+        let number = scan.map(Reference::Scan).or(ordinal.map(Reference::Ordinal));
+        let names = [record.title.clone().map(Reference::Title), number];
+        let names =
+            Vec::from_iter(names.into_iter().flatten().chain([Reference::Position(position)]));
         record.title.iter().for_each(|title| runs.add_title_of_file(title));
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
             let (row, (known, location)) = (&rows[place], &mut found[place]);
@@ -109,8 +117,7 @@ pub(super) fn locate(
     for (row, (fit, location)) in rows.iter().zip(&mut found) {
         // A title may have shown that the table's numbers are not this run's scans.
         let is_of_other = fit.is_some_and(|fit| {
-            !runs.allow(row, fit.title || fit.run, fit.run_in_any_form)
-                || (scans_mislead && !fit.title && !fit.position)
+            !runs.allow(row, fit) || (scans_mislead && !fit.title && !fit.position)
         });
         if is_of_other {
             *location = Location::Absent;
@@ -143,13 +150,6 @@ fn has_other_scan(row: &Match, record: &Record, scan: Option<u64>) -> bool {
     let is_other = |name: &Reference| matches!((name, scan), (Reference::Scan(named), Some(own)) if *named != own);
     let is_number = record.title.as_ref().is_some_and(|title| title.parse::<u64>().is_ok());
     !is_number && row.references.iter().any(is_other)
-}
-
-fn names_of(record: &Record, scan: Option<u64>) -> Vec<Reference> {
-    let position = record.position_in_file();
-    let number = scan.map_or(Reference::Ordinal(position + 1), Reference::Scan);
-    let title = record.title.clone().map(Reference::Title);
-    title.into_iter().chain([number, Reference::Position(position)]).collect()
 }
 
 /// Every run has a scan 17. With `exact_precursors`, not even a title excuses another m/z.
@@ -198,5 +198,6 @@ fn fit(
         position,
         charge,
         precursor: is_same == Some(true),
+        has_run: run.is_some(),
     }
 }

@@ -5,7 +5,6 @@ mod checks;
 mod columns;
 mod confidence;
 mod dialects;
-mod ions;
 mod locate;
 mod mzidentml;
 mod numbered_names;
@@ -20,7 +19,7 @@ mod tsv;
 use std::io::{Read, Seek};
 use std::path::Path;
 
-pub use self::annotated::AnnotatedRun;
+pub use self::annotated::{AnnotatedRun, LeftOut};
 pub use self::columns::ColumnChoice;
 pub use self::confidence::{
     CONFIDENT_MARGIN, Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DECOY,

@@ -108,7 +108,7 @@ impl File {
         let calculated = element.number("calculatedMassToCharge")?.filter(|&mz: &f64| mz > 0.0);
         let row = Match {
             notation,
-            peptide,
+            peptide: Some(peptide),
             charge,
             calculated_mass: calculated
                 .zip(charge.known())

@@ -4,7 +4,7 @@
 //! of a file that begin with the same run are read in one way, and in doubt they have no scans.
 
 use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use crate::fields::Charge;
 
@@ -34,7 +34,7 @@ pub(super) enum Form {
 
 impl NumberedName {
     pub(super) fn new(run: &str, scan: u64, form: Form) -> Self {
-        Self { run: hash_of(run), scan, form }
+        Self { run: BuildHasherDefault::<DefaultHasher>::new().hash_one(run), scan, form }
     }
 
     /// Only the title's first word counts.
@@ -53,7 +53,7 @@ impl NumberedName {
 
     /// The first scan and the last, which must be the same.
     fn with_dots(name: &str) -> Option<Self> {
-        let parts = dotted_parts(name);
+        let parts = Vec::from_iter(name.strip_suffix(".dta").unwrap_or(name).split('.'));
         let (last, [scan, _]) = pairs_in(&parts).find(|(_, [first, second])| first == second)?;
         let run = parts[..last - 1].join(".");
         let may_follow_year = scan <= MONTHS && run.ends_with(|it: char| it.is_ascii_digit());
@@ -79,16 +79,6 @@ impl NumberedName {
             Form::Doubtful => false,
         }
     }
-}
-
-fn hash_of(run: &str) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    run.hash(&mut hasher);
-    hasher.finish()
-}
-
-fn dotted_parts(name: &str) -> Vec<&str> {
-    Vec::from_iter(name.strip_suffix(".dta").unwrap_or(name).split('.'))
 }
 
 /// Each two numbers that could be a first and a last scan, with the place of the last.

@@ -263,7 +263,7 @@ impl Hit {
     }
 
     fn finish(mut self, search: &Search) -> Match {
-        let peptide = self.fault.take().map_or_else(|| self.peptide(search), Err);
+        let peptide = Some(self.fault.take().map_or_else(|| self.peptide(search), Err));
         let calculated_mass = self.row.calculated_mass.filter(|_| !search.has_average_masses);
         Match { peptide, calculated_mass, ..self.row }
     }

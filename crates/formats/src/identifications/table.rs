@@ -17,7 +17,7 @@ const MAX_KEPT_BYTES: usize = 1 << 30;
 const MAX_RUNS: usize = 100_000;
 
 /// One row: a spectrum, and the peptide that an engine matched to it.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Match {
     pub line: Option<u64>,
     /// As [`runs::run_path`] gives it.
@@ -25,7 +25,7 @@ pub(super) struct Match {
     pub spectrum: String,
     pub references: Vec<Reference>,
     pub notation: String,
-    pub peptide: Result<Peptide, PeptideError>,
+    pub peptide: Option<Result<Peptide, PeptideError>>,
     pub charge: Charge,
     pub precursor_mz: Option<f64>,
     /// The peptide's, as the engine has it.
@@ -39,28 +39,6 @@ pub(super) struct Match {
     pub decoy: bool,
     /// The file itself says that this match is not to be believed.
     pub rejected: bool,
-}
-
-impl Default for Match {
-    fn default() -> Self {
-        Self {
-            line: None,
-            run: String::new(),
-            spectrum: String::new(),
-            references: Vec::new(),
-            notation: String::new(),
-            peptide: Err(PeptideError::Empty),
-            charge: Charge::Unstated,
-            precursor_mz: None,
-            calculated_mass: None,
-            remark: None,
-            fault: None,
-            q_value: None,
-            score: None,
-            decoy: false,
-            rejected: false,
-        }
-    }
 }
 
 impl Match {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
+use super::locate::Agreement;
 use super::reference::{PercolatorId, Reference, SCAN_LABELS};
 use super::runs::{choose, run_path, stem_of};
 use super::table::Match;
@@ -97,7 +98,7 @@ pub(super) struct TitledRuns<'a> {
     shares_a_run: bool,
     /// At most two, which is enough to tell whether the file is a single run.
     in_file: BTreeSet<String>,
-    /// The table's run that the file is, as a path, if no titles have shown it.
+    /// The table's run that the file is, as a path.
     chosen: Option<String>,
 }
 
@@ -130,30 +131,31 @@ impl<'a> TitledRuns<'a> {
         (Path::new(ours).ends_with(&theirs) || Path::new(&theirs).ends_with(ours)).then_some(ours)
     }
 
-    /// For after the last title. If none was like the table's, the file's path may tell which run
-    /// it is, or else the one run that its titles write in another way.
+    /// For after the last title. The file's path may tell which run it is, or else the one run
+    /// that its titles write in another way.
     pub fn choose(&mut self, file: &Path) -> Result<(), String> {
-        if self.shares_a_run {
-            return Ok(());
-        }
         let runs = BTreeSet::from_iter(self.in_table.values().cloned());
         let only_run = self.in_file.first().filter(|_| self.in_file.len() == 1);
         let mut names =
             [run_path(&file.to_string_lossy())].into_iter().chain(only_run.map(|run| as_path(run)));
         if let Some(name) = names.find(|name| runs.iter().any(|run| stem_of(run) == stem_of(name)))
         {
-            self.chosen = Some(choose(&runs, Path::new(&name))?.to_owned());
+            match choose(&runs, Path::new(&name)) {
+                Err(reason) if !self.shares_a_run => return Err(reason),
+                chosen => self.chosen = chosen.ok().map(String::from),
+            }
         }
         Ok(())
     }
 
     /// If the file's titles have one of the table's runs, another run's scan does not stand in for
     /// this row's. If the file has the row's run written just so, its namesakes are other runs.
-    pub fn allow(&self, row: &Match, is_written_alike: bool, is_same_run: bool) -> bool {
+    pub fn allow(&self, row: &Match, fit: Agreement) -> bool {
         titled_run(row).is_none_or(|run| match &self.chosen {
-            Some(chosen) => self.in_table.get(run) == Some(chosen),
-            None if !self.shares_a_run => true,
-            None => is_written_alike || (is_same_run && !self.in_both.contains(run)),
+            _ if self.shares_a_run && (fit.has_run || !self.in_both.is_empty()) => {
+                fit.title || fit.run || (fit.run_in_any_form && !self.in_both.contains(run))
+            }
+            chosen => chosen.is_none() || self.in_table.get(run) == chosen.as_ref(),
         })
     }
 

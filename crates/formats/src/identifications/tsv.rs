@@ -178,7 +178,7 @@ impl Cells<'_> {
         if !found.decoy {
             found.fault = self.add_masses(&mut found).err();
         }
-        Ok(Some(Match { line: Some(self.row.line), notation, peptide, ..found }))
+        Ok(Some(Match { line: Some(self.row.line), notation, peptide: Some(peptide), ..found }))
     }
 
     /// `flag` is the role's name in `--column`.
@@ -196,7 +196,9 @@ impl Cells<'_> {
         let (named, text) = (decode(cell), fields::string(cell));
         let numbered = |number: &str| format!("file_{number}");
         let mut run = self.text(Role::Run).or_else(|| id?.run.map(String::from));
-        run = run.or_else(|| self.text(Role::RunNumber).as_deref().or(id?.crux_file).map(numbered));
+        run = run.or_else(|| {
+            self.text(Role::RunNumber).as_deref().or_else(|| id?.crux_file).map(numbered)
+        });
         let spectrum = match (self.columns.notation, text.split_once(':')) {
             (_, Some((key, spectra))) if key.starts_with("ms_run[") => {
                 run = Some(metadata.runs.get(key).map_or(key, String::as_str).to_owned());

@@ -8,6 +8,7 @@
 mod composition;
 mod engines;
 mod fixed;
+mod ions;
 mod merged;
 mod modification;
 mod notation;
@@ -21,6 +22,7 @@ use spectra::Entry;
 pub use self::composition::{Composition, PlacedModification};
 pub(crate) use self::engines::{Notation, names_no_modification};
 pub use self::fixed::{FixedModification, FixedModificationError};
+pub(crate) use self::ions::{Ions, Tolerance};
 pub use self::merged::former_name;
 use self::modification::Modification;
 pub(crate) use self::modification::{mass_of, other_isomer, shift};
@@ -29,7 +31,7 @@ pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::{Origin, SiteList};
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
-pub(crate) const WATER: f64 = 18.010_564_684;
+const WATER: f64 = 18.010_564_684;
 /// A whole number may be half a dalton from the true mass, and as far from the one that it suggests.
 const MAX_ROUNDING_DA: f64 = 1.0;
 /// Each suggestion is a search of all Unimod's names.

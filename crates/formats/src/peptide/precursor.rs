@@ -7,6 +7,8 @@ use super::{Draft, FixedModification, PROTON, Peptide, Site, notation, unimod};
 
 /// Room for a precursor that was picked three isotope peaks too high, or that is an average mass.
 const MAX_DIFFERENCE_DA: f64 = 4.0;
+/// Each choice among so many fixed modifications is tried.
+const MAX_OPTIONAL_FIXED: usize = 6;
 const ISOTOPE_STEP: f64 = 1.003_35;
 /// How closely a modification must match a difference, in Da, to be named without doubt.
 const CLOSE_DA: f64 = 0.05;
@@ -46,6 +48,17 @@ enum Cause {
 }
 
 impl Peptide {
+    /// Whether a search engine may have calculated this mass. It may leave any of the `fixed` ones
+    /// out, as MaxQuant does with isobaric labels.
+    pub(crate) fn may_weigh(&self, calculated: f64, fixed: &[FixedModification]) -> bool {
+        let with_choice = |choice: usize| {
+            let chosen = fixed.iter().zip(0..).filter(|(_, at)| choice.unbounded_shr(*at) & 1 == 0);
+            self.clone().with_fixed(&Vec::from_iter(chosen.map(|(it, _)| it.clone())))
+        };
+        let mut forms = (0..1 << fixed.len().min(MAX_OPTIONAL_FIXED)).flat_map(with_choice);
+        forms.any(|form| (form.known_mass - calculated).abs() <= CLOSE_DA + form.rounding())
+    }
+
     /// Compares known masses only; see [`Self::has_hidden_mass`].
     pub(crate) fn mismatch(&self, precursor_mz: f64, charge: u8) -> Option<Mismatch> {
         let difference_at = |charge| (precursor_mz - PROTON) * f64::from(charge) - self.known_mass;

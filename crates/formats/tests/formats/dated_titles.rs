@@ -99,68 +99,7 @@ fn a_dated_spectrum_does_not_hide_the_real_scan() {
 }
 
 #[test]
-fn titles_whose_numbers_mostly_differ_are_no_scans() {
-    for form in ["HeLa_14.M.S", "HeLa_14.M.S.2"] {
-        let title = |second: u32| {
-            let [minute, second] = [second / 60, second % 60].map(|it| format!("{it:02}"));
-            form.replace('M', &minute).replace('S', &second)
-        };
-        let titles = Vec::from_iter((13 * 60..3600).map(title));
-        assert!(scan_among(&titles, 30).contains("may be a date"), "{form}");
-
-        let rows = String::from_iter(titles.iter().map(|title| format!("{title}\tAAK\n")));
-        let (table, run) = (format!("title\tpeptide\n{rows}"), mgf(&[("scan=30", 500.0)]));
-        assert!(!annotate(&table, &run, "run.mgf").contains("0 AAK"), "in the table, {form}");
-    }
-    assert_eq!(scan_among(&["a.5.5.2", "a.6.8.2", "a.9.9.2"], 9), "2 AAK", "merged scans");
+fn merged_scans_do_not_hide_the_single_ones() {
+    assert_eq!(scan_among(&["a.5.5.2", "a.6.8.2", "a.9.9.2"], 9), "2 AAK");
     assert_eq!(scan_among(&["a.5.5", "a.6.8", "a.9.11", "a.12.14", "a.100.100"], 5), "0 AAK");
-}
-
-#[test]
-fn a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan() {
-    let table = r#"<msms_pipeline_analysis><msms_run_summary base_name="a_1">
-        <spectrum_query spectrum="a_1.00002.00002.2" start_scan="2" assumed_charge="2"
-        precursor_neutral_mass="997.9854"><search_result><search_hit hit_rank="1" peptide="AAK"/>
-        </search_result></spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
-    let isomers = mgf(&[("a_1.2.2.2", 500.0), ("a_1.3.3.2", 500.0)]);
-    let outcome = annotate(table, &isomers, "a_1.mgf");
-    assert!(outcome.contains("may be a date"), "{outcome}");
-
-    let dated = mgf(&[("2024.2.2 first", 600.0), ("2024.2.2 second", 500.0)]);
-    assert_eq!(annotate(table, &dated, "a_1.mgf"), "1 AAK");
-}
-
-#[test]
-fn a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack() {
-    let table = r#"<msms_pipeline_analysis><msms_run_summary base_name="a_1">
-        <spectrum_query spectrum="a_1.00002.00002.2" start_scan="2" assumed_charge="2"
-        precursor_neutral_mass="997.9854"><search_result><search_hit hit_rank="1" peptide="AAK"/>
-        </search_result></spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
-    for titles in [["a_1.3.3.2", "a_1.4.4.2"], ["a_1.3.3.3", "a_1.3.3.2"], ["a_3_2_1", "a_4_2_1"]] {
-        let outcome = annotate(table, &mgf(&titles.map(|title| (title, 500.0))), "a_1.mgf");
-        assert!(outcome.contains("may be a date"), "{titles:?}: {outcome}");
-    }
-
-    let titles = Vec::from_iter((1..=10).map(|place| format!("2024.5.5 spectrum {place}")));
-    let dated = Vec::from_iter(titles.iter().map(|title| (title.as_str(), 500.0)));
-    assert_eq!(annotate(table, &mgf(&dated), "a_1.mgf"), "1 AAK", "no scan has ten titles");
-}
-
-#[test]
-fn the_early_cycles_of_a_sciex_run_are_found_by_their_places() {
-    let table = r#"<msms_pipeline_analysis><msms_run_summary base_name="a_1">
-        <spectrum_query start_scan="2" assumed_charge="2" precursor_neutral_mass="997.9854">
-        <search_result><search_hit hit_rank="1" peptide="AAK"/></search_result>
-        </spectrum_query></msms_run_summary></msms_pipeline_analysis>"#;
-    let outcome = |titles: &[String]| {
-        let spectra = Vec::from_iter(titles.iter().map(|title| (title.as_str(), 500.0)));
-        annotate(table, &mgf(&spectra), "a_1.mgf")
-    };
-    let mut titles = Vec::from_iter((96..120).map(|cycle| format!("Locus:1.1.1.{cycle}.2")));
-    assert_eq!(outcome(&titles), "1 AAK");
-    titles.swap(0, 23);
-    assert_eq!(outcome(&titles), "1 AAK");
-
-    titles[1] = "a_1.3.3.2".into();
-    assert!(outcome(&titles).contains("may be a date"), "they say nothing of another run");
 }

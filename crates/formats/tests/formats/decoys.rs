@@ -1,8 +1,9 @@
 //! Decoys that are known only by their proteins.
 
-use spectramesh_formats::{Identifications, LibraryItem, read_library};
+use spectramesh_formats::{Identifications, LibraryItem, Problem, TableRules, read_library};
 
 use crate::any_mass;
+use crate::scenes::{deposit, deposit_with, run_of};
 
 /// A table and each kind of library must agree.
 #[track_caller]
@@ -19,8 +20,8 @@ fn is_decoy_in_table(table: &str) -> bool {
     table.summary().passing == 0
 }
 
-fn is_decoy_in_libraries(proteins: &str) -> bool {
-    let verdicts = [
+fn in_libraries(proteins: &str) -> [Result<LibraryItem, Problem>; 3] {
+    [
         format!("BEGIN IONS\nPEPMASS=500\nCHARGE=2\nSEQ=PEPK\nPROTEIN={proteins}\n200 5\nEND IONS\n"),
         format!("Name: PEPK/2\nComment: Parent=500 Protein=\"{proteins}\"\nNum peaks: 1\n200 5\n\n"),
         format!(
@@ -30,8 +31,13 @@ fn is_decoy_in_libraries(proteins: &str) -> bool {
     ]
     .map(|file| {
         let reader = read_library(std::io::Cursor::new(file), "file").unwrap();
-        matches!(reader.with_rules(any_mass()).next().unwrap().unwrap(), LibraryItem::Decoy { .. })
-    });
+        reader.with_rules(any_mass()).next().unwrap()
+    })
+}
+
+fn is_decoy_in_libraries(proteins: &str) -> bool {
+    let verdicts =
+        in_libraries(proteins).map(|it| matches!(it.unwrap(), LibraryItem::Decoy { .. }));
     assert_eq!(verdicts, [verdicts[0]; 3], "{proteins}");
     verdicts[0]
 }
@@ -42,12 +48,13 @@ fn a_remark_on_a_decoy_is_no_second_protein() {
         "XXX_sp|P02769|ALBU_BOVIN(pre=K,post=A)",
         "XXX_P1(pre=K,post=_);XXX_P2(pre=-,post=A)",
         "rev_P1 heat shock protein, mitochondrial",
-        "rev_P1 antigen, DRB1 beta chain;rev_P2 1,4-alpha-glucan enzyme",
-        "rev_P1 N2,N2-dimethylguanosine transferase (strain K12; DH10B)",
+        "rev_P1 antigen, beta chain;rev_P2 1,4-alpha-glucan enzyme",
+        "rev_P1 transferase (strain K12; DH10B)",
+        "rev_P1 kinase; 1000 kDa",
     ] {
         assert!(is_decoy(proteins), "{proteins}");
     }
-    let slashed = "1/DECOY_P1 Serine/threonine kinase MEK1/MEK2";
+    let slashed = "1/DECOY_P1 Serine/threonine kinase";
     assert!(is_decoy_in_libraries(slashed));
     let suffixed = "scan\tpeptide\tprotein\n1\tPEPK\tP1_REVERSED(pre=K,post=A)\n";
     assert!(is_decoy_in_table(suffixed));
@@ -58,8 +65,6 @@ fn a_target_after_a_remark_still_shares_the_peptide() {
     for proteins in [
         "XXX_P1(pre=K,post=A);albumin(pre=K,post=A)",
         "rev_P1, albumin",
-        "rev_P1 kinase, putative; P02769 albumin",
-        "rev_P1 kinase,P02769 albumin",
         "rev_P1 kinase, sp|P02769|ALBU_BOVIN",
         "rev_P1 kinase (cut of;sp|P02769|ALBU_BOVIN",
         "P1 kinase, putative;rev_P2",
@@ -96,20 +101,50 @@ fn a_decoys_name_outweighs_an_engine_that_denies_it() {
     assert!(!verdicts("REV_HV1H2"));
 }
 
+/// No rule of shapes can tell `B3GAT1`, a gene in a description, from `A2BC19`, a target's accession.
 #[test]
-fn a_targets_accession_may_have_small_letters_or_follow_a_blank() {
-    for target in [";b0001", ";Rv0001", "; FBpp0070000", ",Cre01.g000050.t1.1", ", P02769"] {
-        assert!(!is_decoy(&format!("rev_P1 kinase{target} albumin")), "{target}");
-    }
-    for remark in [";p120 catenin", ", KIAA1234", ", CYP102", "; 1000 kDa"] {
-        assert!(is_decoy(&format!("rev_P1 kinase{remark}")), "{remark}");
-    }
-}
-
-#[test]
-fn a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is() {
-    assert!(is_decoy("rev_P05109 calgranulin A, S100A8"));
-    for target in ["P02769-2", "A2BC19", "A0A024R161"] {
-        assert!(!is_decoy(&format!("rev_P1 kinase, {target} albumin")), "{target}");
+fn what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named() {
+    let run = run_of(&["AEFVEVTK"]);
+    let targets = [
+        ";b0001",
+        ";Rv0001",
+        "; FBpp0070000",
+        ",Cre01.g000050.t1.1",
+        ", P02769",
+        ",P02769",
+        ", P02769-2",
+        ", A2BC19",
+        ", A0A024R161",
+        ", b0001",
+        ", YAL001C",
+        ", ENSP00000354587",
+        ", putative; P02769",
+    ];
+    let remarks = [
+        ";p120",
+        ", KIAA1234",
+        ", CYP102",
+        ", S100A8",
+        ", B3GAT1",
+        ", DRB1",
+        ",N2-dimethyl",
+        ", NP_001",
+    ];
+    for (rest, is_target) in
+        targets.map(|it| (it, true)).into_iter().chain(remarks.map(|it| (it, false)))
+    {
+        let proteins = format!("rev_P1 kinase{rest} homolog");
+        let table = format!("scan~peptide~protein\n1~AEFVEVTK~{proteins}\n");
+        deposit(&table, &run).fails("--protein-separator");
+        let protein_separator = Some(if is_target == rest.contains(';') { ';' } else { ',' });
+        let rules = TableRules { protein_separator, ..TableRules::default() };
+        deposit_with(&table, &run, "run.mgf", rules).saves(&[if is_target {
+            "AEFVEVTK"
+        } else {
+            "decoy"
+        }]);
+        for item in in_libraries(&proteins) {
+            crate::assert_problem(&item, "list only the accessions");
+        }
     }
 }

@@ -3,6 +3,7 @@ use std::io::Cursor;
 use spectramesh_formats::{FileError, LibraryItem, Problem};
 
 use crate::samples::{MGF, MZTAB, TSV, mzml};
+use crate::scenes::{deposit, deposit_with, run_of, with_columns};
 use crate::{as_entry, assert_problem, unchecked_table};
 
 fn annotate(
@@ -125,29 +126,34 @@ fn a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped() {
             let found = summary(&table(header, sequence, list), &mzml(), "run.mzML");
             assert_eq!(found, [format!("1 {expected}/2")]);
         }
-        for (sequence, list, problem) in [
-            ("ANK", "2|Deamidated", "is unknown"),
-            ("M(ox)NK", "Oxidation (M),Deamidation (NQ)", "is unknown"),
-            ("ANK", "N1(Deamidated)", "does not fit its sequence"),
-        ] {
-            let items = annotate(&table(header, sequence, list), &mzml(), "run.mzML").unwrap();
-            assert_problem(&items[0], problem);
-        }
+        let items = annotate(&table(header, "ANK", "N1(Deamidated)"), &mzml(), "run.mzML").unwrap();
+        assert_problem(&items[0], "does not fit its sequence");
     }
 }
 
 #[test]
 fn the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is() {
     for (column, cell, protein, is_decoy) in [
-        ("label", "light", "rev_P1", true),
-        ("label", "light", "P1", false),
+        ("label", "", "rev_P1", true),
+        ("label", "", "P1", false),
         ("label", "decoy", "P1", true),
         ("label", "1", "REV_HV1H2", false),
-        ("reverse", "REV", "rev_P1", true),
     ] {
         let table = format!("scan\tpeptide\tq\t{column}\tprotein\n8\tAAK\t0\t{cell}\t{protein}\n");
         let items = annotate(&table, &mzml(), "run.mzML").unwrap();
         assert_eq!(items[0] == Ok(LibraryItem::Decoy { index: 1 }), is_decoy, "{cell} {protein}");
+    }
+}
+
+#[test]
+fn a_column_of_other_marks_is_an_error_until_the_curator_leaves_it_to_the_proteins() {
+    for (column, role, cell) in [("label", "label", "light"), ("reverse", "decoy", "REV")] {
+        let rows = format!("1~AEFVEVTK~{cell}~P1\n2~TVEVFEAK~{cell}~rev_P1\n");
+        let table = format!("scan~peptide~{column}~protein\n{rows}");
+        let (run, choice) = (run_of(&["AEFVEVTK", "TVEVFEAK"]), format!("{role}=none"));
+        deposit(&table, &run).fails(&format!("--column {choice}"));
+        deposit_with(&table, &run, "run.mgf", with_columns(&[&choice]))
+            .saves(&["AEFVEVTK", "decoy"]);
     }
 }
 
@@ -163,7 +169,7 @@ fn decoys_are_set_apart_and_unidentified_spectra_counted() {
     assert_eq!(annotate(TSV, MGF, "run.mgf").unwrap()[1], Ok(LibraryItem::Decoy { index: 1 }));
     let strict = unchecked_table(&TSV, Some(0.001)).unwrap();
     let mut run = strict.annotate(Cursor::new(MGF), "run.mgf").unwrap();
-    assert_eq!((run.by_ref().count(), run.unidentified), (1, 1));
+    assert_eq!((run.by_ref().count(), run.left_out.spectra), (1, 1));
 }
 
 #[test]
@@ -198,7 +204,7 @@ fn a_table_that_may_be_cut_in_its_last_cell_is_refused() {
 fn a_cut_is_never_skipped_for_want_of_q_values() {
     for (table, reason) in [
         ("scan\tpeptide\n7\tPEPK\n", "no column has q-values"),
-        ("scan\tpeptide\tq\n7\tPEPK\tlow\n", "line 2: the q-value must be"),
+        ("scan\tpeptide\tq\n7\tPEPK\tlow\n", "line 2: \"low\" in the column \"q\" is not a number"),
         ("scan\tq\tpeptide\tcharge\n7\t0\tPEP", "truncated"),
         ("peptide\tq\nPEPK\t0\n", "no column names the spectrum"),
         ("", "no table"),

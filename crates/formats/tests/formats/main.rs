@@ -3,10 +3,12 @@
 mod acquisition;
 mod advice;
 mod blib;
+mod checks;
 mod counting;
 mod damage;
 mod dated_titles;
 mod decoys;
+mod dialects;
 mod doubtful_readings;
 mod engines;
 mod identifications;
@@ -27,6 +29,8 @@ mod real_matches;
 mod revision;
 mod run_names;
 mod samples;
+mod scenes;
+mod sheets;
 mod table_rows;
 mod transitions;
 

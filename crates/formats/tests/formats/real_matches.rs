@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use spectra::Entry;
-use spectramesh_formats::{Identifications, LibraryItem, Peptide, mgf};
+use spectramesh_formats::{Identifications, LibraryItem, mgf};
 
 use crate::real_files::read;
 use crate::{library, queries};
@@ -64,7 +64,7 @@ fn deposit(entries: &[Entry]) -> (Vec<Entry>, usize, bool) {
     }
     let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
     let mut items = table.annotate(Cursor::new(run), "run.mgf").unwrap();
-    (sound(&mut items), items.unsupported as usize, items.check_table_is_of_run().is_ok())
+    (sound(&mut items), items.left_out.unsupported as usize, items.check_table_is_of_run().is_ok())
 }
 
 #[test]
@@ -106,19 +106,5 @@ fn most_other_peptides_of_the_right_mass_are_left_out_and_a_table_of_them_is_ref
         (all, kept) = (all + isomers.len(), kept + wrong);
     }
     println!("isomers: {kept} of {all} kept");
-    assert!(5 * kept < all);
-}
-
-#[test]
-#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
-fn most_lost_deamidations_show_in_the_ions() {
-    let mut entries = Vec::from_iter(sets().into_iter().take(6).flat_map(|(_, entries)| entries));
-    entries.retain(|entry| entry.peptide.contains("[Deamidated]"));
-    for entry in &mut entries {
-        let lost = entry.peptide.replacen("[Deamidated]", "", 1);
-        entry.peptide = Peptide::parse(&lost).unwrap().into_proforma();
-    }
-    let kept = deposit(&entries).0.len();
-    println!("lost deamidations: {kept} of {} kept", entries.len());
-    assert!(2 * kept < entries.len());
+    assert!(10 * kept < all);
 }

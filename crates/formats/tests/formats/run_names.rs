@@ -49,7 +49,7 @@ PSH,sequence,spectra_ref\nPSM,AAK,ms_run[1]:scan=5\nPSM,EEK,ms_run[2]:scan=5\n"
 #[test]
 fn runs_that_crux_only_numbers_are_not_taken_for_one() {
     let table = "PSMId\tpeptide\ntarget_0_4_2_1\tAAK\ntarget_1_5_2_1\tEEK\n";
-    assert!(peptides(table, "first.mgf").contains("only target_0 and target_1"));
+    assert!(peptides(table, "first.mgf").contains("(file_0, file_1)"));
     assert_eq!(peptides(table.replace("t_0", "t_1"), "second.mgf"), "EEK");
 
     let named = "file\tPSMId\tpeptide\na\ttarget_0_5_2_1\tAAK\nb\ttarget_1_5_2_1\tEEK\n";
@@ -59,7 +59,7 @@ fn runs_that_crux_only_numbers_are_not_taken_for_one() {
 #[test]
 fn crux_may_number_its_runs_in_a_column() {
     let table = "file_idx\tscan\tsequence\n0\t4\tAAK\n1\t5\tEEK\n";
-    assert!(peptides(table, "first.mgf").contains("only file_idx 0 and file_idx 1"));
+    assert!(peptides(table, "first.mgf").contains("(file_0, file_1)"));
     assert_eq!(peptides(table.replace("\n0", "\n1"), "second.mgf"), "EEK");
 }
 

@@ -4,6 +4,7 @@ use std::io::Cursor;
 
 use spectramesh_formats::LibraryItem;
 
+use crate::scenes::{Outcome, deposit, deposit_with, mz, run_of, spectrum, with_columns};
 use crate::unchecked_table;
 
 /// Each spectrum is a title and an m/z.
@@ -31,12 +32,11 @@ fn the_plain_peptide_stands_in_for_a_blank_modified_one() {
 }
 
 #[test]
-fn further_lists_of_modifications_are_read_or_named() {
+fn msfraggers_list_of_modifications_is_read() {
     let read = |table: &str| peptides(table, None, &[("scan=1", 500)]);
     let listed = |column, list| read(&format!("scannum|peptide|{column}\n1|ANGK|{list}\n"));
     assert_eq!(listed("modification_info", "2N(0.984016)"), "AN[Deamidated]GK");
     assert_eq!(listed("modification_info", ""), "ANGK");
-    assert_eq!(listed("Variable Modifications", "Deamidation of N (2)"), "faulty");
     let shown = "scan|peptide|PTM\n1|AN(+0.98)GK|Deamidation (NQ)\n";
     assert_eq!(read(shown), "AN[Deamidated]GK");
     assert_eq!(read("SpecId|Label|ScanNr|ptm|Peptide\nx|1|1|0.0|K.ANGK.A\n"), "ANGK");
@@ -82,31 +82,82 @@ fn a_pins_ptm_is_a_feature_whatever_its_id_is_called() {
     }
 }
 
-#[test]
-fn a_remark_on_a_complete_sequence_is_no_fault() {
-    let read = |peptide, list| peptide_in(&format!("scan|peptide|PTM\n1|{peptide}|{list}\n"));
-    for list in ["M57(Oxidation)", "Oxidation,M2"] {
-        assert_eq!(read("AM[Oxidation]NK", list), "AM[Oxidation]NK");
-        assert_eq!(read("AMNK", list), "faulty");
-    }
-    assert_eq!(["FALSE", "Carbamidomethylation"].map(|list| read("ACNK", list)), ["ACNK"; 2]);
-    for peptide in ["ACNK", "AC[Carbamidomethyl]NK"] {
-        assert_eq!(read(peptide, "Carbamidomethylation; Deamidation"), "faulty");
-    }
-    assert_eq!(read("ACNK", "TRUE"), "faulty");
+const REST: &str = "LTEFVAK";
+
+/// The spectrum is that of `truth`. Both peptides go on with [`REST`].
+fn beside(column: &str, cell: &str, written: &str, truth: &str) -> Outcome {
+    deposit(
+        &format!("scan~peptide~{column}\n1~{written}{REST}~{cell}\n"),
+        &run_of(&[truth.to_owned() + REST]),
+    )
 }
 
 #[test]
-fn a_deamidation_that_only_a_list_has_is_not_passed_over() {
-    for table in [
-        "scan|peptide|modified peptide|modification_info\n1|AMNK|{}|2M(15.9949), 3N(0.984016)\n",
-        "ScanNr|Label|peptide|modification_info\n1|1|{}|3N(0.984016)\n",
-        "scan|peptide|PTM\n1|{}|Deamidation\n",
-        "scan|peptide|modifications\n1|{}|Deamidation (NQ)\n",
+fn a_remark_on_a_complete_sequence_is_no_fault() {
+    for (column, cell, peptide) in [
+        ("PTM", "M57(Oxidation)", "AM[Oxidation]N"),
+        ("PTM", "Oxidation,M2", "AM[Oxidation]N"),
+        ("PTM", "FALSE", "ACN"),
+        ("PTM", "AR(0.984)", "AR[Methyl]"),
+        ("PTM", "N2(0.75)", "AN[Deamidated]"),
+        ("PTM", "S2(80.1)", "AS[Phospho]"),
+        ("modifications", "Deamidation 18O (N)", "AN[Deamidated:18O(1)]"),
+        ("variable modifications", "Oxidation (M);Deamidation (NQ)", "AM[Oxidation]N"),
     ] {
-        let read = |peptide| peptide_in(&table.replace("{}", peptide));
-        assert_eq!(read("AM[147]NK"), "faulty", "{table}");
-        assert_eq!(read("AM[147]N[115]K"), "AM[Oxidation]N[Deamidated]K", "{table}");
+        beside(column, cell, peptide, peptide).saves(&[peptide.to_owned() + REST]);
+    }
+}
+
+#[test]
+fn a_modification_that_only_an_unread_cell_has_is_not_passed_over() {
+    let both = "AM[Oxidation]N[Deamidated]";
+    for (column, cell, written, truth) in [
+        ("PTM", "M57(Oxidation)", "AMN", "AM[Oxidation]N"),
+        ("PTM", "TRUE", "AMN", "AMN[Deamidated]"),
+        ("PTM", "Deamidation", "AM[147]N", both),
+        ("PTM", "M2(15.995); N3(0.984)", "AM[147]N", both),
+        ("PTM", "Citrullination", "AM[147]R", "AM[Oxidation]R[Deamidated]"),
+        ("Variable Modifications", "Deamidation of N (2)", "AN", "AN[Deamidated]"),
+        ("modifications", "3-UNIMOD:7", "AM[147]N", both),
+        ("modifications", "2|Deamidated", "AN", "AN[Deamidated]"),
+        ("modifications", "Oxidation (M),Deamidation (NQ)", "AM(ox)N", both),
+    ] {
+        let words = format!("\"{cell}\" in the column \"{column}\" is not read");
+        beside(column, cell, written, truth).fails(&words);
+    }
+}
+
+#[test]
+fn a_list_adds_what_the_sequence_lacks() {
+    for (list, written, truth) in [
+        ("2M(15.9949), 3N(0.984016)", "AM[147]N", "AM[Oxidation]N[Deamidated]"),
+        ("3N(0.984016)", "AM[147]N", "AM[Oxidation]N[Deamidated]"),
+        ("3N(0.984016)", "AM[147]N[115]", "AM[Oxidation]N[Deamidated]"),
+        ("2N(0.984016), 3N(0.984016)", "AN[115]N", "AN[Deamidated]N[Deamidated]"),
+    ] {
+        beside("modification_info", list, written, truth).saves(&[truth.to_owned() + REST]);
+    }
+}
+
+#[test]
+fn a_number_in_a_list_does_not_replace_a_name() {
+    for list in ["N2(0.75)", "2N(0.75)"] {
+        beside("modifications", list, "AN[Deamidated]", "AN[Deamidated]")
+            .fails("does not fit its sequence");
+    }
+}
+
+#[test]
+fn the_curator_can_say_what_a_column_of_remarks_is() {
+    let peptide = "AN[Deamidated]LTEFVAK";
+    let on_isotope = spectrum(&format!("SCANS=1\nPEPMASS={}", mz(peptide) + 0.5017), peptide);
+    for (row, choice) in
+        [("ANLTEFVAK~N2(Deamidated)", "PTM"), ("AN[115]LTEFVAK~Deamidation", "none")]
+    {
+        let table = format!("scan~peptide~PTM\n1~{row}\n");
+        deposit(&table, &on_isotope).fails("--column modifications=");
+        let rules = with_columns(&[&format!("modifications={choice}")]);
+        deposit_with(&table, &on_isotope, "run.mgf", rules).saves(&[peptide]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! How well a spectrum's peaks bear out a peptide. `journal/dialects.md` has the measurements.
 
-use crate::peptide::{Composition, PROTON, WATER, residue_mass};
+use super::{Composition, PROTON, WATER, residue_mass};
 
 const STRONGEST_PEAKS: usize = 50;
 /// Below lie reporter ions, immonium ions and the y1 that all tryptic peptides share.
@@ -9,18 +9,13 @@ const TOLERANCES: [f64; 2] = [0.02, 0.5];
 const MIN_IONS: u8 = 4;
 /// How many more peaks one peptide must explain than another, to be the better.
 const LEAD: i64 = 2;
-const DEAMIDATION: f64 = 0.984_016;
-/// An ion's second isotope peak lies only 0.019 from its deamidated form.
-const DEAMIDATION_TOLERANCE: f64 = 0.008;
 const PHOSPHORIC_ACID: f64 = 97.976_896;
 
 /// The peaks that the b and y ions explain, at each of the tolerances.
 #[derive(Clone, Copy)]
-pub(super) struct Ions {
+pub(crate) struct Ions {
     forward: [u8; 2],
     reversed: [u8; 2],
-    /// The precursor is about 1 Da heavier than the peptide, and so are the ions of one N, Q or R.
-    pub shows_deamidation: bool,
 }
 
 impl Ions {
@@ -38,20 +33,9 @@ impl Ions {
         };
         let mut backwards = residues.clone();
         backwards[..residues.len() - 1].reverse();
-
-        let excess = mass - residues.iter().sum::<f64>() - WATER;
-        let sites = peptide.sequence.match_indices(['N', 'Q', 'R']);
-        let mut sites = sites.filter(|_| (0.5..4.0).contains(&excess));
-        let shows_deamidation = sites.any(|(site, _)| {
-            let mut rival = residues.clone();
-            rival[site] += DEAMIDATION;
-            let [ours, theirs] = [&residues, &rival].map(|it| explained(it, DEAMIDATION_TOLERANCE));
-            i64::from(theirs) >= i64::from(ours) + LEAD
-        });
         Self {
             forward: TOLERANCES.map(|tolerance| explained(&residues, tolerance)),
             reversed: TOLERANCES.map(|tolerance| explained(&backwards, tolerance)),
-            shows_deamidation,
         }
     }
 
@@ -75,7 +59,7 @@ impl Ions {
 
 /// A place in [`TOLERANCES`].
 #[derive(Clone, Copy)]
-pub(super) struct Tolerance(usize);
+pub(crate) struct Tolerance(usize);
 
 impl Tolerance {
     /// The narrow one, if it finds nine in ten of the ions that the wide one finds beyond chance.

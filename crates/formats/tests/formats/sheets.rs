@@ -1,0 +1,51 @@
+//! Tables as spreadsheets, R and pandas save them.
+
+use spectramesh_formats::TableRules;
+
+use crate::scenes::{Outcome, deposit_with, run_of};
+
+const PEPTIDES: [&str; 3] = ["LVNELTEFAK", "AEFVEVTK", "LLEVLATQK"];
+
+fn deposit(table: &str) -> Outcome {
+    let rules = TableRules { max_q: Some(0.01), ..TableRules::default() };
+    deposit_with(table, &run_of(&PEPTIDES), "run.mgf", rules)
+}
+
+#[test]
+fn each_way_to_save_a_table_gives_the_same_entries() {
+    let plain = "scan~peptide~q-value\n1~LVNELTEFAK~0.001\n2~AEFVEVTK~1e-3\n3~LLEVLATQK~0.3\n";
+    for table in [
+        plain.to_owned(),
+        plain.replace('~', ","),
+        plain.replace('~', ";").replace('.', ","),
+        "\u{feff}".to_owned() + &plain.replace('\n', "\r\n"),
+        plain.replace('\n', "\r"),
+        "Liver digest~~\n~~\n".to_owned() + plain + "~~\n",
+        "sep=;\n".to_owned() + &plain.replace('~', ";"),
+        plain.replace("\n1~", "\n1.0~").replace("\n2~", "\n2e+00~"),
+        plain.replace("\n2~", "\nscan~peptide~q-value\n2~"),
+        // R's `write.table` and `write.csv`.
+        "\"scan\"~\"peptide\"~\"q.value\"\n\"7\"~1~\"LVNELTEFAK\"~0\n\"8\"~2~\"AEFVEVTK\"~0\n\"9\"~3~\"LLEVLATQK\"~NA\n".to_owned(),
+        "\"\",\"scan\",\"peptide\",\"q.value\"\n\"7\",1,\"LVNELTEFAK\",0\n\"8\",2,\"AEFVEVTK\",0\n".to_owned(),
+        "scan,note,peptide,q\n1,\"a, \"\"b\"\"\nc\",LVNELTEFAK,0\n2,,AEFVEVTK,0\n".to_owned(),
+    ] {
+        deposit(&table).saves(&PEPTIDES[..2]);
+    }
+}
+
+#[test]
+fn a_row_of_another_shape_is_an_error() {
+    deposit("scan,peptide,q\n1,LVNELTEFAK,0\n2,AEFVEVTK,0,3\n").fails("more cells than the header");
+    deposit("scan~peptide~q~note\n1~LVNELTEFAK~0~\"a\n2~AEFVEVTK~0~b\"\n").fails("not closed");
+}
+
+#[test]
+fn a_value_that_is_not_understood_is_an_error() {
+    let table =
+        |column, value| deposit(&format!("scan~peptide~q~{column}\n1~LVNELTEFAK~0~{value}\n"));
+    table("is_decoy", "WAHR").fails("\"WAHR\" in the column \"is_decoy\"");
+    table("rank", "first").fails("--column rank=none");
+    table("precursor_mz", "582.3 Th").fails("--column precursor_mz=none");
+    table("is_decoy", "TRUE").saves(&["decoy"]);
+    table("is_decoy", "0.0").saves(&PEPTIDES[..1]);
+}
