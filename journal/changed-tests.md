@@ -204,3 +204,19 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Not yet checked |
 | `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Not yet checked |
 | `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Not yet checked |
+## Dialects of tables
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| The tests of a table's syntax in `identifications.rs`, `engines.rs`, `table_rows.rs`, `merged_runs.rs`, `run_names.rs`, `dated_titles.rs` and `doubtful_readings.rs`, and two of Comet's in `real_files.rs` | The same | Their peaks are made up, or they count matches that are not filtered, so they skip the check of ions | Not yet checked |
+| `foreign_tables.rs` (nine tests) | `checks.rs`: `another_runs_table_is_refused_whatever_names_its_spectra`, `no_row_of_a_run_that_a_table_mixes_in_is_saved`, `the_further_matches_of_a_spectrum_are_listed_…`, `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`, `peptides_of_unknown_mass_do_not_vouch_…` | They demanded the deleted rules. A table that is mostly the run's own is no longer refused, so the new tests demand that none of its foreign rows is saved | Not yet checked |
+| `titles_whose_numbers_mostly_differ_are_no_scans`, `a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan`, `a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack`, `the_early_cycles_of_a_sciex_run_are_found_by_their_places` | `a_time_of_day_or_a_place_does_not_put_a_peptide_on_another_spectrum`, `merged_scans_do_not_hide_the_single_ones` | The same titles, on spectra of isomers with true ions. Times of day are no longer caught with `--skip-ion-check` | Not yet checked |
+| `a_remark_on_a_complete_sequence_is_no_fault`, `a_deamidation_that_only_a_list_has_is_not_passed_over`, one line of `further_lists_of_modifications_are_read_or_named`, and two cases of `a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped` | The first name, `a_modification_that_only_an_unread_cell_has_is_not_passed_over`, `a_list_adds_what_the_sequence_lacks`, `msfraggers_list_of_modifications_is_read` | The mass now decides, so they have true precursors. A list in a known notation is applied, where it was an error | Not yet checked |
+| Three cases of `the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is` | `a_column_of_other_marks_is_an_error_until_the_curator_leaves_it_to_the_proteins` | `light` and `REV` are errors, and give the old result with the flag | Not yet checked |
+| `a_targets_accession_may_have_small_letters_or_follow_a_blank`, `a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is`, and two cases each of `a_remark_on_a_decoy_is_no_second_protein` and `a_target_after_a_remark_still_shares_the_peptide` | `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named` | These lists are errors (F642), and give the old result with the flag | Not yet checked |
+| `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values` | The same | The errors have other words | Not yet checked |
+| `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | Not yet checked |
+| `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | Not yet checked |
+| `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | Not yet checked |
+| `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | Not yet checked |
+| `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | Not yet checked |

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """formats.md: an entry is a decoy if it has "only proteins that begin with" a decoy's prefix. A target that follows a described decoy,
-a comma and a blank is not seen, and its match is left out. In the control its accession has UniProt's shape."""
+a comma and a blank is not seen, and its match is left out. It must be an error, and saved once the separator is named. In the control its accession has UniProt's shape."""
 import sys
 sys.dont_write_bytecode = True
 from client_kit import need, peptide_number
@@ -12,7 +12,8 @@ LISTS = ["rev_b0002 thrA, b0001 thrL", "rev_P1 kinase, YAL001C TFC3", "rev_P1 ki
 with staged("--labs", 1) as mesh:
     proteins = {peptide_number(number): it for number, it in enumerate(["P02769", CONTROL, *LISTS])}
     rows = [(scan, it, 0, proteins[it]) for scan, it in enumerate(proteins, 1)]
-    need("it is saved", is_saved(mesh, run_of(proteins), [("scan", "peptide", "q-value", "protein"), *rows]))
+    table = [("scan", "peptide", "q-value", "protein"), *rows]
+    need("it is saved", is_saved(mesh, run_of(proteins), table) or is_saved(mesh, run_of(proteins), table, "--protein-separator", ","))
     print(found := {names: bool(saved_as(mesh, it)) for it, names in proteins.items()})
 need("control: that target is seen", found[CONTROL])
 sys.exit(not all(found[it] for it in LISTS))

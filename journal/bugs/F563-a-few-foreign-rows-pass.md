@@ -1,6 +1,6 @@
 # F563: another run's match is deposited if its table shows no sign of that run
 
-Found by the developer who fixed [F483](F483-two-unnamed-runs-pass-as-one.md), of which it is the rest. It is open, and no reader can fix it.
+Found by the developer who fixed [F483](F483-two-unnamed-runs-pass-as-one.md), of which it is the rest.
 
 ## How it shows
 
@@ -15,7 +15,7 @@ If a table has no precursors, no charges and only peptides of unknown mass, ever
 
 A row names its spectrum by a scan number, and every run has that number.
 
-## Why there is no fix
+## Why it was first thought to have no fix
 
 The very same two files can be a run and its own table. The rows that do not fit are then a chimeric spectrum's further matches, or slips, which `--skip-invalid` promises to leave out.
 The row that fits is one of the wrong matches that a cut at 1% lets through. A reader must treat the two cases alike, and each way to refuse the first also refuses valid work:
@@ -26,6 +26,13 @@ The row that fits is one of the wrong matches that a cut at 1% lets through. A r
 
 Only the curator knows which run a row is of. A column called `file` says so, and then no foreign row is used.
 
+## The fix
+
+Each match now needs four b or y ions among its spectrum's 50 strongest peaks, and is otherwise left out and listed. [dialects.md](../dialects.md) has the measurements.
+
+The rest has no fix. A wrong peptide that has the right mass and four such ions cannot be told from the wrong matches that any cut at 1% lets through. Of shuffled isomers of the true peptides, which share
+more ions than strangers do, 7% pass. With `--skip-ion-check` all do. A column called `run` keeps every foreign row out.
+
 ## Tests
 
-`probes/a_few_foreign_rows_pass.py` is expected to fail.
+`probes/a_few_foreign_rows_pass.py`, which fails with 0.2.0, and `no_row_of_a_run_that_a_table_mixes_in_is_saved` in `formats/tests/formats/checks.rs`.

@@ -1,6 +1,6 @@
 # F641: a run's own table with a few faulty matches can be refused as another run's
 
-Found by testers of the fixes of [F565](F565-unknown-masses-vouch-for-a-foreign-table.md) and [F609](F609-one-repeated-scan-lets-a-foreign-run-pass.md), each of which caused one case. It is open.
+Found by testers of the fixes of [F565](F565-unknown-masses-vouch-for-a-foreign-table.md) and [F609](F609-one-repeated-scan-lets-a-foreign-run-pass.md), each of which caused one case.
 
 ## How it shows
 
@@ -14,10 +14,10 @@ Both tables were accepted with `--skip-invalid` before those fixes, and are now 
 Unknown masses count as fitting only if they agree (`identifications/foreign.rs`), so one contradiction outweighs the five.
 A file counts as merged only if half of the named scans repeat (`identifications/merged_scans.rs`), so the three rows pass for a foreign run's.
 
-## Why it is open
+## The fix
 
-It was found when there was no time left to test a fix, and none was tried. Both fixes stay, since without them wrong peptides are saved. Nothing is saved here, and the error is loud.
+Both rules are deleted. A table is refused only if fewer than half of its matches fit their spectra, by mass and by ions. The ions of a peptide with an unknown part can be checked too, since the precursor tells what that part weighs. See [dialects.md](../dialects.md).
 
 ## Tests
 
-`probes/own_table_of_unknown_masses_is_refused.py` and `probes/own_table_of_a_thinly_merged_file_is_refused.py` are expected to fail.
+`probes/own_table_of_unknown_masses_is_refused.py` and `probes/own_table_of_a_thinly_merged_file_is_refused.py`, which fail with 0.2.0, and `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`.

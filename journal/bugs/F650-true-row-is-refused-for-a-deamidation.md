@@ -1,6 +1,6 @@
 # F650: a row that is right can be refused for a deamidation that its list seems to name
 
-Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md), which caused it. It is open. That fix stays, since this bug gives an error and F643 saved wrong peptides without one.
+Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md), which caused it.
 
 ## How it shows
 
@@ -14,10 +14,10 @@ These rows were saved rightly before that fix. Now each gets "the listed modific
 
 `Peptide::check_deamidation` looks for pieces of text in the list, and then wants a modification of about 1 Da in the peptide. One with heavy oxygen has 3 Da.
 
-## Why it is open
+## The fix
 
-It was found when there was no time left to test a fix, and none was tried.
+No cell is searched for words any more. A row with a cell of modifications that is not read must prove that its peptide is complete: by its engine's calculated mass, or else by a precursor within 0.5 Da. See [dialects.md](../dialects.md).
 
 ## Tests
 
-`probes/true_row_is_refused_for_a_deamidation.py` is expected to fail.
+`probes/true_row_is_refused_for_a_deamidation.py`, which fails with 0.2.0, and `a_remark_on_a_complete_sequence_is_no_fault`.

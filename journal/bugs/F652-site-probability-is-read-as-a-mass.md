@@ -1,6 +1,6 @@
 # F652: a site's probability in `PTM` is read as a mass
 
-Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md), which did not cause it. It came when `PTM` began to be read, for [F534](F534-msfragger-table-loses-deamidation.md). It is open.
+Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md), which did not cause it. It came when `PTM` began to be read, for [F534](F534-msfragger-table-loses-deamidation.md).
 
 ## How it shows
 
@@ -12,10 +12,10 @@ Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md)
 
 `SiteList::recognise` takes the cell for Proteome Discoverer's list, whose brackets hold a modification. What is listed then replaces what the sequence has at that site. The check of the mass allows 4 Da.
 
-## Why it is open
+## The fix
 
-It was found when there was no time left to test a fix, and none was tried.
+`PTM` is no longer read, unless `--column` says so. Proteome Discoverer's notation takes names only. In any other list, a mass that Unimod does not know makes the row faulty if it would replace a name.
 
 ## Tests
 
-`probes/site_probability_is_read_as_a_mass.py` is expected to fail.
+`probes/site_probability_is_read_as_a_mass.py`, which fails with 0.2.0, and `a_number_in_a_list_does_not_replace_a_name`.

@@ -1,6 +1,6 @@
 # F654: a merged file that is named after a run that it lacks takes that run's rows
 
-Found by a tester of the fix of [F644](F644-merged-file-takes-a-row-of-another-run.md), of which it is the rest. It is open.
+Found by a tester of the fix of [F644](F644-merged-file-takes-a-row-of-another-run.md), of which it is the rest.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ With the file's own form of title in the table, that row is a problem.
 
 Once the file's name has chosen a run, that run's rows go by scan number and mass alone, although the titles show other runs (`needs_own_run` in `identifications/titled_runs.rs`).
 
-## Why it is open
+## The fix
 
-It was found when there was no time left to test a fix, and none was tried.
+If the file's titles have one of the table's runs, a spectrum whose title names a run takes only that run's rows. The file's name then decides only for spectra whose titles name none.
 
 ## Tests
 
-`probes/merged_file_named_after_a_run_that_it_lacks.py` is expected to fail.
+`probes/merged_file_named_after_a_run_that_it_lacks.py`, which fails with 0.2.0, and `a_merged_file_takes_no_row_of_a_run_that_it_lacks_and_is_named_after`.

@@ -21,6 +21,13 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F651 | [A listed deamidation is still lost beside another one, or in some notations](F651-deamidation-is-lost-in-other-notations.md) |
 | F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
+| F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
+| F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
+| F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
+| F610 | [`lab watch` leaves a library for its reference spectra, although a large live library has them too](F610-large-library-vouches-for-no-standards.md) |
+| F611 | [Withdrawing an old version of a library makes `lab watch` leave the later ones](F611-withdrawn-version-holds-back-later-ones.md) |
+| F653 | [Joined mzML files share their parameter groups, so spectra can be left out](F653-joined-mzml-inherits-parameter-groups.md) |
+| F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
@@ -35,7 +42,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
 | F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
-| F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
 
 ## Fixed
 
@@ -326,3 +332,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F560 | [A held-up change of policy that names no version can undo a later block](F560-held-trust-without-a-version.md) |
 | F626 | [A node whose disk hangs on a peer's withdrawal passes for healthy, while its lab refuses deposits](F626-hung-peer-passes-for-healthy.md) |
 | F760 | [A revoked researcher's name passed its groups and the labs' trust to a stranger](F760-name-passes-to-a-stranger.md) |
+| F640 | [A chimeric spectrum's second match gets a table with probabilities refused](F640-chimeric-match-refuses-the-table.md) |
+| F641 | [A run's own table with a few faulty matches can be refused as another run's](F641-own-table-is-taken-for-another-runs.md) |
+| F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
+| F650 | [A row that is right can be refused for a deamidation that its list seems to name](F650-true-row-is-refused-for-a-deamidation.md) |
+| F651 | [A listed deamidation is still lost beside another one, or in some notations](F651-deamidation-is-lost-in-other-notations.md) |
+| F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
+| F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
+| F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |

@@ -81,7 +81,7 @@ def write_run(folder, name):
 
 def test_a_run_is_deposited_with_its_confident_identifications_and_only_once(mesh, tmp_path):
     write_run(tmp_path, "run")
-    deposit = ["deposit", tmp_path / "run.mgf", "--identifications", tmp_path / "run.tsv", "--lab", "lab-0002"]
+    deposit = ["deposit", tmp_path / "run.mgf", "--identifications", tmp_path / "run.tsv", "--skip-ion-check", "--lab", "lab-0002"]
     first = mesh.json(*deposit)
     assert first["spectra"] == 1 and mesh.json(*deposit)["deposit"] == first["deposit"]
     assert mesh.json(*deposit, "--max-q", 0.05)["spectra"] == 2
@@ -90,7 +90,7 @@ def test_a_run_is_deposited_with_its_confident_identifications_and_only_once(mes
 
 
 def test_a_watched_folder_is_deposited_despite_a_faulty_file(mesh, tmp_path):
-    watch = subprocess.Popen(mesh.command("lab", "watch", tmp_path, "--lab", "lab-0003", "--settle", 1))
+    watch = subprocess.Popen(mesh.command("lab", "watch", tmp_path, "--lab", "lab-0003", "--settle", 1, "--skip-ion-check"))
     try:
         (tmp_path / "faulty.mgf").write_text("BEGIN IONS\n")
         write_run(tmp_path, "night")

@@ -215,6 +215,7 @@ impl Header {
             record.usi = Some(fields::string(value));
         } else if is(key, "USER03") {
             self.pride_modifications = fields::string(value);
+            record.is_read_anew |= self.pride_modifications.contains("MS:1001524");
         } else if is(key, "USER05") {
             record.decoy |= value.split(|&byte| byte == b';').all(|mark| is(mark, "decoy:true"));
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {

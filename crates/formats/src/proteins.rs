@@ -27,25 +27,30 @@ impl Proteins {
     pub fn in_library(list: &[u8]) -> Self {
         let list = String::from_utf8_lossy(list);
         // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
-        let names = list.trim_start_matches(|it: char| it.is_ascii_digit()).strip_prefix('/');
-        Self::in_list(names.unwrap_or(&list), &[',', ';', '/'], has_decoy_prefix)
+        let is_count = |piece: &&str| piece.trim_end_matches('/').trim().parse::<u32>().is_ok();
+        let names = String::from_iter(list.split_inclusive('/').filter(|piece| !is_count(piece)));
+        Self::in_list(&names, &[',', ';', '/'], has_decoy_prefix)
     }
 
     /// A separator may also stand in a protein's description, or in brackets. A tab does not.
     pub fn in_list(list: &str, separators: &[char], is_decoy: fn(&str) -> bool) -> Self {
         let (mut verdict, mut is_described, mut open_brackets) = (None, false, 0);
+        // No tool parts described proteins with slashes, but descriptions have them: `MEK1/MEK2`.
+        let mut follows_slash = false;
         for piece in list.split_inclusive(separators) {
             let name = piece.trim_end_matches(separators).trim();
             let word = name.split([' ', '(', '=']).next().unwrap_or_default();
-            let has_letters = word.contains(char::is_alphabetic);
             if is_decoy(name) {
                 verdict.get_or_insert(Self::Decoy);
                 (is_described, open_brackets) = (false, 0);
-            } else if word.contains('|') || (has_letters && !is_described && open_brackets == 0) {
+            } else if word.contains('|')
+                || (!word.is_empty() && !is_described && open_brackets == 0)
+            {
                 return Self::Target;
-            } else if open_brackets == 0 && may_be_accession(word) {
+            } else if open_brackets == 0 && !follows_slash && may_be_accession(word) {
                 verdict = Some(Self::InDoubt);
             }
+            follows_slash = piece.ends_with('/');
             is_described |= name.contains(' ');
             open_brackets += name.matches(['(', '[']).count();
             open_brackets = open_brackets.saturating_sub(name.matches([')', ']']).count());

@@ -112,6 +112,7 @@ impl Record {
     pub fn add_proteins(&mut self, proteins: Proteins) {
         self.decoy |= proteins == Proteins::Decoy;
         self.may_be_decoy |= proteins == Proteins::InDoubt;
+        self.is_read_anew |= self.may_be_decoy;
     }
 
     /// The number that the file calls a scan.

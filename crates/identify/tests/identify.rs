@@ -187,6 +187,8 @@ fn proteins_are_grouped_by_the_peptides_that_they_share() {
     assert_eq!(found.proteins[1].coverage, 12.0 / 13.0);
     let place = &found.occurrences["DLDK"][0];
     assert_eq!((place.start, place.before, place.after), (10, 'K', '-'));
+    let of_an_old_mac = Proteins::infer(fasta.replace('\n', "\r").as_bytes(), &sequences).unwrap();
+    assert_eq!(of_an_old_mac.proteins, found.proteins);
     assert!(Proteins::infer("BEGIN IONS\n".as_bytes(), &sequences).is_err());
 }
 

@@ -60,10 +60,12 @@ async fn the_pin_of_several_runs_gives_each_run_its_own_matches() {
             |psm: &HashMap<String, String>| format!("{} {}", psm["query_mz"], psm["peptide"]);
         let expected = Vec::from_iter(psms.iter().filter(passes).map(describe));
         let run = File::open(work.join(file)).unwrap();
+        let queries = formats::read_queries(File::open(work.join(file)).unwrap(), file).unwrap();
+        let measured = Vec::from_iter(queries.map(|query| query.unwrap().spectrum.precursor_mz));
         let items = table.clone().annotate(run, file).unwrap();
         let found = Vec::from_iter(items.filter_map(|item| match item.unwrap() {
             LibraryItem::Entry(entry) => {
-                Some(format!("{} {}", entry.spectrum.precursor_mz, entry.peptide))
+                Some(format!("{} {}", measured[entry.index as usize], entry.peptide))
             }
             LibraryItem::Decoy { .. } => None,
         }));

@@ -61,7 +61,8 @@ async fn watch_pairs_a_run_with_sages_table_and_names_what_it_leaves() {
     fs::write(operator.path("new/X.mgf"), LIBRARY.replace("SEQ=", "NOTE=")).unwrap();
     fs::write(operator.path("new/Z.mzML"), "<mzML></mzML>").unwrap();
     fs::write(operator.path("new/results.sage.tsv"), table).unwrap();
-    let _watch = operator.start("watch", "lab watch new --settle 0 --mesh mesh --lab lab-0000");
+    let _watch = operator
+        .start("watch", "lab watch new --settle 0 --skip-ion-check --mesh mesh --lab lab-0000");
     let said = operator.await_text("watch.out", "Z.mzML is left: no identifications").await;
     assert!(said.contains("X.mgf: saved at lab-0000") && said.contains("Agilent"), "{said}");
     assert!(operator.fail("search new/Y.d --mesh mesh").contains("Agilent"));
@@ -78,7 +79,9 @@ async fn watch_never_brings_a_withdrawn_run_back() {
         format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\nCHARGE=2+\n200.{scan} 5\nEND IONS\n")
     };
     let (run, lab) = (spectrum(1) + &spectrum(2), "--mesh mesh --lab lab-0000");
-    let watch = |flags| operator.start("watch", &format!("lab watch new --settle 1 {lab}{flags}"));
+    let watch = |flags| {
+        operator.start("watch", &format!("lab watch new --settle 1 --skip-ion-check {lab}{flags}"))
+    };
     let is_left = async |name: &str| {
         let read = async || fs::read_to_string(operator.path("watch.out")).unwrap();
         let (left, saved) = (format!("{name} is held"), "as deposit 3");
@@ -111,7 +114,9 @@ async fn watch_never_brings_a_withdrawn_run_back() {
     write("other.mgf", &run.replace("200.", "300."));
     crate::held_files::answer(&operator, "other.mgf renamed.mgf", "other.mgf").await;
     operator.await_text("watch.out", "other.mgf: saved at lab-0000 as deposit 3").await;
-    operator.run(&format!("deposit new/renamed.mgf --identifications new/renamed.tsv {lab}"));
+    operator.run(&format!(
+        "deposit new/renamed.mgf --identifications new/renamed.tsv --skip-ion-check {lab}"
+    ));
 }
 
 #[tokio::test]
@@ -149,7 +154,10 @@ async fn a_file_that_is_rewritten_keeps_its_warnings() {
     let library = "Name: PEPK/2\nPrecursorMZ: 235.634\nNum peaks: 2\n200.1 5\n\n";
     fs::write(operator.path("short.msp"), library).unwrap();
     fs::write(operator.path("psms.tsv"), "title\tpeptide\nPEPK/2\tEPPK\n").unwrap();
-    for flags in ["--fixed-modification Oxidation@M", "--identifications psms.tsv --prefiltered"] {
+    for flags in [
+        "--fixed-modification Oxidation@M",
+        "--identifications psms.tsv --prefiltered --skip-ion-check",
+    ] {
         let said = operator.run(&format!("deposit short.msp --mesh mesh --lab lab-0000 {flags}"));
         assert!(said.contains("announces 2 peaks but has 1"), "{said}");
     }

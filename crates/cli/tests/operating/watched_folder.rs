@@ -11,7 +11,7 @@ use crate::operator::*;
 pub const LAB: &str = "--mesh mesh --lab lab-0000";
 
 pub fn watch() -> String {
-    format!("lab watch new --settle 0 --retry-for 0 {LAB}")
+    format!("lab watch new --settle 0 --retry-for 0 --skip-ion-check {LAB}")
 }
 
 pub fn run(scans: std::ops::Range<u32>) -> String {
@@ -148,8 +148,9 @@ async fn a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_re
     // A name gives the bytes that the bare mass once gave.
     fs::write(operator.path("old.tsv"), table(1..3).replace("K", "K[Crotonaldehyde]")).unwrap();
     for name in ["a", "b"] {
-        operator
-            .run(&format!("deposit new/{name}.mgf --identifications old.tsv --skip-invalid {LAB}"));
+        operator.run(&format!(
+            "deposit new/{name}.mgf --identifications old.tsv --skip-invalid --skip-ion-check {LAB}"
+        ));
     }
     operator.run(&format!("withdraw 3 --yes {LAB}"));
 

@@ -123,8 +123,7 @@ pub(super) fn objection<'a>(
             _ => sound += 1,
         }
     }
-    let counts =
-        format!("only {sound} of its {} matches fit their spectra", sound + weak + misfits);
+    let counts = format!("{sound} of its {} matches fit their spectra", sound + weak + misfits);
     (sound < weak + misfits).then(|| match misfits > weak {
         true => format!(
             "{counts}, and {misfits} contradict them by precursor or mass. Give this run's own \

@@ -54,7 +54,7 @@ fn a_remark_on_a_decoy_is_no_second_protein() {
     ] {
         assert!(is_decoy(proteins), "{proteins}");
     }
-    let slashed = "1/DECOY_P1 Serine/threonine kinase";
+    let slashed = "1/DECOY_P1 Serine/threonine kinase MEK1/MEK2";
     assert!(is_decoy_in_libraries(slashed));
     let suffixed = "scan\tpeptide\tprotein\n1\tPEPK\tP1_REVERSED(pre=K,post=A)\n";
     assert!(is_decoy_in_table(suffixed));
