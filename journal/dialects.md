@@ -50,5 +50,5 @@ We read about 260 public files from the tests of Crux, mzLib, mzcore, mokapot, p
 We planned to demand exact titles in merged files, and to delete all reading of runs from titles. That would have refused tables that deposit rightly, and no flag could have helped them. So `titled_runs.rs` stays, with one rule in place of three.
 The rules against times of day and SCIEX's cycles are gone, because the ions settle those cases. With `--skip-ion-check`, a title such as `HeLa_14.30.30` can again pass for scan 30, if the masses agree too.
 
-`identifications` had 2,906 lines, and has LINES. That flatters the change: the notations and the ions are NEWLINES new lines in `peptide`, which lost about 70, and the reader of rows is `sheet.rs`, which the libraries share.
+`identifications` had 2,906 lines, and has 2,899. That flatters the change: the notations and the ions are 249 new lines in `peptide`, which lost about 70, and the reader of rows is `sheet.rs`, which the libraries share.
 So the whole is larger than it was, and reads more.

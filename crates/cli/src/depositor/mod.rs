@@ -120,7 +120,8 @@ impl Selection {
     fn choices(&self, has_table: bool) -> anyhow::Result<Vec<String>> {
         let max_q = self.max_q()?.filter(|_| has_table).map(|max_q| format!("max-q={max_q}"));
         let fixed = self.fixed.fixed_modification.iter().map(|it| format!("fixed={}", it.text));
-        Ok(max_q.into_iter().chain(fixed).collect())
+        let run = self.table.run.iter().map(|run| format!("run={run}"));
+        Ok(max_q.into_iter().chain(fixed).chain(run).collect())
     }
 
     /// Converts the files into the MGF that the lab gets in their place.
