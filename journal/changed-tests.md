@@ -214,7 +214,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `a_remark_on_a_complete_sequence_is_no_fault`, `a_deamidation_that_only_a_list_has_is_not_passed_over`, one line of `further_lists_of_modifications_are_read_or_named`, and two cases of `a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped` | The first name, `a_modification_that_only_an_unread_cell_has_is_not_passed_over`, `a_list_adds_what_the_sequence_lacks`, `msfraggers_list_of_modifications_is_read` | The mass now decides, so they have true precursors. A list in a known notation is applied, where it was an error | Not yet checked |
 | Three cases of `the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is` | `a_column_of_other_marks_is_an_error_until_the_curator_leaves_it_to_the_proteins` | `light` and `REV` are errors, and give the old result with the flag | Not yet checked |
 | `a_targets_accession_may_have_small_letters_or_follow_a_blank`, `a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is`, and two cases each of `a_remark_on_a_decoy_is_no_second_protein` and `a_target_after_a_remark_still_shares_the_peptide` | `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named` | These lists are errors (F642), and give the old result with the flag | Not yet checked |
-| `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values` | The same | The errors have other words | Not yet checked |
+| `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values`, `another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipped` | The same | The errors have other words | Not yet checked |
 | `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | Not yet checked |
 | `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | Not yet checked |
 | `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | Not yet checked |

@@ -123,8 +123,6 @@ pub(crate) enum Fault {
          the accessions"
     )]
     MayBeDecoy,
-    #[error("{0}")]
-    Row(String),
     #[error("the USI is over {} bytes long", spectra::Entry::MAX_USI_BYTES)]
     LongUsi,
     #[error("the peak \"{0}\" is malformed; give an m/z and an intensity")]

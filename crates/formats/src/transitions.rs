@@ -10,7 +10,7 @@ use crate::fields::Charge;
 use crate::lines::Lines;
 use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
-use crate::proteins::are_decoy_proteins;
+use crate::proteins::Proteins;
 use crate::record::{Parser, Record};
 use crate::sheet::{Header, Opened, Row, Sheet};
 use crate::text::excerpt;
@@ -173,11 +173,15 @@ impl Columns {
 
     fn describe(&self, row: &Row<'_>, record: &mut Record) -> Result<(), Fault> {
         let mark = row.text(self.decoy).unwrap_or_default().to_ascii_lowercase();
-        record.decoy = match &*mark {
-            "1" | "1.0" | "true" => true,
-            "" | "0" | "0.0" | "false" => row.bytes(self.proteins).is_some_and(are_decoy_proteins),
+        match &*mark {
+            "1" | "1.0" | "true" => record.decoy = true,
+            "" | "0" | "0.0" | "false" => {
+                record.add_proteins(Proteins::in_library(
+                    row.bytes(self.proteins).unwrap_or_default(),
+                ));
+            }
             _ => return Err(Fault::Cell(row.complaint(self.decoy, "is neither 0 nor 1"))),
-        };
+        }
         record.precursor_mz = row.number(self.precursor).map_err(Fault::Cell)?;
         record.charge = Charge::parse(row.bytes(self.charge).unwrap_or_default())?;
         Ok(())

@@ -248,7 +248,7 @@ async fn another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipp
     let _watcher = operator.start("watch", &format!("{} --skip-invalid", watch()));
     assert_eq!(deposits_through(&operator, "c.mgf").await, "c.mgf:2");
     let said = operator.await_text("watch.log", "b.mgf is left").await;
-    assert_eq!(said.matches("2 of its matches contradict").count(), 2, "{said}");
+    assert_eq!(said.matches("2 contradict them").count(), 2, "{said}");
 }
 
 /// One peak, at 200.0 with an intensity of 5.
@@ -481,4 +481,13 @@ async fn a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotte
     answer(&operator, "z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "a.mgf:1 z.mgf:1");
     operator.await_text("watch.out", "run7.mgf is left: its deposit was withdrawn").await;
+}
+
+#[tokio::test]
+async fn a_table_with_commas_is_read_with_the_columns_that_the_curator_names() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "a.mgf", run(1..3));
+    put(&operator, "a.csv", table(1..3).replace("scan", "MS2").replace('\t', ","));
+    let _watcher = operator.start("watch", &format!("{} --column scan=MS2", watch()));
+    assert_eq!(deposits_through(&operator, "a.mgf").await, "a.mgf:2");
 }

@@ -130,7 +130,7 @@ impl<'a> AnnotatedRun<'a> {
 
     fn leave_out(&mut self, row: &Match, reason: String) {
         let (peptide, spectrum) = (excerpt(&row.notation), excerpt(&row.spectrum));
-        let fault = Fault::Row(format!("{peptide} on \"{spectrum}\" is left out: {reason}"));
+        let fault = Fault::Cell(format!("{peptide} on \"{spectrum}\" is left out: {reason}"));
         self.left_out
             .listed
             .push(Finding::between_entries(fault, row.line).in_file(&self.table_file));

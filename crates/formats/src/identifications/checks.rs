@@ -53,7 +53,7 @@ fn weigh(
     let written = row.peptide.clone().unwrap_or(Err(PeptideError::Empty));
     let written = written.and_then(Peptide::without_lost_methionine);
     let written = written.map_err(|error| peptide_fault(&row.notation, error))?;
-    row.fault.clone().map_or(Ok(()), |fault| Err(Fault::Row(fault)))?;
+    row.fault.clone().map_or(Ok(()), |fault| Err(Fault::Cell(fault)))?;
     let fixed = &rules.peptides.fixed;
     let peptide = written.clone().with_fixed(fixed).map_err(Fault::WithFixed)?;
     let chosen = record.precursor_mz.ok_or(Fault::NoPrecursor("it in the run"))?;
@@ -75,7 +75,9 @@ fn weigh(
     let unread = row.remark.as_ref().filter(|_| !measured.iter().any(is_own));
     if let [Some(mismatch), Some(_)] = measured.map(|mz| peptide.mismatch(mz, charge)) {
         let fault = Fault::Mass { peptide: name, mismatch };
-        return Err(unread.map_or(fault.clone(), |it| Fault::Row(format!("{fault}. {}", hint(it)))));
+        return Err(
+            unread.map_or(fault.clone(), |it| Fault::Cell(format!("{fault}. {}", hint(it))))
+        );
     }
     match (row.calculated_mass, unread) {
         (Some(calculated), _) if !written.may_weigh(calculated, fixed) => {
@@ -88,7 +90,7 @@ fn weigh(
         // What is not read may be a deamidation, which would pass for an isotope peak.
         (None, Some(remark)) => {
             let doubt = format!("\"{name}\" does not have its precursor's very mass");
-            return Err(Fault::Row(format!("{doubt}. {}", hint(remark))));
+            return Err(Fault::Cell(format!("{doubt}. {}", hint(remark))));
         }
         _ => {}
     }

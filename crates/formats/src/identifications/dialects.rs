@@ -152,7 +152,7 @@ const ENGINES: [&Dialect; 13] = [
 
 impl Dialect {
     pub fn of(header: &Header) -> &'static Self {
-        *ENGINES.iter().find(|engine| has_all(header, engine.required)).unwrap_or(&&OURS)
+        ENGINES.into_iter().find(|engine| has_all(header, engine.required)).unwrap_or(&OURS)
     }
 }
 

@@ -12,7 +12,7 @@ const FIRST: &str = "0 [Acetyl]-PEM[Oxidation]K";
 
 /// Each item as its index and peptide, `decoy`, or its problem.
 fn annotate(table: &str, run: &str, max_q: Option<f64>) -> Vec<String> {
-    let passing = unchecked_table(&table, max_q).unwrap();
+    let passing = unchecked_table(table, max_q).unwrap();
     let items = passing.annotate(Cursor::new(run), "run.mgf").unwrap();
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
@@ -91,7 +91,7 @@ fn decoys_give_q_values_to_a_table_without_any() {
         table +=
             &format!("{scan}\t2\t{scan}\tPEPK\t{protein}\n{scan}\t3\t{scan}.5\tAAK\tDECOY_P\n");
     }
-    let read = |table: &str, max_q| unchecked_table(&table, Some(max_q));
+    let read = |table: &str, max_q| unchecked_table(table, Some(max_q));
     let passing = |max_q| read(&table, max_q).unwrap().summary().passing;
     assert_eq!([0.004, 0.005, 0.01, 0.012].map(passing), [0, 200, 249, 258]);
     assert_eq!(read(&table, 0.01).unwrap().summary().confidence, Confidence::Decoys);

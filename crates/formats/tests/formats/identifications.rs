@@ -11,7 +11,7 @@ fn annotate(
     run: &str,
     run_name: &str,
 ) -> Result<Vec<Result<LibraryItem, Problem>>, FileError> {
-    let passing = unchecked_table(&table, Some(0.01))?;
+    let passing = unchecked_table(table, Some(0.01))?;
     Ok(passing.annotate(Cursor::new(run), run_name)?.collect())
 }
 
@@ -167,7 +167,7 @@ fn a_negative_q_value_is_none() {
 #[test]
 fn decoys_are_set_apart_and_unidentified_spectra_counted() {
     assert_eq!(annotate(TSV, MGF, "run.mgf").unwrap()[1], Ok(LibraryItem::Decoy { index: 1 }));
-    let strict = unchecked_table(&TSV, Some(0.001)).unwrap();
+    let strict = unchecked_table(TSV, Some(0.001)).unwrap();
     let mut run = strict.annotate(Cursor::new(MGF), "run.mgf").unwrap();
     assert_eq!((run.by_ref().count(), run.left_out.spectra), (1, 1));
 }

@@ -15,7 +15,7 @@ pub fn mgf(spectra: &[(&str, f64)]) -> String {
 
 /// Each entry's index and peptide, and each problem.
 pub fn annotate(table: &str, run: &str, path: &str) -> String {
-    let table = unchecked_table(&table, None).unwrap();
+    let table = unchecked_table(table, None).unwrap();
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),

@@ -91,7 +91,7 @@ fn runs_that_only_titles_name_are_not_taken_for_one() {
             )
         };
         let table = "title\tpeptide\na.1.1.2\tAAK\nb.2.2.2\tEEK\n";
-        let table = unchecked_table(&table, None).unwrap();
+        let table = unchecked_table(table, None).unwrap();
         let items = table.annotate(Cursor::new(spectrum(1) + &spectrum(2)), "run.mgf").unwrap();
         let sound = items.filter(Result::is_ok);
         String::from_iter(sound.map(|item| as_entry(item).peptide))

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use formats::{FileError, Format, Identifications, Summary};
+use formats::{FileError, Format, Identifications, Summary, TableRules};
 use serde::{Deserialize, Serialize};
 
 use super::marks::{Digest, content_of};
@@ -16,13 +16,14 @@ use super::state::FILE_PREFIX;
 /// A name with another ending, such as `.mgf.part`, may be a copy that has stalled.
 const SPECTRA_ENDINGS: [&str; 8] =
     [".mzml", ".mzxml", ".mgf", ".msp", ".sptxt", ".mzspeclib.txt", ".mzlib.txt", ".blib"];
-const TABLE_ENDINGS: [&str; 10] = [
+const TABLE_ENDINGS: [&str; 11] = [
     ".xml",
     ".pepxml",
     ".mzid",
     ".mzidentml",
     ".mztab",
     ".tsv",
+    ".csv",
     ".psmtsv",
     ".txt",
     ".pin",
@@ -76,12 +77,17 @@ pub struct File {
 pub struct Folder {
     pub files: BTreeMap<PathBuf, File>,
     settle: Duration,
-    max_q: Option<f64>,
+    rules: TableRules,
 }
 
 impl Folder {
+    #[cfg(test)]
     pub fn new(settle: Duration, max_q: Option<f64>) -> Self {
-        Self { files: BTreeMap::new(), settle, max_q }
+        Self::with_rules(settle, TableRules { max_q, ..TableRules::default() })
+    }
+
+    pub fn with_rules(settle: Duration, rules: TableRules) -> Self {
+        Self { files: BTreeMap::new(), settle, rules }
     }
 
     pub fn look(&mut self, folder: &Path, now: Instant) -> io::Result<()> {
@@ -100,7 +106,7 @@ impl Folder {
             let file = self.files.entry(path.clone()).or_insert(new);
             if file.examine_at.is_some_and(|due| due <= now) {
                 file.content =
-                    examine(&path, self.max_q).unwrap_or_else(|error| left_for(&path, &error));
+                    examine(&path, &self.rules).unwrap_or_else(|error| left_for(&path, &error));
                 if matches!(file.content, Content::Spectra(_) | Content::Identifications(_)) {
                     match content_of(&path) {
                         Ok(digest) => file.digest = digest,
@@ -147,7 +153,7 @@ fn unreadable(reason: impl std::fmt::Display) -> Content {
     Content::Unreadable(format!("{reason}; it will be tried again"))
 }
 
-fn examine(path: &Path, max_q: Option<f64>) -> Result<Content, FileError> {
+fn examine(path: &Path, rules: &TableRules) -> Result<Content, FileError> {
     let name = path.display().to_string();
     if plain_name(path).starts_with('.') {
         return Ok(Content::Other("it is hidden".into()));
@@ -157,7 +163,7 @@ fn examine(path: &Path, max_q: Option<f64>) -> Result<Content, FileError> {
     }
     let file = formats::open(path)?;
     if is_named_like_a_table(path) {
-        let identifications = Identifications::read(file, &name, max_q)?;
+        let identifications = Identifications::read_with(file, &name, rules.clone())?;
         return Ok(Content::Identifications(identifications.summary().clone()));
     }
     let format = Format::of(file, &name)?;

@@ -58,10 +58,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { folder: path, settle, state, selection, lab } = arguments;
-    let max_q = selection.max_q()?;
+    let rules = selection.table_rules()?;
     let (runtime, lab) = lab.connect()?;
     let name = printable(&runtime.block_on(await_lab(&lab))?.lab).into_owned();
-    let mut folder = Folder::new(Duration::from_secs(settle), max_q);
+    let mut folder = Folder::with_rules(Duration::from_secs(settle), rules);
     let look = |folder: &mut Folder| {
         folder
             .look(&path, Instant::now())
