@@ -220,3 +220,4 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | Not yet checked |
 | `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | Not yet checked |
 | `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | Not yet checked |
+| `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | not yet checked |

@@ -31,3 +31,22 @@ A request without `based_on` that was held up looks just like one that means to 
 
 The node may hear of a stricter decision from a peer only during the change. So a change without a version is also treated as based on nothing, and that catches it.
 The node no longer remembers when each version was in force, which served only such changes.
+
+## A lab is well only if every gateway covers it
+
+`status` took a route at any gateway for health ([F761](bugs/F761-status-gives-a-false-all-clear.md)). The designs that lost were judged on paper, and not built.
+
+| Option | Verdict |
+|---|---|
+| Require a route at every gateway | Free, and finds the lost region. It misses a lab that is connected and cannot answer |
+| Add a rule for labs that do not check in | A special case. The next lab would fail in a way that we had not listed |
+| Report what the latest searches lacked | Knows nothing while nobody searches |
+| Gateways ask all labs every few seconds | Sound, but 8 gateways and 2,000 labs would send 8,000 requests a second for ever, and the word is still seconds old |
+| Gateways ask all labs when `status` runs | **Chosen.** One small request for each lab and gateway, and nothing in between |
+
+The question is the batch without spectra that gateways already send when the directory is silent. It goes through the same routes, pins and checks as a search, so it fails for the same reasons, and names them.
+As first planned it asked labs to vouch, since only that made a leaf pass an empty batch on. That is not what a search asks: a lab of an old era that is ahead would have passed. Now no tier rules a lab out of it.
+
+`status` knows no gateway's address, so the request travels in the replies to their check-ins. A replica drops any result that began before it was asked, so an old all-clear is never repeated.
+
+It does not show overload, since a batch without spectra is never shed. `/metrics` has that.

@@ -340,3 +340,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
 | F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
+| F761 | [`status` called all well while answers lacked labs](F761-status-gives-a-false-all-clear.md) |

@@ -4,6 +4,7 @@ mod calls_under_way;
 mod conduct;
 mod files;
 mod folder;
+mod gaps;
 mod invitation;
 mod join;
 mod overview;

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::AdminFolder;
 use crate::conduct::Conduct;
+use crate::gaps::Gaps;
 
 /// Gateways and aggregators check in every two seconds.
 const SILENT_AFTER: Duration = Duration::from_secs(8);
@@ -56,6 +57,8 @@ pub struct LabLine {
     /// It is `revoked` by its own wish.
     pub has_left: bool,
     pub trouble: Option<String>,
+    /// The gateways that do not cover it, each with the reason that its answers would give.
+    pub missing_at: BTreeMap<String, String>,
     /// Of the queries of the last five to ten minutes, if there were enough.
     pub first_hit_share: Option<f64>,
     /// Grounds for a look, and perhaps for a suspension. They do not make the mesh unhealthy.
@@ -66,7 +69,7 @@ impl AdminFolder {
     pub async fn overview(&self) -> anyhow::Result<Overview> {
         let client = self.directory().await?;
         let (statuses, roster, mut last_check_ins) =
-            tokio::join!(client.status(), client.roster(), client.last_check_ins());
+            tokio::join!(client.status(), client.roster(), client.call_roll());
         let roster = roster.ok();
         let mut revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
         revoked.merge(self.known_revoked()?);
@@ -119,8 +122,10 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         Role::Directory => (3, "directory"),
         _ => return None,
     };
+    let is_mute = seen.node.role == Role::Gateway && seen.report.roll_call.is_none();
+    let mute = || is_mute.then(|| "it has not said which labs it covers".to_owned());
     let (labs_up, trouble) = match seen.age < SILENT_AFTER {
-        true => (seen.report.labs_up.len(), seen.report.problem.clone()),
+        true => (seen.report.labs_up.len(), seen.report.problem.clone().or_else(mute)),
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
     };
     Some((rank, NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble }))
@@ -143,13 +148,7 @@ fn unheard_lines(certified: impl Iterator<Item = Identity>, heard: &[NodeLine]) 
 }
 
 fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
-    let is_live_gateway =
-        |seen: &&LastCheckIn| seen.node.role == Role::Gateway && seen.age < SILENT_AFTER;
-    let reached: BTreeSet<_> = last_check_ins
-        .iter()
-        .filter(is_live_gateway)
-        .flat_map(|seen| &seen.report.labs_up)
-        .collect();
+    let gaps = Gaps::of(last_check_ins);
     let complaint = |seen: &LastCheckIn| {
         Some((
             seen.node.lab_id()?,
@@ -166,9 +165,12 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
     let is_witness = |seen: &&LastCheckIn| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
     let conduct = Conduct::of(&roster.labs, last_check_ins.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
-        let unreached = (!reached.contains(&lab.id)).then(|| "no gateway reaches it".to_owned());
+        let is_searched = !lab.revoked && !lab.suspended;
+        let gap = gaps.trouble(lab.id).filter(|_| is_searched);
         let unconfirmed = "it has not confirmed its records since the directory restarted";
         let unconfirmed = (!lab.is_confirmed).then(|| unconfirmed.to_owned());
+        let troubles =
+            Vec::from_iter(complaints.remove(&lab.id).or(unconfirmed).into_iter().chain(gap));
         LabLine {
             name: lab.name.clone(),
             contact: lab.contact.clone(),
@@ -180,11 +182,8 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
             spectra: lab.spectra,
             revoked: lab.revoked,
             has_left: lab.has_left,
-            trouble: complaints
-                .remove(&lab.id)
-                .or(unreached)
-                .or(unconfirmed)
-                .filter(|_| !lab.revoked),
+            missing_at: if is_searched { gaps.missing_at(lab.id) } else { BTreeMap::new() },
+            trouble: (!lab.revoked && !troubles.is_empty()).then(|| troubles.join("; ")),
         }
     };
     roster.labs.iter().map(line).collect()
@@ -220,7 +219,8 @@ mod tests {
         };
         let roster = Roster { labs: vec![hill], ..Roster::default() };
         let all = [seen("here", "damaged", Duration::ZERO), seen("gone", "alone", SILENT_AFTER)];
-        assert_eq!(lab_lines(&roster, &all)[0].trouble.as_deref(), Some("here: damaged"));
-        assert_eq!(lab_lines(&roster, &all[1..])[0].trouble.as_deref(), Some("gone: alone"));
+        let trouble = |check_ins| lab_lines(&roster, check_ins).remove(0).trouble.unwrap();
+        assert_eq!(trouble(&all), "here: damaged; no gateway reaches it");
+        assert_eq!(trouble(&all[1..]), "gone: alone; no gateway reaches it");
     }
 }

@@ -237,8 +237,18 @@ impl DirectoryClient {
 
     /// Each node's latest check-in at any replica that answers. For administrators.
     pub async fn last_check_ins(&self) -> Vec<LastCheckIn> {
+        self.gather_check_ins(Request::LastCheckIns).await
+    }
+
+    /// Likewise, once the gateways have held a [roll call](crate::RollCall) or a few seconds have
+    /// passed. No report has one that began before this call.
+    pub async fn call_roll(&self) -> Vec<LastCheckIn> {
+        self.gather_check_ins(Request::CallRoll(rand::random_range(1..=u64::MAX))).await
+    }
+
+    async fn gather_check_ins(&self, request: Request) -> Vec<LastCheckIn> {
         let mut all = Vec::new();
-        for response in self.ask_all(Request::LastCheckIns).await {
+        for response in self.ask_all(request).await {
             if let Ok(Reply::LastCheckIns(some)) = response {
                 all.extend(some);
             }

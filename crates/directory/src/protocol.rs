@@ -16,6 +16,8 @@ use crate::{
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
 pub const MAX_MEMBER_REQUEST: usize = 128 << 10;
+/// Its check-in lists every lab several times.
+pub const MAX_GATEWAY_REQUEST: usize = 2 * MAX_MEMBER_REQUEST;
 pub const MAX_ADMIN_REQUEST: usize = 1 << 20;
 pub const MAX_REPLY: usize = 32 << 20;
 pub const MAX_PAGE: u32 = 8 << 20;
@@ -50,6 +52,7 @@ pub enum Request {
     RetireByDigest { lab: String, number: u32, digits: String },
     ReportCounts(Vec<(LabId, u32)>),
     Researchers,
+    CallRoll(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

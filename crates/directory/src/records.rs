@@ -163,6 +163,8 @@ pub struct News {
     pub has_left: bool,
     /// The signed [notices](crate::RetirementNotice) since the cursor, for the node to pass on.
     pub notices: Vec<Vec<u8>>,
+    /// The number of the latest [`RollCall`] that an administrator has asked for, or 0.
+    pub roll_call: u64,
 }
 
 /// What a node says of itself when it checks in.
@@ -178,6 +180,20 @@ pub struct NodeStatus {
     pub first_hits: Vec<(LabId, u64)>,
     /// At an aggregator: what labs have done there lately that they must not.
     pub offences: Vec<(LabId, Offence)>,
+    /// At a gateway: the latest [`News::roll_call`] that it has heard.
+    pub heard_roll_call: u64,
+    /// At a gateway that has just held one.
+    pub roll_call: Option<RollCall>,
+}
+
+/// What a gateway got when it asked every lab, as for a search without spectra.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// From its beginning to the report.
+    pub age: Duration,
+    pub covered: Vec<LabId>,
+    /// By the reason that an answer would give.
+    pub missing: BTreeMap<String, Vec<LabId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -247,7 +247,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
         Task::Retire { lab, deposit, digest, confirmation } => {
-            confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
+            if confirmation.is_needed() {
+                confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
+            }
             let directory = directory().await?;
             match digest {
                 Some(digits) => directory.retire_by_digest(&lab, deposit, &digits).await?,

@@ -8,7 +8,8 @@ use admin::{AdminFolder, LabLine, NodeLine, Overview, ReplicaLine};
 /// With more lines than this, a table shows only those in trouble.
 const SHORT_TABLE: usize = 40;
 
-/// Exits with 0 if all is well, and with 2 if anything is in trouble.
+/// Exits with 0 if all is well, and with 2 if anything is in trouble. A lab is well only if every
+/// gateway covers it.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The administrator's folder, or the one that `spectramesh up` runs in.

@@ -12,11 +12,15 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Core;
 use super::signed_notices::SignedNotices;
 use crate::check_in::certificate_problem;
-use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus};
+use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus, RollCall};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+/// The way to the farthest gateway and back, and its roll call, with slack.
+const LONGEST_ROLL_CALL: Duration = Duration::from_secs(3);
+/// A gateway that has not checked in here for so long is not waited for.
+const GONE_AFTER: Duration = Duration::from_secs(4);
 const MAX_PROBLEM_CHARS: usize = 300;
 
 #[derive(Default)]
@@ -28,6 +32,10 @@ pub struct CheckIns {
     /// Likewise, without what concerns gateways alone, so that a revoked token wakes no lab.
     news_for_others: watch::Sender<Option<Cursor>>,
     notices: SignedNotices,
+    /// The number of the latest roll call that was asked for.
+    roll_call: watch::Sender<u64>,
+    /// Is told of each report that has a roll call.
+    roll_call_came: watch::Sender<()>,
 }
 
 impl CheckIns {
@@ -40,10 +48,24 @@ impl CheckIns {
             text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect()
         });
         if node.role == Role::Lab {
-            (report.labs_up, report.first_hits, report.offences) = Default::default();
+            report = NodeStatus { problem: report.problem, ..NodeStatus::default() };
         }
+        let has_roll_call = report.roll_call.is_some();
         let mut latest = self.latest.lock().expect("noting a report does not panic");
         latest.insert(node.serial, (node.clone(), report, heard, Instant::now()));
+        // Whoever is told looks at the map, while it holds the channel's lock.
+        drop(latest);
+        self.roll_call_came.send_if_modified(|()| has_roll_call);
+    }
+
+    /// Whether some gateway that checks in here has reported no roll call that began after `asked`.
+    fn awaits_roll_call(&self, asked: Instant) -> bool {
+        let latest = self.latest.lock().expect("noting a report does not panic");
+        latest.values().any(|(node, report, _, at)| {
+            node.role == Role::Gateway
+                && asked.saturating_duration_since(*at) < GONE_AFTER
+                && !report.roll_call.as_ref().is_some_and(|it| began_after(asked, it, at.elapsed()))
+        })
     }
 
     fn last_check_ins(&self) -> Vec<LastCheckIn> {
@@ -55,7 +77,28 @@ impl CheckIns {
     }
 }
 
+/// Of a roll call that was reported so long ago.
+fn began_after(asked: Instant, roll_call: &RollCall, reported: Duration) -> bool {
+    roll_call.age.saturating_add(reported) <= asked.elapsed()
+}
+
 impl Core {
+    /// Has the gateways that check in here hold a roll call. The check-ins have no older one.
+    pub async fn call_roll(&self, number: u64) -> Vec<LastCheckIn> {
+        let (asked, check_ins) = (Instant::now(), &self.check_ins);
+        let mut came = check_ins.roll_call_came.subscribe();
+        check_ins.roll_call.send_replace(number);
+        if self.require_ready().is_ok() {
+            let all_have_come = came.wait_for(|()| !check_ins.awaits_roll_call(asked));
+            let _ = timeout(LONGEST_ROLL_CALL, all_have_come).await;
+        }
+        let mut all = self.last_check_ins();
+        for LastCheckIn { report, age, .. } in &mut all {
+            report.roll_call.take_if(|it| !began_after(asked, it, *age));
+        }
+        all
+    }
+
     /// A replica checks in nowhere, so it lists itself if its certificate is about to end.
     pub fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut all = self.check_ins.last_check_ins();
@@ -75,17 +118,20 @@ impl Core {
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {
+        let heard_roll_call = report.heard_roll_call;
         self.check_ins.note(node, report, cursor);
         self.require_ready()?;
         self.ensure_seal_key().await?;
         let mut news = self.check_ins.news_for(node.role).subscribe();
-        let _ = timeout(
-            wait.min(LONGEST_WAIT),
-            news.wait_for(|last| {
+        let mut roll_call = self.check_ins.roll_call.subscribe();
+        tokio::select! {
+            _ = news.wait_for(|last| {
                 last.is_none_or(|last| last.era != cursor.era || last.revision > cursor.revision)
-            }),
-        )
-        .await;
+            }) => {}
+            _ = roll_call.wait_for(|&number| number != 0 && number != heard_roll_call),
+                if node.role == Role::Gateway => {}
+            () = sleep(wait.min(LONGEST_WAIT)) => {}
+        }
         self.require_ready()?;
         // A leader that has only just been elected may not have applied its log.
         if !self.is_admitted() {
@@ -95,6 +141,7 @@ impl Core {
             let machine = self.machine.read();
             (machine.news_since(cursor, node), machine.state.notices_since(cursor, node.role))
         };
+        news.roll_call = *roll_call.borrow();
         for notice in notices {
             news.notices.push(self.check_ins.notices.get(notice, &self.endpoint)?);
         }

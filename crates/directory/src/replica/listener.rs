@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::MAX_PEER_FRAME;
-use crate::protocol::{MAX_ADMIN_REQUEST, MAX_MEMBER_REQUEST};
+use crate::protocol::{MAX_ADMIN_REQUEST, MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST};
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -51,7 +51,11 @@ impl Core {
         allowance: Arc<Allowance>,
     ) -> net::Result<()> {
         let caller = Arc::new(connection.peer().clone());
-        let limit = if caller.role == Role::Admin { MAX_ADMIN_REQUEST } else { MAX_MEMBER_REQUEST };
+        let limit = match caller.role {
+            Role::Admin => MAX_ADMIN_REQUEST,
+            Role::Gateway => MAX_GATEWAY_REQUEST,
+            _ => MAX_MEMBER_REQUEST,
+        };
         rpc::serve_charging(connection, limit, |request| {
             let (core, caller, allowance) = (self.clone(), caller.clone(), allowance.clone());
             async move {

@@ -108,6 +108,7 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
             | Request::ReportLoss
             | Request::Status
             | Request::LastCheckIns
+            | Request::CallRoll(_)
             | Request::ForceRecovery { .. }
     );
     // A gateway whose key was revoked would learn one bit from each.

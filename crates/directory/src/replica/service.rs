@@ -77,6 +77,10 @@ impl Core {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.last_check_ins()))
             }
+            Request::CallRoll(number) => {
+                require_admin(caller, "list the nodes")?;
+                Ok(Reply::LastCheckIns(self.call_roll(number).await))
+            }
             Request::Administer(
                 Command::RecordDeposit { .. }
                 | Command::ForLab { .. }

@@ -78,6 +78,7 @@ impl State {
             retired: lab.map_or(0, |lab| lab.retired.len() as u32),
             has_left: lab.is_some_and(|lab| lab.has_left),
             notices: Vec::new(),
+            roll_call: 0,
         }
     }
 }

@@ -171,3 +171,26 @@ async fn a_certificate_with_another_labs_id_does_nothing() {
         assert!(matches!(refusal, Some(DirectoryError::Forbidden(_))), "{refusal:?}");
     }
 }
+
+#[tokio::test]
+async fn a_roll_call_has_nothing_from_before_it_was_asked_for() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let covering = |labs: Vec<LabId>| NodeStatus {
+        roll_call: Some(crate::RollCall { covered: labs, ..Default::default() }),
+        ..NodeStatus::default()
+    };
+    let old = || gateway.check_in(covering(vec![LabId(0)]), Cursor::default(), Duration::ZERO);
+    let cursor = persist(old).await.cursor;
+    assert_eq!(admin.call_roll().await[0].report.roll_call, None);
+
+    let heard_roll_call = persist(old).await.roll_call;
+    let answer = async {
+        let idle = NodeStatus { heard_roll_call, ..NodeStatus::default() };
+        let news = gateway.check_in(idle, cursor, Duration::from_secs(60)).await.unwrap();
+        assert_ne!(news.roll_call, heard_roll_call);
+        gateway.check_in(covering(Vec::new()), cursor, Duration::ZERO).await.unwrap();
+    };
+    let (all, ()) = tokio::join!(admin.call_roll(), answer);
+    assert_eq!(all[0].report.roll_call.as_ref().unwrap().covered, []);
+}

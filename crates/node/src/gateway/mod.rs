@@ -18,6 +18,7 @@ mod renumbering;
 mod request_body;
 mod resource_shares;
 mod retired;
+mod roll_call;
 mod search_endpoint;
 mod selection;
 mod top_hit_counts;
@@ -32,7 +33,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, Era, HeldRevocations, NodeStatus, NoticeBoard, check_in};
+use directory::{DirectoryClient, Era, HeldRevocations, News, NodeStatus, NoticeBoard, check_in};
 use net::http::HttpListener;
 use net::http::Monitored;
 use net::{Endpoint, Metrics, redial, striped};
@@ -44,6 +45,7 @@ use self::directory_cache::DirectoryCache;
 use self::directory_reads::DirectoryReads;
 use self::renumbering::History;
 use self::resource_shares::ResourceShares;
+use self::roll_call::RollCalls;
 use self::top_hit_counts::TopHitCounts;
 use self::waiters::Waiters;
 use crate::config::{GatewayConfig, NodeConfig};
@@ -63,6 +65,7 @@ struct Gateway {
     driver: Arc<Driver<Waiters>>,
     shares: ResourceShares,
     top_hit_counts: TopHitCounts,
+    roll_calls: RollCalls,
     answered: AtomicU64,
     refused: AtomicU64,
     lease_refreshes: AtomicU64,
@@ -89,6 +92,7 @@ pub async fn run(
         driver: Driver::start(Waiters::new(&node.tuning), notices.clone()),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
+        roll_calls: RollCalls::default(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
         lease_refreshes: AtomicU64::new(0),
@@ -107,15 +111,9 @@ pub async fn run(
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
     tokio::spawn(freshness::count_ticks(gateway.clone()));
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
-    let (directory, own) =
-        (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    let report = move || NodeStatus {
-        problem: own.problem(),
-        labs_up: own.driver.labs_up(),
-        first_hits: own.top_hit_counts.recent(std::time::Instant::now()),
-        ..NodeStatus::default()
-    };
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, notices, report));
+    tokio::spawn(roll_call::hold_when_asked(gateway.clone()));
+    let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
+    tokio::spawn(gateway.clone().report_forever(endpoint.clone(), directory, revocations, notices));
     for aggregator in &config.aggregators {
         let driver = gateway.driver.clone();
         tokio::spawn(redial(endpoint.clone(), aggregator.clone(), STRIPES, move |stripes| {
@@ -151,6 +149,31 @@ pub async fn run(
 }
 
 impl Gateway {
+    /// Checks in with the directory, and at once after a roll call.
+    async fn report_forever(
+        self: Arc<Self>,
+        endpoint: Endpoint,
+        directory: DirectoryClient,
+        revocations: Arc<HeldRevocations>,
+        notices: Arc<NoticeBoard>,
+    ) {
+        let report = || NodeStatus {
+            problem: self.problem(),
+            labs_up: self.driver.labs_up(),
+            first_hits: self.top_hit_counts.recent(std::time::Instant::now()),
+            heard_roll_call: self.roll_calls.heard(),
+            roll_call: self.roll_calls.report(),
+            ..NodeStatus::default()
+        };
+        let on_reply = |news: &News| {
+            notices.hear_directory(news);
+            self.roll_calls.hear(news.roll_call);
+        };
+        let changed = || self.roll_calls.ended.notified();
+        check_in::forever_with_hooks(endpoint, directory, revocations, report, changed, on_reply)
+            .await;
+    }
+
     /// The response to a batch, counted as answered or refused.
     fn count_batch(&self, outcome: Result<Response, Problem>) -> Response {
         match &outcome {

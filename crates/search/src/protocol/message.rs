@@ -201,8 +201,8 @@ pub enum Work {
     /// How many spectra of this peptide each lab holds. Budgets and limits count query entries, so
     /// the batch carries one, without peaks.
     Lookup(CompactString),
-    /// Whether a lab has anything newer than its pin. It is a gateway's own question, which no
-    /// policy applies to, so it must have no query entry.
+    /// Whether a lab can answer for its pin, and under a lease whether it has anything newer. It is a
+    /// gateway's own question, which no policy applies to, so it must have no query entry.
     LeaseRefresh,
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, Health};
-use crate::{BatchParams, CatchUpHint, ChildId, Down, GuardedSearches, Route};
+use crate::{BatchParams, CatchUpHint, ChildId, Down, GuardedSearches, Route, Work};
 
 /// A suspect child is worse than any path that is up, and better than none.
 const SUSPECT_COST: u8 = Route::DOWN - 1;
@@ -153,9 +153,10 @@ impl<Link> Children<Link> {
     }
 
     /// Whether only the lab itself can say if it allows the search. One that has not been heard of
-    /// since this node started may block anyone.
+    /// since this node started may block anyone. A gateway's own question is always for the lab itself.
     pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
         match self.guards.get(&lab) {
+            _ if params.work == Work::LeaseRefresh => true,
             Some(GuardedSearches::None) => false,
             Some(GuardedSearches::NonStandard) => !params.options.is_standard(),
             None | Some(GuardedSearches::Any) => true,
