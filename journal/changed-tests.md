@@ -221,3 +221,6 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | Not yet checked |
 | `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | Not yet checked |
 | `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | not yet checked |
+| The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | not yet checked |
+| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | not yet checked |
+| `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | not yet checked |

@@ -49,4 +49,28 @@ As first planned it asked labs to vouch, since only that made a leaf pass an emp
 
 `status` knows no gateway's address, so the request travels in the replies to their check-ins. A replica drops any result that began before it was asked, so an old all-clear is never repeated.
 
+With 100 labs and 8 gateways on the `global` WAN, as a debug build on four cores, `status` took 0.67 to 0.87 s in 13 runs, 8 of them beside eight clients that searched without a pause. All 13 exited with 0.
+With one lab stopped it took 1.0 s, and named that lab alone. It has not been timed at 2,000 labs, where one run sends 16,000 small requests.
+
 It does not show overload, since a batch without spectra is never shed. `/metrics` has that.
+
+## Who has not heard
+
+A command cannot cross a total cut, but it can say so ([F762](bugs/F762-commands-hide-a-total-cut.md)). Both commands exit with 3, as `policy` already did for a lab's own nodes.
+
+**A retirement.** A hit needs a gateway and a node of the lab that both lack it. So it holds everywhere once all gateways have it, or all the lab's nodes. To require both would fail for the very lab that the command is meant for, which is often dead.
+Only a check-in counts as proof. A node that got the notice from a neighbour is still named, since its word cannot reach the directory. So 3 means "may go on", and 0 means "has stopped".
+
+**A first block.** The lab talks only to its leaves.
+
+| Option | Verdict |
+|---|---|
+| Name the leaves that the lab is not connected to | It misses a gateway that is cut off higher up |
+| Pass acknowledgements down the tiers | A new message at every tier, and no aggregator knows of a gateway that is not connected |
+| Every gateway and aggregator reports the labs that it may rule out, and the lab asks the replicas | **Chosen.** It reuses check-ins |
+
+It is a request of its own, after the change. Had it been part of `PATCH`, every block would wait for the directory, and programs that take 200 for success would break.
+A first block now waits for the next check-ins, which took 2.1 s on that mesh of 100 labs. The node remembers that all have heard, so the second took 0.01 s, and needs no directory.
+
+**What neither can know.** Replicas forget a node after an hour of silence, and when they restart. `admin retire` adds the nodes that its folder has certified. A lab has no such list, so it cannot name a gateway that every replica has forgotten.
+`status` still shows that gateway as silent.

@@ -12,7 +12,7 @@ def stage(retires_during_cut):
         for peptide in ("PEPTIDEWWK", "LVNELTEFAK"):
             until("the lab takes a deposit", lambda: mesh.deposit(0, entry(peptide)) == 201)
         until("it is searched", lambda: mesh.ask("LVNELTEFAK")[0])
-        retire = lambda: until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 0, 0)
+        retire = lambda: until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == (3 if retires_during_cut else 0), 0)
         retires_during_cut or retire()
         time.sleep(17)  # A lab reads the directory once, 15 s after its start.
         set_faults(mesh, cuts(mesh.nodes("directory"), mesh.nodes("gateway") + mesh.nodes("lab")))

@@ -18,7 +18,7 @@ def stage(lab_nodes, cut_nodes, cut_gateways=None):
         (mesh.folder / "draft").write_text("".join(f"[[cuts]]\nfrom = {json.dumps(a)}\nto = {json.dumps(b)}\n" for a, b in ((cut, replicas), (replicas, cut))))
         (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
         time.sleep(1)
-        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 0, 0)
+        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == (3 if cut_nodes else 0), 0)
         removed, hits, asked, last = time.monotonic(), 0, 0, {}
         time.sleep(10.5)
         while time.monotonic() - removed < 25:

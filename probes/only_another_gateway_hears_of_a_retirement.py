@@ -15,7 +15,7 @@ def the_hits_stop():
         until("it is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
         set_faults(mesh, cuts(mesh.nodes("directory"), mesh.nodes("gateway")[:1] + mesh.nodes("aggregator") + mesh.nodes("lab")))
         time.sleep(1)
-        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 0, 0)
+        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 3, 0)
         time.sleep(10.5)
         status, answer = call(mesh.layout["gateways"][0] + "/v1/search", mesh.token(0), QUERY)
         return status == 200 and answer["results"][0]["hits"] and f"the answer has the hit, with {answer['coverage']}"

@@ -18,7 +18,7 @@ def stage(hearing, restarts=False, other_cuts=lambda mesh: ""):
         if restarts:
             for step in (mesh.kill, lambda _: time.sleep(0.2), mesh.restart):
                 [step(replica) for replica in mesh.nodes("directory")]
-        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 0)
+        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 3)
         time.sleep(10)
         for _ in range(20):
             (hits, coverage), (kept, other) = mesh.ask("PEPTIDEWWK"), mesh.ask("LVNELTEFAK")

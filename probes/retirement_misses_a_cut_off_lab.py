@@ -13,7 +13,7 @@ def the_hits_stop():
         until("it is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
         set_faults(mesh, cuts(mesh.nodes("directory"), mesh.nodes("gateway") + mesh.nodes("lab")))
         time.sleep(1)
-        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 0, 0)
+        until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == 3, 0)
         time.sleep(10.5)
         hits, coverage = mesh.ask("PEPTIDEWWK")
         return hits and f"the answer has {hits}, with {coverage}"

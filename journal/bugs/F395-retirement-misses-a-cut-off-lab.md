@@ -23,6 +23,8 @@ That leaves two ways, and neither stops the hits without giving up something tha
 - **`admin retire` fails unless the lab, or every gateway, has heard of it.** The hits go on as before, and only the command's word changes. It would also fail whenever the lab and one gateway are down,
   since the directory cannot tell that from this case. The command is meant for a lab that has lost its data, and perhaps its machine.
 
+We have since taken the second way in part ([F762](F762-commands-hide-a-total-cut.md)). The retirement is recorded, and the command names who has not heard, and exits with 3.
+
 A curator's withdrawal has no such gap, because it is made at the lab.
 
 ## Tests

@@ -24,3 +24,5 @@ There is none yet. To a gateway, a silent lab that has just blocked someone look
 | The directory keeps whether a lab blocks anyone | Not built. It helps only while the lab and the gateway both reach the directory |
 
 A lab that wants the first idea for itself can have it, by blocking an unused name beforehand. It is then always asked.
+
+The command no longer hides it: `policy block` names the nodes that have not heard, and exits with 3 ([F762](F762-commands-hide-a-total-cut.md)). The rest is a limit of a cut network.

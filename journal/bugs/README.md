@@ -341,3 +341,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
 | F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
 | F761 | [`status` called all well while answers lacked labs](F761-status-gives-a-false-all-clear.md) |
+| F762 | [`admin retire` and a lab's first block reported plain success across a total cut](F762-commands-hide-a-total-cut.md) |

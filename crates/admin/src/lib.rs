@@ -10,6 +10,7 @@ mod join;
 mod overview;
 mod registrar;
 mod researchers;
+mod retiring;
 mod revoking;
 
 pub use folder::{AdminFolder, Settings};

@@ -30,7 +30,7 @@ pub use lookup::{LabCount, LookupAnswer, LookupRequest};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};
-pub use policy::{LabPolicy, Permission, PolicyChange, PolicyVersion};
+pub use policy::{BlockSpread, LabPolicy, Permission, PolicyChange, PolicyVersion};
 pub use problem::Problem;
 pub use question::{Answer, DepositName, Question, Replace};
 pub use renumbering::{Renumbered, RenumberedRequest};

@@ -20,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, leave, list_searches, policy, policy_version, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -211,6 +211,15 @@ fn policy() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn policy_version() {}
+
+/// Find out which gateways and aggregators have not heard that the lab blocks somebody.
+///
+/// It waits about 5 s for those that have not.
+#[utoipa::path(get, path = "/v1/policy/spread", tag = "lab", responses(
+    (status = 200, description = "Who has heard, as far as the directory knows.", body = crate::BlockSpread),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn policy_spread() {}
 
 /// Change who may search the lab.
 ///

@@ -50,6 +50,12 @@ pub struct PolicyChange {
 }
 
 impl PolicyChange {
+    pub fn blocks_anyone(&self) -> bool {
+        let mut given =
+            self.groups.values().chain(self.researchers.values()).chain([&self.everyone]);
+        given.any(|given| *given == Some(Permission::Blocked))
+    }
+
     /// False if it only blocks.
     pub fn may_loosen(&self) -> bool {
         let mut entries = self.groups.values().chain(self.researchers.values());
@@ -72,6 +78,17 @@ impl PolicyChange {
                 asked.iter().any(|(name, given)| loosens_entry(*given, held.get(name)))
             })
     }
+}
+
+/// Whether the mesh knows that the lab blocks somebody. A gateway or aggregator that does not may
+/// still show a blocked researcher, in the coverage, where the lab has no precursor. It gives no hit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockSpread {
+    /// Also true if the lab blocks nobody.
+    pub heard_by_all: bool,
+    /// The gateways and aggregators that are not known to have heard. Empty also if the directory
+    /// cannot tell, so go by `heard_by_all`.
+    pub unheard_nodes: Vec<String>,
 }
 
 /// Stands for all the changes of a lab's policy up to some moment. Pass it on as it is.

@@ -97,6 +97,11 @@ impl Lab {
         self.get("/v1/policy").await
     }
 
+    /// Who has not heard that the lab blocks somebody. The lab waits a few seconds for them.
+    pub async fn block_spread(&self) -> Result<api::BlockSpread, Error> {
+        self.get("/v1/policy/spread").await
+    }
+
     /// Returns the new policy. It is in force at all the lab's nodes but its `unreached_nodes`.
     ///
     /// A copy of the request that is held up on its way loosens nothing that is decided after this call.

@@ -2,7 +2,7 @@
 
 mod administering;
 mod glancing;
-mod spreading;
+pub mod spreading;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -31,6 +31,7 @@ mod tests;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
+pub use client::spreading::Unheard;
 pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
 pub use error::DirectoryError;

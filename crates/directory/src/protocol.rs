@@ -53,6 +53,7 @@ pub enum Request {
     ReportCounts(Vec<(LabId, u32)>),
     Researchers,
     CallRoll(u64),
+    TierCheckIns,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -174,6 +174,9 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// The labs that answer through a gateway or an aggregator.
     pub labs_up: Vec<LabId>,
+    /// The labs that a gateway or an aggregator may rule out without asking them, since they last
+    /// said that they block no researcher.
+    pub labs_blocking_nobody: Vec<LabId>,
     /// An aggregator with none above it.
     pub is_top_tier: bool,
     /// At a gateway: how many queries' first hits each lab has had lately.

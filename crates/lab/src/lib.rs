@@ -105,8 +105,15 @@ pub async fn run(
     tokio::spawn(lab.clone().follow_notices());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
     let settled = chores::old_uploads::watch(driver.clone(), data_dir);
-    let api =
-        CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone(), settled);
+    let api = CuratorApi::new(
+        name,
+        curators,
+        driver.clone(),
+        access.clone(),
+        searches.clone(),
+        settled,
+        directory.clone(),
+    );
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 

@@ -97,6 +97,15 @@ impl<M: Machine> Driver<M> {
         routes.filter(|route| route.cost < Route::DOWN).map(|route| route.lab).collect()
     }
 
+    /// The labs that this node may rule out without asking them.
+    pub fn labs_blocking_nobody(&self) -> Vec<LabId> {
+        let routes = self.handle(|machine, _| machine.node().routes()).into_iter();
+        routes
+            .filter(|route| route.guard != search::GuardedSearches::Any)
+            .map(|route| route.lab)
+            .collect()
+    }
+
     pub fn has_parent(&self) -> bool {
         !self.state.lock().parents.is_empty()
     }

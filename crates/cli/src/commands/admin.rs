@@ -1,21 +1,17 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
 mod researchers;
+mod retire;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use admin::{AdminFolder, InvitationTerms, Settings};
 use anyhow::Context;
 use net::Role;
 
-use crate::confirmation::Confirmation;
 use crate::logging::Logging;
-
-/// Every node that reaches the directory checks in within this time.
-const TIME_TO_CHECK_IN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -93,16 +89,9 @@ enum Task {
         node: String,
     },
     /// Give up a deposit that cannot be restored. Answers then list it as retired.
-    Retire {
-        lab: String,
-        deposit: u32,
-        /// At least 12 digits of the deposit's digest, as the lab's `lab deposits` shows it. It is
-        /// required once the lab's numbers have been given anew after a restore.
-        #[arg(long)]
-        digest: Option<String>,
-        #[command(flatten)]
-        confirmation: Confirmation,
-    },
+    ///
+    /// Exits with 3 if the retirement is recorded, but nodes that have not heard could still give hits.
+    Retire(retire::Retirement),
     /// Restart a directory that refuses to recover. THIS CAN LOSE ACKNOWLEDGED DEPOSITS.
     ///
     /// After a majority has restarted, the directory waits for every slot, since any of them may
@@ -246,21 +235,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                  the keys that the node gets from now on."
             );
         }
-        Task::Retire { lab, deposit, digest, confirmation } => {
-            if confirmation.is_needed() {
-                confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
-            }
-            let directory = directory().await?;
-            match digest {
-                Some(digits) => directory.retire_by_digest(&lab, deposit, &digits).await?,
-                None => directory.retire_deposit(&lab, deposit).await?,
-            }
-            directory.wait_until_heard(&lab, TIME_TO_CHECK_IN).await.context(
-                "the retirement is recorded, but other nodes may not have heard of it, and could \
-                 still give its hits; repeat this command when the directory answers again",
-            )?;
-            println!("Retired deposit {deposit} of {lab}.");
-        }
+        Task::Retire(retirement) => return retirement.run(&folder()?).await,
         Task::Recover { without, .. } => {
             directory().await?.force_recovery(without).await?;
             println!(
@@ -270,24 +245,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Says whether the lab has reported a loss, since a deposit that it still has can be mended.
-async fn question_before_retiring(
-    folder: &AdminFolder,
-    lab: &str,
-    deposit: u32,
-) -> anyhow::Result<String> {
-    let labs = folder.overview().await?.labs.unwrap_or_default();
-    let report = match labs.into_iter().find(|line| line.name == lab).map(|line| line.trouble) {
-        Some(Some(trouble)) => format!("The state of {lab} is \"{trouble}\".\n"),
-        Some(None) => format!("{lab} reports NO lost deposit.\n"),
-        None => String::new(),
-    };
-    Ok(format!(
-        "{report}A retired deposit is never searched again, and its file cannot be deposited \
-         again.\nRetire deposit {deposit} of {lab} for good?"
-    ))
 }
 
 fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use api::{LabPolicy, Permission, PolicyChange};
+use api::{BlockSpread, LabPolicy, Permission, PolicyChange};
 
 use crate::depositor::LabChoice;
 
-/// The exit status when a change has not reached all the lab's nodes.
+/// The exit status when a change is saved, and some node may not have heard of it.
 const NOT_EVERYWHERE: u8 = 3;
 
 #[derive(clap::Args)]
@@ -93,21 +93,55 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(change) => runtime.block_on(lab.change_policy(change))?,
         None => runtime.block_on(lab.policy())?,
     };
+    // The change is saved, so a failure to ask only means that nobody can tell.
+    let spread = change.is_some_and(|change| change.blocks_anyone()).then(|| {
+        let unknown = BlockSpread { heard_by_all: false, unheard_nodes: Vec::new() };
+        runtime.block_on(lab.block_spread()).unwrap_or(unknown)
+    });
     if arguments.json {
-        println!("{}", serde_json::to_string(&policy)?);
+        println!("{}", serde_json::to_string(&Outcome { policy: &policy, spread: &spread })?);
     } else {
         print(&policy);
     }
-    if policy.unreached_nodes.is_empty() {
-        return Ok(ExitCode::SUCCESS);
-    }
-    eprintln!(
-        "warning: the change is saved, but these nodes of the lab could not be told: {}. Each gets \
-         it as soon as it reaches another node. Stop any of them that runs and cannot, because it \
-         still follows the old policy.",
-        policy.unreached_nodes.join(", ")
-    );
-    Ok(ExitCode::from(NOT_EVERYWHERE))
+    let warnings = [of_unreached(&policy), spread.as_ref().and_then(of_unheard)];
+    warnings.iter().flatten().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(ExitCode::from(if warnings.iter().any(Option::is_some) { NOT_EVERYWHERE } else { 0 }))
+}
+
+#[derive(serde::Serialize)]
+struct Outcome<'a> {
+    #[serde(flatten)]
+    policy: &'a LabPolicy,
+    #[serde(flatten)]
+    spread: &'a Option<BlockSpread>,
+}
+
+fn of_unreached(LabPolicy { unreached_nodes, .. }: &LabPolicy) -> Option<String> {
+    (!unreached_nodes.is_empty()).then(|| {
+        format!(
+            "the change is saved, but these nodes of the lab could not be told: {}. Each gets it as \
+             soon as it reaches another node. Stop any of them that runs and cannot, because it \
+             still follows the old policy.",
+            unreached_nodes.join(", ")
+        )
+    })
+}
+
+fn of_unheard(BlockSpread { heard_by_all, unheard_nodes }: &BlockSpread) -> Option<String> {
+    let who = match &unheard_nodes[..] {
+        [] => "the lab cannot ask the directory which gateways and aggregators have heard of it"
+            .to_owned(),
+        names => {
+            format!("these nodes have not confirmed that they heard of it: {}", names.join(", "))
+        }
+    };
+    (!heard_by_all).then(|| {
+        format!(
+            "the block is saved, but {who}. A node that has not heard gives no hits, but can still \
+             show a blocked researcher where the lab has no precursor. It hears by itself once it is \
+             connected again. Repeat this command to check."
+        )
+    })
 }
 
 fn print(policy: &LabPolicy) {

@@ -1,37 +1,67 @@
-//! Waiting until a retirement has left the directory. In an outage that began before then, no node
-//! could know of it, and its hits would go on.
+//! Finding out who has heard of a removal. Nothing crosses a total cut, so whoever made the removal
+//! must be told which nodes may still act as before.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use net::Role;
-use tokio::time::{sleep, timeout};
+use net::{Identity, Role};
+use tokio::time::{Instant, sleep};
 
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::{Cursor, DirectoryError, LastCheckIn};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A gateway that has not checked in for so long is down or cut off.
-const GONE_AFTER: Duration = Duration::from_secs(10);
+
+/// The nodes that are not known to have heard of a lab's retirements, by name.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Unheard {
+    /// A hit needs a gateway and a node of the lab that both lack the retirement, and there is no
+    /// such pair.
+    pub have_hits_stopped: bool,
+    pub gateways: BTreeSet<String>,
+    pub lab_nodes: BTreeSet<String>,
+}
 
 impl DirectoryClient {
-    /// Returns once the notice of the lab's retirements so far is with the lab, or with every gateway.
-    /// Those that have not heard after `patience` are down or cut off, if the directory still answers.
+    /// Returns once the notice of the lab's retirements so far is with every node of the lab or every
+    /// gateway, or after `patience` if the directory still answers. The replicas forget a silent
+    /// node, so all that were `certified` count too, unless they are revoked.
     pub async fn wait_until_heard(
         &self,
         lab: &str,
+        certified: &[Identity],
         patience: Duration,
-    ) -> Result<(), DirectoryError> {
-        let latest = self.cursor().await?;
-        let heard = async {
-            while !is_heard(&self.last_check_ins().await, lab, latest) {
-                sleep(LOOK_EVERY).await;
+    ) -> Result<Unheard, DirectoryError> {
+        let (latest, revoked) = (self.cursor().await?, self.roster().await?.revoked());
+        let give_up = Instant::now() + patience;
+        loop {
+            let mut check_ins = self.last_check_ins().await;
+            check_ins.retain(|seen| !revoked.covers(&seen.node));
+            let certified = Vec::from_iter(certified.iter().filter(|node| !revoked.covers(node)));
+            let unheard = unheard_among(&certified, &check_ins, lab, latest);
+            if unheard.have_hits_stopped {
+                return Ok(unheard);
             }
-        };
-        if timeout(patience, heard).await.is_err() {
-            self.cursor().await?;
+            if Instant::now() >= give_up {
+                return self.cursor().await.map(|_| unheard);
+            }
+            sleep(LOOK_EVERY).await;
         }
-        Ok(())
+    }
+
+    /// The gateways and aggregators that may not know that the certificate's lab blocks somebody, as
+    /// it has done for `so_long`. Nothing if no replica can name any gateway.
+    pub async fn unaware_of_block(&self, so_long: Duration) -> Option<BTreeSet<String>> {
+        let all = self.gather_check_ins(Request::TierCheckIns).await;
+        let is_gateway = |seen: &LastCheckIn| seen.node.role == Role::Gateway;
+        // These reports list no lab but the caller's. An old one cannot say what is known now.
+        let is_unaware = |seen: &&LastCheckIn| {
+            let has_a_part = is_gateway(seen) || !seen.report.labs_up.is_empty();
+            !seen.report.labs_blocking_nobody.is_empty() || has_a_part && seen.age > so_long
+        };
+        let unaware = all.iter().filter(is_unaware).map(|seen| seen.node.name.clone());
+        all.iter().any(is_gateway).then(|| unaware.collect())
     }
 
     pub(super) async fn cursor(&self) -> Result<Cursor, DirectoryError> {
@@ -42,12 +72,28 @@ impl DirectoryClient {
     }
 }
 
-fn is_heard(all: &[LastCheckIn], lab: &str, latest: Cursor) -> bool {
-    let has_heard =
-        |one: &LastCheckIn| one.heard.era == latest.era && one.heard.revision >= latest.revision;
-    let is_of_lab = |one: &&LastCheckIn| one.node.lab.as_ref().is_some_and(|(_, name)| name == lab);
-    let is_gateway = |one: &&LastCheckIn| one.node.role == Role::Gateway && one.age < GONE_AFTER;
-    let mut gateways = all.iter().filter(is_gateway).peekable();
-    all.iter().filter(is_of_lab).any(has_heard)
-        || gateways.peek().is_some() && gateways.all(has_heard)
+fn unheard_among(
+    certified: &[&Identity],
+    check_ins: &[LastCheckIn],
+    lab: &str,
+    latest: Cursor,
+) -> Unheard {
+    let has_heard = |seen: &&LastCheckIn| {
+        seen.heard.era == latest.era && seen.heard.revision >= latest.revision
+    };
+    // With whether all have heard, which a kind of node that nobody knows of has not.
+    let unheard = |is_meant: &dyn Fn(&&Identity) -> bool| {
+        let known = certified.iter().copied().chain(check_ins.iter().map(|seen| &seen.node));
+        let mut names = BTreeSet::from_iter(known.filter(is_meant).map(|node| node.name.clone()));
+        let is_any_known = !names.is_empty();
+        for node in check_ins.iter().filter(has_heard).map(|seen| &seen.node).filter(is_meant) {
+            names.remove(&node.name);
+        }
+        (is_any_known && names.is_empty(), names)
+    };
+    let (all_gateways, gateways) = unheard(&|node| node.role == Role::Gateway);
+    let (all_lab_nodes, lab_nodes) = unheard(&|node| {
+        node.role == Role::Lab && node.lab.as_ref().is_some_and(|(_, name)| name == lab)
+    });
+    Unheard { have_hits_stopped: all_gateways || all_lab_nodes, gateways, lab_nodes }
 }

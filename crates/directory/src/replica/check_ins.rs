@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use net::{Identity, Role};
+use spectra::LabId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -68,6 +69,22 @@ impl CheckIns {
         })
     }
 
+    /// Those of gateways and aggregators, with only what they say of this lab.
+    fn of_tiers(&self, lab: LabId) -> Vec<LastCheckIn> {
+        let own = |labs: &[LabId]| Vec::from_iter(labs.contains(&lab).then_some(lab));
+        let latest = self.latest.lock().expect("noting a report does not panic");
+        let tiers = latest
+            .values()
+            .filter(|(node, ..)| matches!(node.role, Role::Gateway | Role::Aggregator));
+        let about_lab = tiers.map(|(node, all, _, at)| {
+            let (labs_up, labs_blocking_nobody) =
+                (own(&all.labs_up), own(&all.labs_blocking_nobody));
+            let report = NodeStatus { labs_up, labs_blocking_nobody, ..NodeStatus::default() };
+            LastCheckIn { node: node.clone(), report, age: at.elapsed(), heard: Cursor::default() }
+        });
+        about_lab.collect()
+    }
+
     fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut latest = self.latest.lock().expect("noting a report does not panic");
         latest.retain(|_, (.., at)| at.elapsed() < FORGOTTEN_AFTER);
@@ -96,6 +113,14 @@ impl Core {
         for LastCheckIn { report, age, .. } in &mut all {
             report.roll_call.take_if(|it| !began_after(asked, it, *age));
         }
+        all
+    }
+
+    /// For a lab that asks who has heard of its policy.
+    pub fn tier_check_ins(&self, lab: LabId) -> Vec<LastCheckIn> {
+        let mut all = self.check_ins.of_tiers(lab);
+        let state = &self.machine.read().state;
+        all.retain(|seen| !state.has_revoked(&seen.node));
         all
     }
 

@@ -77,6 +77,7 @@ impl Core {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.last_check_ins()))
             }
+            Request::TierCheckIns => Ok(Reply::LastCheckIns(self.tier_check_ins(lab_of(caller)?))),
             Request::CallRoll(number) => {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.call_roll(number).await))

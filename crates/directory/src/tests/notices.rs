@@ -127,7 +127,8 @@ async fn the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice()
         persist(|| admin.retire_deposit("lab-0", number)).await;
         // A node has not heard what is only on its way to it.
         let cursor = check_in(&lab, Cursor::default()).await;
-        let mut wait = pin!(persist(|| admin.wait_until_heard("lab-0", Duration::from_secs(600))));
+        let mut wait =
+            pin!(persist(|| admin.wait_until_heard("lab-0", &[], Duration::from_secs(600))));
         for node in &hearers {
             check_in(node, Cursor::default()).await;
         }
@@ -135,6 +136,31 @@ async fn the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice()
         for node in hearers {
             check_in(node, cursor).await;
         }
-        wait.await;
+        assert!(wait.await.have_hits_stopped);
     }
+}
+
+#[tokio::test]
+async fn a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_others_have_heard() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
+    let gateway = cluster.client(&Identity::node(Role::Gateway, "near"));
+    record(&lab, 1).await;
+    persist(|| admin.retire_deposit("lab-0", 1)).await;
+    for node in [&lab, &gateway] {
+        let check_in = |cursor| node.check_in(NodeStatus::default(), cursor, Duration::ZERO);
+        check_in(persist(|| check_in(Cursor::default())).await.cursor).await.unwrap();
+    }
+    let silent = [Identity::node(Role::Gateway, "far"), Identity::lab("twin", LabId(0), "lab-0")];
+    let unheard =
+        async |silent| admin.wait_until_heard("lab-0", silent, Duration::ZERO).await.unwrap();
+    let (gateways, lab_nodes) = (["far".to_owned()].into(), ["twin".to_owned()].into());
+    assert_eq!(
+        unheard(&silent).await,
+        crate::Unheard { have_hits_stopped: false, gateways, lab_nodes }
+    );
+    assert!(
+        unheard(&silent[..1]).await.have_hits_stopped
+            && unheard(&silent[1..]).await.have_hits_stopped
+    );
 }

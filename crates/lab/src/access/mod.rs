@@ -125,7 +125,7 @@ impl AccessStore {
             access.budgets.limit = policy.daily_budget.unwrap_or(self.configured_budget);
             access.policy = policy;
         });
-        self.guard.send_replace(guard);
+        self.guard.send_if_modified(|own| std::mem::replace(own, guard) != guard);
     }
 
     /// Returns once there is news beyond `cursor` that should not wait.

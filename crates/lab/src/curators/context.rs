@@ -8,8 +8,10 @@ use api::Problem;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::HeaderMap;
+use directory::DirectoryClient;
 use tokio::sync::{Semaphore, watch};
 
+use super::block_spread::SpreadWatch;
 use super::sourceless::Samples;
 use super::upload_places::UploadPlaces;
 use crate::access::AccessStore;
@@ -41,6 +43,7 @@ pub struct CuratorApi {
     pub(super) parsers: Semaphore,
     pub(super) samples: Samples,
     pub(super) are_old_uploads_settled: watch::Receiver<bool>,
+    pub(super) spread: SpreadWatch,
     curators: Curators,
 }
 
@@ -52,7 +55,9 @@ impl CuratorApi {
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
         are_old_uploads_settled: watch::Receiver<bool>,
+        directory: DirectoryClient,
     ) -> Arc<CuratorApi> {
+        let spread = SpreadWatch::new(directory, access.watch_guard());
         let (uploads, parsers) = (UploadPlaces::new(), Semaphore::new(MAX_PARSERS));
         Arc::new(CuratorApi {
             lab,
@@ -63,6 +68,7 @@ impl CuratorApi {
             parsers,
             samples: Samples::default(),
             are_old_uploads_settled,
+            spread,
             curators,
         })
     }

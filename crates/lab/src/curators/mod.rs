@@ -1,5 +1,6 @@
 //! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
 
+mod block_spread;
 pub mod context;
 mod deposits;
 mod error;
@@ -31,6 +32,7 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))
         .route("/v1/policy/version", get(policy::version))
+        .route("/v1/policy/spread", get(policy::spread))
         .with_state(api)
         .merge(status)
         .method_not_allowed_fallback(async || {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{LabPolicy, PolicyChange, PolicyVersion, Problem};
+use api::{BlockSpread, LabPolicy, PolicyChange, PolicyVersion, Problem};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -36,6 +36,14 @@ pub async fn version(
     api.driver.request(Request::HearPolicies).await?;
     let version = api.driver.query(|machine| machine.policy_version().clone());
     Ok(Json(PolicyVersion(version.0.into_iter().map(|(author, n)| (author.into(), n)).collect())))
+}
+
+pub async fn spread(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<BlockSpread>, Problem> {
+    api.authorize(&headers)?;
+    Ok(Json(api.spread.wait().await))
 }
 
 pub async fn change(

@@ -37,6 +37,7 @@ pub async fn run(
     let report = move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
+        labs_blocking_nobody: own.driver.labs_blocking_nobody(),
         is_top_tier: own.is_top_tier,
         offences: own.driver.recent_offences(),
         ..NodeStatus::default()
