@@ -141,6 +141,7 @@ These were checked later, by reading:
 | Old | New | Why | Verdict |
 |---|---|---|---|
 | `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Not yet checked |
+| `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | Not yet checked |
 | `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Not yet checked |
 | In `operating/watched_folder.rs`: `a_copy_in_another_format_is_known_under_a_new_name`, `a_renamed_run_is_known_when_another_format_is_put_beside_it`, `a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it`, `a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it`; and `watch_never_brings_a_withdrawn_run_back` | The same names | After a withdrawal the new file is held too. Each now demands the exact list of held files, approves only the new one, and ends with the same deposits | Not yet checked |
 | `a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own`, `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name`, `a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone` | The same names | The run with the old name is held, and is saved once it is approved. The other files must pass unasked | Not yet checked |

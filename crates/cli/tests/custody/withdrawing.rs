@@ -225,8 +225,14 @@ async fn withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold() {
     assert!(!output.status.success(), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("may still appear"), "{output:?}");
     lab.mesh.restart(NODES[1]).unwrap();
-    eventually(async || withdraw().await.status.success().then_some(()).ok_or("it fails".into()))
+    eventually(async || names_nothing(withdraw().await).then_some(()).ok_or("it is unsure".into()))
         .await;
+}
+
+/// Whether `withdraw` is sure that its short digest is no deposit's. It must fail either way.
+fn names_nothing(output: std::process::Output) -> bool {
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8_lossy(&output.stderr).contains("has no deposit whose digest starts with")
 }
 
 #[tokio::test]
@@ -235,15 +241,14 @@ async fn withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in() {
     let curators = [NODES[0], NODES[1]].map(|node| lab.curator(node));
     let Curator { url, token } = &curators[0];
     curators[0].deposit(1).await;
-    let withdraws_at = async |curator: &Curator| {
-        curator.command("withdraw 0123456789ab --yes").output().await.unwrap().status.success()
+    let is_sure_at = async |curator: &Curator| {
+        names_nothing(curator.command("withdraw 0123456789ab --yes").output().await.unwrap())
     };
-    let comes_to_withdraw_at = async |curator| {
-        eventually(async || withdraws_at(curator).await.then_some(()).ok_or("it fails".into()))
-            .await
+    let comes_to_be_sure_at = async |curator| {
+        eventually(async || is_sure_at(curator).await.then_some(()).ok_or("it fails".into())).await
     };
     for curator in &curators {
-        comes_to_withdraw_at(curator).await;
+        comes_to_be_sure_at(curator).await;
         let mut upload = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
         let head = format!(
             "POST /v1/deposits HTTP/1.1\r\nhost: lab\r\nauthorization: Bearer {token}\r\n\
@@ -253,9 +258,9 @@ async fn withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in() {
         let mut status = [0; 12];
         upload.read_exact(&mut status).unwrap();
         assert_eq!(&status, b"HTTP/1.1 100");
-        assert!(!withdraws_at(curator).await);
+        assert!(!is_sure_at(curator).await);
     }
-    comes_to_withdraw_at(&curators[0]).await;
+    comes_to_be_sure_at(&curators[0]).await;
 }
 
 /// A firewall that rejects looks just like this, and behind it the node would go on answering.

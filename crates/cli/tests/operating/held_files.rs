@@ -118,6 +118,7 @@ async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_le
     operator.await_text("watch.out", "approving it WITHDRAWS deposit 2").await;
     assert_eq!(deposits_through(&operator, "other").await, "other:1");
     answer(&operator, "a.mgf", "a.mgf").await;
+    operator.await_text("watch.out", "it replaces deposit 2").await;
     assert_eq!(deposits_through(&operator, "a.mgf").await, ":1 a.mgf:2");
 }
 
