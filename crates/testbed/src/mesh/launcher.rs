@@ -21,6 +21,7 @@ use super::readiness::{Progress, Readiness};
 use super::setup::Setup;
 use super::{Cores, Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process};
 
+const HAS_RUN: &str = "has-run";
 const DEFAULT_PORT_ON_MANY_MACHINES: u16 = 7400;
 /// How long a starting mesh may go without progress.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,7 +68,7 @@ impl Mesh {
         binary: &Path,
     ) -> Result<Mesh, LaunchError> {
         let mut mesh = Mesh::launch(dir, options, binary).await?;
-        let has_run = mesh.folder.path().join("has-run");
+        let has_run = mesh.folder.path().join(HAS_RUN);
         mesh.await_readiness(has_run.exists()).await?;
         fs::write(&has_run, "").map_err(LaunchError::at(&has_run))?;
         mesh.folder.replace(MeshFile::NAME, &mesh.file)?;
@@ -197,13 +198,17 @@ impl Mesh {
             (Progress::default(), Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {
             self.ensure_all_running()?;
-            // Counting the steps asks every lab, so it is done seldom.
-            let mut steps = None;
+            let mut entries = None;
             if told.elapsed() > Duration::from_secs(10) {
                 eprintln!("Waiting: {}", lack.description);
-                (steps, told) = (readiness.steps_of_deposits().await, Instant::now());
+                told = Instant::now();
+                // Only labs that record their generated deposits write to a mesh that has never
+                // run. In any other, curators could keep this waiting for ever.
+                if !self.folder.path().join(HAS_RUN).exists() {
+                    entries = readiness.directory_entries().await;
+                }
             }
-            if progress.advances(lack.amount, steps)
+            if progress.advances(lack.amount, entries)
                 || self.running.keys().any(|node| is_filling(&self.folder, node))
             {
                 progressed = Instant::now();

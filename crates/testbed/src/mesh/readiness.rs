@@ -9,7 +9,7 @@ use futures::StreamExt;
 use generator::QueryMix;
 use net::{Endpoint, NetConfig};
 
-use super::{Duty, LocalMesh};
+use super::LocalMesh;
 
 const TIME_LIMIT: Duration = Duration::from_secs(5);
 
@@ -34,20 +34,20 @@ pub struct Lack {
     pub answering: bool,
 }
 
-/// The best that a starting mesh has done so far. Neither figure can improve for ever.
+/// The best that a starting mesh has done so far.
 #[derive(Default)]
 pub struct Progress {
     least_lack: Option<u64>,
-    most_steps: Option<u64>,
+    most_entries: Option<u64>,
 }
 
 impl Progress {
     /// A lab is covered only once all its deposits are searchable. Until then its lack stays the same.
-    pub fn advances(&mut self, lack: u64, steps: Option<u64>) -> bool {
+    pub fn advances(&mut self, lack: u64, entries: Option<u64>) -> bool {
         let lacks_less = self.least_lack.is_none_or(|least| lack < least);
-        let has_come_further = steps > self.most_steps;
+        let has_come_further = entries > self.most_entries;
         self.least_lack = if lacks_less { Some(lack) } else { self.least_lack };
-        self.most_steps = self.most_steps.max(steps);
+        self.most_entries = self.most_entries.max(entries);
         lacks_less || has_come_further
     }
 }
@@ -84,29 +84,10 @@ impl<'a> Readiness<'a> {
         self.former_labs = former.map(|lab| lab.name).collect();
     }
 
-    /// How far the generated deposits have come, if the directory answers. Each takes one step when
-    /// it is recorded, and one at each local node that makes it searchable.
-    pub async fn steps_of_deposits(&self) -> Option<u64> {
-        let generated =
-            |lab: usize| Some(self.mesh.plan.labs.get(lab)?.collection.prefilled_deposits());
-        let roster = self.mesh.directory().ok()?.roster().await.ok()?;
-        let recorded =
-            roster.labs.iter().map(|lab| Some(lab.deposits).min(generated(lab.id.0 as usize)));
-        let mut steps: u64 = recorded.flatten().map(u64::from).sum();
-        let mut questions = Vec::new();
-        for node in self.mesh.plan.local_nodes() {
-            let Duty::Lab { lab } = node.duty else { continue };
-            questions.push(async move {
-                let through =
-                    *self.mesh.metrics(&node.name).await?.get("deposits_searchable_through")?;
-                Some(through as u32).min(generated(lab))
-            });
-        }
-        let mut counts = futures::stream::iter(questions).buffer_unordered(64);
-        while let Some(searchable) = counts.next().await {
-            steps += searchable.map_or(0, u64::from);
-        }
-        Some(steps)
+    /// How many entries the directory has applied, if a replica says so.
+    pub async fn directory_entries(&self) -> Option<u64> {
+        let statuses = self.mesh.directory().ok()?.status().await;
+        statuses.into_iter().flatten().map(|status| status.applied_index).max()
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
