@@ -78,6 +78,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [audit.md](audit.md) | What an independent audit found |
 | [review.md](review.md) | What an independent review found |
 | [promise-check.md](promise-check.md) | Every promise, checked against what clients got while nodes failed |
+| [safety-net.md](safety-net.md) | Which probes and checks CI runs, how they share the cores, and what they caught |
 | [last-checks.md](last-checks.md) | The probes, audits and simulations after the last fix, and what they still found |
 
 | Records of runs | |

@@ -225,3 +225,12 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | not yet checked |
 | `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | not yet checked |
 | `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | not yet checked |
+## The safety net
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `names_go_and_all_else_stays` (`mesh/old_logs.rs`) | It went with the scrubbing of release 0.1's logs | Not yet checked |
+| `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | The version byte of the peers' link is 10 | Not yet checked |
+| `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Not yet checked |
+| `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Not yet checked |
+| `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Not yet checked |

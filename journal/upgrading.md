@@ -7,7 +7,7 @@ The fixes changed the formats of the directory's files, the labs' logs, indexes 
 SPECTRAMESH_OLD=path/to/the/binary/of/8bd944f SPECTRAMESH=target/release/spectramesh probes/old_mesh_is_upgraded.py
 ```
 
-It takes about four minutes. `probes/run` leaves it out, since it needs that second binary.
+It takes about four minutes. CI leaves it out, since it needs that second binary. `.ci/rest` builds that, and runs it.
 
 ## What it does
 

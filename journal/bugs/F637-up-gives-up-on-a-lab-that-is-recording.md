@@ -12,12 +12,16 @@ A far lab has 20,000 generated deposits. `up` says after 120 s that the mesh sto
 
 ## Fix
 
-A lab is missing from answers until all its deposits are searchable, so answers cannot show this progress. Every 10 s, `up` now also counts the generated deposits that the directory has recorded,
-and those that each node has made searchable. A new highest sum is progress. Only generated deposits count, so a curator who keeps depositing cannot make `up` wait for ever on a mesh that is stuck. The limit of 120 s without progress is unchanged.
+A lab is missing from answers until all its deposits are searchable, so answers cannot show this progress. Every 10 s, `up` now asks the replicas how many entries they have applied, and a new highest count is progress.
+It does so only in a mesh that has never run. Nobody else has a token then, so no curator can make it wait for ever on a mesh that is stuck. The limit of 120 s without progress is unchanged.
 
-The first fix counted only the records, and the probe still failed on a busy machine. With 30,000 deposits the lab was `unproven` for 100 s while it recorded them, and then `behind` for another 90 s while it made them searchable.
-The lab's own `deposits_recorded` is of no use here, since it stays at 0 until the last one is recorded.
+Two fixes came before it, and both failed on 30,000 deposits:
+
+1. **The deposits that the directory has recorded** ("Let up finish any filling, and wait for a lab that records deposits"). The lab was `unproven` for 100 to 200 s while that count rose, and then `behind` for 90 s or more while it stood still.
+2. **Those, and the deposits that each node has made searchable** ("Count deposits that become searchable as progress of up"). We had guessed that the lab spent the second stretch on its index.
+   It was idle, and its count stayed at 0 until the end. `up` gave up after 333 s. The directory's log grew all that time, which led to the fix, and to [F741](F741-generated-deposits-are-recorded-slowly.md).
 
 ## Tests
 
-`probes/up_gives_up_on_a_lab_that_is_recording.py` fails with release 0.2.0, and passes with the fix. The rule has two tests of its own in `mesh/readiness.rs`.
+`probes/old_lab_restarts_slowly.py` could not be staged with release 0.2.0, because `up` gave up. It passes with the fix. The rule has two tests of its own in `mesh/readiness.rs`.
+`probes/up_gives_up_on_a_lab_that_is_recording.py` also wants the mesh up within 300 s, which it often is not. It is unchanged, and now belongs to F741.
