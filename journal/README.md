@@ -31,6 +31,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
 | [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
+| [two-histories.md](two-histories.md) | Whose record keeps a number that was given twice, and when an operator must say |
+| [pin-hash.md](pin-hash.md) | A hash in every pin, and a simulation that runs the code of real gateways |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [watcher-asks.md](watcher-asks.md) | One rule for `lab watch`, and what a lab can prove to be new. It replaces the fixes on the watcher's older bug pages |
 | [digests-for-removals.md](digests-for-removals.md) | How a mesh knows that a number was given anew |

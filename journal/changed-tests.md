@@ -234,3 +234,16 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Not yet checked |
 | `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Not yet checked |
 | `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Not yet checked |
+## Histories that disagree
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | Not yet checked |
+| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored | Not yet checked |
+| `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | Not yet checked |
+| `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Not yet checked |
+| `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | Not yet checked |
+| Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | Not yet checked |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py` | New fields. `Ahead` and `extended` name a history in place of a count | Not yet checked |
+| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | Not yet checked |
+| The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | Not yet checked |

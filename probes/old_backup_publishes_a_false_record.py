@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """SAV-4, F562: the number on a receipt never changes its content, even through a restore of the directory.
 Under the binary in SPECTRAMESH_OLD, the directory's leader is cut off, logs one node's deposit, and is frozen with its clocks. The lab's other node gets that
-number from the next leader. The old one wakes and logs a `Publish` for it. The binary in SPECTRAMESH then goes on from a copy of its folder. Needs `cc`."""
+number from the next leader. The old one wakes and logs a `Publish` for it. The binary in SPECTRAMESH then goes on from a copy of its folder.
+If the lab reports the number as disputed, its operator settles that by the receipt. Needs `cc`."""
 import math, os, shutil, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 sys.dont_write_bytecode = True
 from client_kit import need
-from lab_faults import at_node, peptide_entry, start, stop
+from lab_faults import at_node, health, peptide_entry, start, stop
 from replica_tools import all_well, leader_of
 from scene import BINARY, staged, until
 from search_load import set_faults, with_shiftable_clocks
@@ -21,6 +22,10 @@ def part(mesh, *pairs):
 
 def receipt(mesh, node, nth):
     return until("a receipt", lambda: (at_node(mesh, node, "/v1/deposits?name=run.mgf", peptide_entry(nth * 1111)[2], timeout=10)[1] or {}).get("deposit"))
+
+
+def digest_of(mesh, node, number):
+    return next(row["digest"] for row in at_node(mesh, node, "/v1/deposits?confirmed=true")[1]["deposits"] if row["deposit"] == number)
 
 
 with staged("--labs", 1, "--lab-replicas", 2, "--network-faults", binary=OLD) as mesh:
@@ -56,6 +61,7 @@ with staged("--labs", 1, "--lab-replicas", 2, "--network-faults", binary=OLD) as
         shutil.copytree(leader["data_dir"], mesh.folder / "backup")
         part(mesh)
         numbers = [held.result(), taken.result()]
+    saved = digest_of(mesh, far, min(numbers))
 
     nodes = [*replicas, near, far, *mesh.nodes("aggregator"), *mesh.nodes("gateway")]
     stop(mesh, *nodes)
@@ -67,6 +73,8 @@ with staged("--labs", 1, "--lab-replicas", 2, "--network-faults", binary=OLD) as
         start(mesh, node)
     all_well(replicas)
     time.sleep(5)
+    if f"the number {min(numbers)} " in health(near)[1]:
+        print(health(near)[1].strip(), mesh.run("lab", "settle", min(numbers), "--keep", saved, "--lab", near["lab"]).stdout, sep="\n")
     again = [receipt(mesh, near, nth) for nth in (3, 4)]
     print(f"the receipts: {numbers}; after the restore: {again}")
 sys.exit(again != numbers)

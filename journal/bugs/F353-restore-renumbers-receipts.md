@@ -34,6 +34,7 @@ An administrator's command, if the leader was cut off just after it had asked th
 A retirement still means the right file, and a removal made since the backup comes back as after any restore. The guide now says so.
 
 A backup that an earlier release wrote may already hold a false `Publish`. That is [F562](F562-old-backup-publishes-a-false-record.md).
+Since its fix and that of [F639](F639-abandoned-disks-displace-a-record.md), rule 2 holds only if [the ledger is the later](../two-histories.md).
 
 ## Tests
 

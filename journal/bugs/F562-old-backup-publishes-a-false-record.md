@@ -1,6 +1,6 @@
 # F562: a backup that an earlier release wrote can give a receipt's number to another file
 
-Found by the developer who fixed [F353](F353-restore-renumbers-receipts.md), of which it is the rest. It is open: a fix was built, and it lost other receipts.
+Found by the developer who fixed [F353](F353-restore-renumbers-receipts.md), of which it is the rest. A first fix lost other receipts. The second believes neither side.
 
 ## How it shows
 
@@ -13,7 +13,7 @@ With that it showed in both of two runs: the receipts `[4, 3]` became `[3, 4]` a
 
 ## Cause
 
-Nothing tells that `Publish` from a true one that a lab's old disk disputes, so the directory's word stands. The old log does not say how far it was committed,
+Nothing tells that `Publish` from a true one that a lab's old disk disputes, so the directory's word stood. The old log does not say how far it was committed,
 and a ledger says neither which of its records were published nor in which era they got their numbers. So these two histories can leave the same folders:
 
 | | The directory's log ends with | The lab's ledger has | Number 2 belongs to |
@@ -39,11 +39,13 @@ In 92804, an old disk made the directory drop published records whose files had 
 So the rule only moves the loss from one rare history to another, and it was not kept. SAV-4's exception for a directory and a lab that both go back could be read to allow that.
 But today a published record is never dropped, and the rule would give that up for every mesh that upgrades. It would also need a new format, for replicas to agree on which entries are old.
 
-## What to do
+## Fix
 
-Make a new backup after the upgrade. This release asks a majority before it logs such a `Publish`, whatever its clock says.
+No rule can choose, so none does. A ledger of an earlier release names no era, and a later ledger never overrules a published record by itself. In both cases the lab is `damaged`,
+keeps its files and names the number, and its operator settles it by the receipt ([two-histories.md](../two-histories.md)).
 
 ## Tests
 
-- `they_do_so_too_if_the_earlier_release_wrote_those_tails`, in the lab's simulation, is expected to fail.
-- `probes/old_backup_publishes_a_false_record.py` fails too. It is run by itself, since it needs the earlier binary in `SPECTRAMESH_OLD`.
+- `they_do_so_too_if_the_earlier_release_wrote_those_tails`, in the lab's simulation, passes with an operator who goes by the receipts.
+- `a_record_that_a_deposed_leader_published_takes_no_receipts_number` stages it, also with a ledger that names no era.
+- `probes/old_backup_publishes_a_false_record.py` does so with the earlier binary in `SPECTRAMESH_OLD`.

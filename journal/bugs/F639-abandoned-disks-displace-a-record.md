@@ -1,6 +1,6 @@
 # F639: a lab's disks from an abandoned history displaced a record with a receipt
 
-Found by the lab's simulation. It is open, is a cost of the fix of [F353](F353-restore-renumbers-receipts.md), and has not been shown on real processes.
+Found by the lab's simulation. It was a cost of the fix of [F353](F353-restore-renumbers-receipts.md).
 
 ## How it showed
 
@@ -9,13 +9,15 @@ to backups from before an earlier restore, in which 2 was another file. The dire
 
 ## Cause
 
-An unpublished record yields to the lab's ledger, since it may be from a cut-off leader's tail. Nothing tells that case from this one.
+An unpublished record yielded to the lab's ledger, since it might be from a cut-off leader's tail. Nothing told that case from this one.
 
 ## Fix
 
-None was built. Letting the directory's record stand brings back F353, which needed no lab's disk to go back. [The attempt at F562](F562-old-backup-publishes-a-false-record.md) met the same choice.
-SAV-4 excepts the case in which the directory and a lab's disk both go back, but the simulation asks for more. Delete the backups of an abandoned history.
+The directory and the ledger each note the era in which they last agreed on a number, and the later record stands. If nothing orders the two, the lab is `damaged` until its
+operator runs `spectramesh lab settle` ([two-histories.md](../two-histories.md)).
 
 ## Tests
 
-`disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has`, in the lab's simulation, is expected to fail. A change that alters the schedules will need a new seed for it.
+- `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` stages the scene in 24 worlds of the lab's simulation, and allows no operator.
+- `an_operator_chooses_between_histories_of_which_neither_knows_the_other` adds a restart, after which nothing orders them.
+- `probes/two_histories_dispute_a_number.py` settles a dispute each way on real processes, in labs of one and three nodes.

@@ -46,6 +46,14 @@ pub struct FileWithdrawal {
     pub digest: String,
 }
 
+/// The directory and the lab agree again on which file has this number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SettledDeposit {
+    pub lab: String,
+    pub deposit: u32,
+    pub digest: String,
+}
+
 /// A majority of the directory has recorded that the lab has left the mesh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {

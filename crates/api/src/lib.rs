@@ -20,7 +20,8 @@ mod search_log;
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
 pub use deposit::{
-    Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Withdrawal,
+    Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, SettledDeposit,
+    Withdrawal,
 };
 pub use identification::{
     Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,

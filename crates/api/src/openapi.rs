@@ -20,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -177,6 +177,25 @@ fn withdraw() {}
     )
 )]
 fn withdraw_file() {}
+
+/// Say which of two files keeps a number that is in dispute.
+///
+/// After a restore, the directory and the lab may give one number to different files. If nothing shows
+/// which is right, the lab is `damaged` until this is sent. No file is erased. It is safe to retry.
+#[utoipa::path(put, path = "/v1/deposits/{number}/digest/{digest}", tag = "lab",
+    params(
+        ("number" = u32, Path, description = "The number that is in dispute."),
+        ("digest" = String, Path, description = "All 64 digits, as the receipt has them."),
+    ),
+    responses(
+        (status = 200, description = "The file has the number.", body = crate::SettledDeposit),
+        (status = 400, description = "The number or the digest is malformed.", body = Problem, content_type = "application/problem+json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "That number and that file are not in dispute.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn settle() {}
 
 /// Take the lab out of the mesh, for good.
 ///

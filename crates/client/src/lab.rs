@@ -140,6 +140,11 @@ impl Lab {
         self.ask(&Method::DELETE, &format!("/v1/files/{digest}")).await
     }
 
+    /// Says which of the two files that dispute a number keeps it. That takes the whole `digest`.
+    pub async fn settle(&self, deposit: u32, digest: &str) -> Result<api::SettledDeposit, Error> {
+        self.ask(&Method::PUT, &format!("/v1/deposits/{deposit}/digest/{digest}")).await
+    }
+
     /// Takes the lab out of the mesh, for good.
     pub async fn leave(&self) -> Result<Departure, Error> {
         self.ask(&Method::DELETE, "/v1/membership").await

@@ -103,6 +103,11 @@ impl DirectoryClient {
         self.change_lab(LabChange::DropUnpublished).await.map(drop)
     }
 
+    /// Notes an operator's word on a number, unless the lab is confirmed.
+    pub async fn settle(&self, word: crate::Settlement) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Settle(word)).await.map(drop)
+    }
+
     /// Gives names, by digest, to recorded deposits that have none.
     pub async fn name_deposits(
         &self,

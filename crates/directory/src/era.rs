@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::era_ends::REMEMBERED;
 use crate::raft::LogId;
 
 /// What every node that finds a loss logs, and `spectramesh status` shows.
@@ -114,6 +115,14 @@ impl Eras {
 
     pub fn ended(&self) -> impl Iterator<Item = Era> {
         self.ended.keys().copied()
+    }
+
+    /// As many of the latest as every read of a lab's records can carry, each with its last revision.
+    pub fn latest_ended(&self) -> Vec<(Era, u64)> {
+        let mut all = Vec::from_iter(self.ended.iter().map(|(era, end)| (*era, *end)));
+        all.sort_by_key(|(_, end)| std::cmp::Reverse(*end));
+        all.truncate(REMEMBERED);
+        all
     }
 
     /// Whether the cursor has seen more revisions of an earlier era than this history has.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Era;
 
 /// Bounds what every gateway is sent. Older eras count as unknown.
-const REMEMBERED: usize = 32;
+pub(crate) const REMEMBERED: usize = 32;
 
 /// The latest eras that have ended, each with the counts that labs had published by then.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,12 @@ impl EraEnds {
         if self.0.len() > REMEMBERED {
             self.0.pop_front();
         }
+    }
+
+    /// The lab's numbers beyond `count` are to be given to other files.
+    pub(crate) fn lower(&mut self, lab: &str, count: u32) {
+        let counts = self.0.iter_mut().filter_map(|(_, published)| published.get_mut(lab));
+        counts.for_each(|published| *published = count.min(*published));
     }
 
     /// Nothing if the era is forgotten, or of another history.

@@ -7,7 +7,7 @@ use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, History, LabId};
 
-use crate::{Cursor, Era, Reading, SealedRevocation};
+use crate::{Cursor, Era, Numbering, Reading, SealedRevocation};
 
 /// The longest name of a deposit, in bytes.
 pub const MAX_DEPOSIT_NAME: usize = 255;
@@ -91,6 +91,9 @@ pub struct DepositPage {
     pub era: Era,
     /// One of the lab's nodes has said in this era that nothing is missing here.
     pub is_confirmed: bool,
+    pub numbering: Numbering,
+    /// The latest eras that have ended in this history, each with its last revision.
+    pub earlier_eras: Vec<(Era, u64)>,
     /// See [`Revocation::Renumbered`](crate::Revocation::Renumbered).
     pub is_renumbered: bool,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use directory::{DirectoryClient, HeldRevocations, News, NodeStatus, check_in};
+use directory::{DirectoryClient, Dispute, HeldRevocations, News, NodeStatus, check_in};
 use net::http::Monitored;
 use net::{Endpoint, Metrics};
 
@@ -27,10 +27,11 @@ pub async fn report_forever(
     let trouble = || summary(&driver.status().borrow());
     let report = || {
         let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
-        let hangs = driver.storage().watch.check().err().map(|_| DISK_HANGS);
-        let problem =
-            hangs.or_else(trouble).or_else(|| unsaved().map(|_| "it cannot save its policy"));
-        NodeStatus { problem: problem.map(String::from), ..NodeStatus::default() }
+        let hangs = driver.storage().watch.check().err().map(|_| DISK_HANGS.to_owned());
+        let problem = hangs
+            .or_else(trouble)
+            .or_else(|| unsaved().map(|_| "it cannot save its policy".into()));
+        NodeStatus { problem, ..NodeStatus::default() }
     };
     let report_changed = || {
         let reported = trouble();
@@ -53,13 +54,25 @@ pub async fn report_forever(
 }
 
 /// What the mesh's administrator is told. `/healthz` has the details.
-fn summary(status: &SearchStatus) -> Option<&'static str> {
-    match status.health {
+fn summary(status: &SearchStatus) -> Option<String> {
+    if let Some(dispute) = status.dispute {
+        return Some(damaged_by(dispute));
+    }
+    let trouble = match status.health {
         Health::Sound => status.lacks_peer.then_some(LACKS_PEER),
         Health::CatchingUp => Some("it is starting, refilling or rebuilding its index"),
         Health::Stuck => Some("it lacks deposits, and cannot catch up"),
         Health::Damaged => Some("deposits must be restored"),
-    }
+    };
+    trouble.map(String::from)
+}
+
+/// Without the digests, which only curators may see.
+fn damaged_by(Dispute { number, .. }: Dispute) -> String {
+    format!(
+        "the lab is damaged: it and the directory give the number {number} to different files; \
+         `spectramesh lab deposits` names both, and `spectramesh lab settle` chooses"
+    )
 }
 
 pub struct LabMonitor {
@@ -84,6 +97,9 @@ impl Monitored for LabMonitor {
         }
         if let Some(reason) = report.cannot_save_policy {
             return Some(Refusal::PolicyUnsaved(reason).to_string());
+        }
+        if let Some(dispute) = status.dispute {
+            return Some(damaged_by(dispute));
         }
         if !lost.is_empty() {
             let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();

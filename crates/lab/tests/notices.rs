@@ -59,6 +59,7 @@ impl Node {
             era: Era::numbered(ERA),
             is_confirmed: true,
             is_renumbered: false,
+            ..DepositPage::default()
         })));
     }
 

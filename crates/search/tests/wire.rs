@@ -190,3 +190,17 @@ fn a_labs_lists_are_refused_before_they_take_much_memory() {
     let reply = Up::Reply(Reply { id: 1 << 40, outcomes, ..Reply::default() });
     assert_eq!(decode(&[vec![outline], vec![reply; 100_000]].concat()), Ok(100_001));
 }
+
+#[test]
+fn the_pins_of_two_thousand_labs_take_eighteen_bytes_each() {
+    let bytes_with = |labs: u16| {
+        let Down::Request(request) = request() else { unreachable!() };
+        let target = |ordinal: u16| Target {
+            history: spectra::History { deposits: 100, hash: [255; 8] },
+            ..Target::new(LabId(ordinal.into()), ordinal, Pin { deposits: 100, ..Pin::default() })
+        };
+        let request = Request { targets: (0..labs).map(target).collect(), ..request };
+        wire::encode_down(&[Down::Request(request)]).concat().len()
+    };
+    assert_eq!(bytes_with(2000) - bytes_with(0), 35_745);
+}

@@ -68,6 +68,10 @@ impl Core {
             LabChange::Publish(_) | LabChange::Leave => {
                 self.write(Command::ForLab { lab, era, change }).await
             }
+            LabChange::Settle(_) => {
+                self.ensure_seal_key().await?;
+                self.change_records(lab, RecordsChange::ByLab(era, change)).await
+            }
             _ => self.change_records(lab, RecordsChange::ByLab(era, change)).await,
         }
     }

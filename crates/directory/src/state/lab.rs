@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use super::deposits::Deposits;
-use crate::{DepositPage, DirectoryError, Era, LabSummary, LabUpdate, NewDeposit, SealedName};
+use crate::era::Eras;
+use crate::{
+    DepositPage, DirectoryError, LabSummary, LabUpdate, NewDeposit, Numbering, SealedName,
+};
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
@@ -46,6 +49,9 @@ pub struct Lab {
     /// The numbers in `retired`, which is too long to search while every other lab waits.
     #[serde(skip)]
     pub retired_set: BTreeSet<u32>,
+    /// A snapshot has this after the state.
+    #[serde(skip)]
+    pub numbering: Numbering,
 }
 
 impl Lab {
@@ -104,6 +110,12 @@ impl Lab {
         }
         self.retired.retain(is_kept);
         self.withdrawn.retain(is_kept);
+        self.numbering.truncate(count);
+    }
+
+    pub fn unpublish_after(&mut self, count: u32) {
+        self.published = self.published.min(count);
+        self.steps.iter_mut().for_each(|step| step.deposits = step.deposits.min(count));
     }
 
     pub fn retire(&mut self, number: u32) {
@@ -178,7 +190,7 @@ impl Lab {
         }
     }
 
-    pub fn ledger_page(&self, after: u32, era: Era) -> DepositPage {
+    pub fn ledger_page(&self, after: u32, eras: &Eras) -> DepositPage {
         let later = self.deposits.open_after(after);
         DepositPage {
             count: self.count(),
@@ -187,7 +199,9 @@ impl Lab {
             deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
             retired: self.retired.clone(),
             withdrawn: self.withdrawn.iter().copied().collect(),
-            era,
+            era: eras.current,
+            numbering: self.numbering.clone(),
+            earlier_eras: eras.latest_ended(),
             is_confirmed: self.confirmed_at.is_some(),
             is_renumbered: false,
         }

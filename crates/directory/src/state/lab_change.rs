@@ -10,7 +10,7 @@ use super::{Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
     DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, RecordedDeposit, Restoration, Revocation,
-    SealedName,
+    SealedName, Settlement,
 };
 
 /// With room to spare in a member's largest request.
@@ -43,6 +43,8 @@ pub enum LabChange {
     RecordAfter([u8; 32], NewDeposit),
     /// Drops records that are not published, unless the lab is confirmed. Since format 9.
     DropUnpublished,
+    /// Only for a lab that is not confirmed. Since format 10.
+    Settle(Settlement),
 }
 
 impl LabChange {
@@ -94,6 +96,7 @@ impl LabChange {
             // Its entry may bring a whole volume.
             LabChange::DropUnpublished => VOLUME as usize * size_of::<RecordedDeposit>(),
             LabChange::Withdraw(_) | LabChange::Leave | LabChange::Publish(_) => 0,
+            LabChange::Settle(_) => 0,
         }
     }
 
@@ -150,6 +153,7 @@ impl State {
                 names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
             }
             LabChange::DropUnpublished => self.drop_unpublished(id)?,
+            LabChange::Settle(word) => self.settle(id, word)?,
             LabChange::Withdraw(number) => self.withdraw(id, number)?,
             LabChange::Leave => {
                 self.lab_mut(id).has_left = true;
@@ -237,6 +241,9 @@ impl State {
     pub(super) fn begin_era(&mut self, era: Era) {
         let published = self.labs.values().map(|lab| (lab.name.clone(), lab.published));
         Arc::make_mut(&mut self.era_ends).push(self.eras.current, published.collect());
+        for lab in self.labs.values_mut().map(Arc::make_mut) {
+            lab.numbering.end_era(self.eras.current, lab.count(), lab.confirmed_at.is_some());
+        }
         self.eras.begin(era, self.revision);
         self.loss_reported_by = None;
         let confirmed = self.labs.iter().filter(|(_, lab)| lab.confirmed_at.is_some());

@@ -106,6 +106,7 @@ impl State {
             RecordsChange::RetireAgain(all) => digests.extend(all),
             RecordsChange::ByLab(_, change) => match change {
                 LabChange::Withdraw(number) => numbers.push(*number),
+                LabChange::Settle(word) => numbers.push(word.dispute.number),
                 LabChange::Name(names) => digests.extend(names.iter().map(|(digest, _)| digest)),
                 LabChange::Record(new) | LabChange::RecordAndPublish(new) => {
                     digests.push(new.digest);

@@ -20,6 +20,7 @@ mod revocation_tests;
 mod revocations;
 #[cfg(test)]
 mod sealing_tests;
+mod settling;
 mod suspension;
 #[cfg(test)]
 mod tests;
@@ -204,7 +205,7 @@ impl State {
 
     /// A page that would begin among the sealed records has none; see [`State::ledger_from`].
     pub fn ledger(&self, id: LabId, after: u32) -> Result<DepositPage, DirectoryError> {
-        let page = self.member(id)?.ledger_page(after, self.eras.current);
+        let page = self.member(id)?.ledger_page(after, &self.eras);
         Ok(DepositPage { is_renumbered: self.is_renumbered(id), ..page })
     }
 

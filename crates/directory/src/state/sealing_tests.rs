@@ -318,3 +318,41 @@ fn a_search_of_a_volume_that_has_been_replaced_since_is_made_anew() {
     lab.record(10..10 + VOLUME);
     assert_eq!(lab.state.apply(late), Err(DirectoryError::Overtaken));
 }
+
+#[test]
+fn every_update_names_the_hash_of_its_deposits_or_of_their_whole_volume() {
+    let mut lab = Sealing::new();
+    lab.record(0..2 * VOLUME + 2);
+    for published in 1..=2 * VOLUME + 2 {
+        lab.apply(by_lab(LabChange::Publish(published))).unwrap();
+        let history = lab.state.changes_since(0, usize::MAX).labs[0].history;
+        let due =
+            if published > 2 * VOLUME { published } else { published.next_multiple_of(VOLUME) };
+        let hash = (0..due).fold([0; 32], |hash, seed| extend_running_hash(&hash, &digest(seed)));
+        assert_eq!((history.deposits, &history.hash[..]), (due, &hash[..8]));
+    }
+}
+
+#[test]
+fn a_settlement_frees_a_published_number_in_any_volume_but_none_of_a_confirmed_lab() {
+    let settle = |number: u32, in_directory| {
+        let dispute = crate::Dispute { number, in_directory, in_ledger: digest(99) };
+        by_lab(LabChange::Settle(crate::Settlement { dispute, keep: crate::Side::Ledger }))
+    };
+    for number in 1..=10 {
+        let mut lab = Sealing::new();
+        lab.record(0..10);
+        let confirming = Restoration { confirms: true, ..Restoration::default() };
+        lab.apply(by_lab(LabChange::Restore(confirming, 10))).unwrap();
+        assert!(lab.apply(settle(number, digest(number - 1))).is_err());
+        lab.state.apply(Command::BeginEra(Era::numbered(1))).unwrap();
+        assert!(lab.apply(settle(number, digest(50))).is_err());
+        lab.apply(settle(number, digest(number - 1))).unwrap();
+        (0..3).for_each(|_| _ = lab.apply(by_lab(LabChange::DropUnpublished)).unwrap());
+        lab.record(99..100);
+        let digests = lab.records().into_iter().map(|record| record.digest);
+        assert!(digests.eq((0..number - 1).chain([99]).map(digest)));
+        assert_eq!(lab.state.changes_since(0, usize::MAX).labs[0].deposits, number - 1);
+        assert_eq!(lab.state.era_ends.of(Era::default()).unwrap()["lab"], number - 1);
+    }
+}

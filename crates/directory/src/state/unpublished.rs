@@ -6,7 +6,7 @@
 //!
 //! - A leader logs an entry that names a number only if that record is final in its own state, or a
 //!   majority still follows it. So no such tail publishes, withdraws or retires the wrong file.
-//! - A lab whose ledger differs from records that are not final has them dropped.
+//! - A lab whose ledger differs from records that are not final has them dropped, if it is the later.
 
 use spectra::{Bins, LabId};
 
@@ -15,7 +15,7 @@ use super::{Command, LabChange, State, VOLUME};
 use crate::DirectoryError;
 
 impl Lab {
-    /// The records up to this one never change in this history.
+    /// The records up to this one never change in this history, unless an operator settles a dispute.
     pub fn final_count(&self) -> u32 {
         if self.confirmed_at.is_some() { self.count() } else { self.published }
     }

@@ -1,6 +1,6 @@
 //! The state as openraft sees it. It lives in memory; a boot loads the snapshot and replays the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use spectra::LabId;
 use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::{Archive, Lineage, file};
-use crate::EraEnds;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::state::{SealedParts, State, VolumeId, format1};
+use crate::{EraEnds, Numbering};
 
 #[derive(Clone, Default)]
 pub struct Applied {
@@ -140,27 +141,32 @@ fn entries_through(last: Option<LogId>) -> u64 {
 
 fn encode(Applied { meta, state, lineage }: &Applied) -> Vec<u8> {
     let mut bytes = file::header();
-    file::push_record(&mut bytes, &(meta, state, lineage, state.sealed_parts(), &state.era_ends));
+    let (sealed, numberings) = (state.sealed_parts(), state.numberings());
+    file::push_record(&mut bytes, &(meta, state, lineage, sealed, &state.era_ends, numberings));
     bytes
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    type Record = (SnapshotMeta, State, Lineage, SealedParts, Arc<EraEnds>);
+    type Record = (SnapshotMeta, State, Lineage, SealedParts, Arc<EraEnds>, Numberings);
+    type Numberings = BTreeMap<LabId, Numbering>;
     let record: Option<Record> = match file::body(bytes)? {
         (1, mut body) => {
             file::take_record::<(_, format1::State)>(&mut body).map(|(meta, state)| {
-                (meta, state.into(), Lineage::default(), SealedParts::new(), Arc::default())
+                let (lineage, sealed, era_ends, numberings) = Default::default();
+                (meta, state.into(), lineage, sealed, era_ends, numberings)
             })
         }
         // A zero encodes `None`, for the key that seals revocations, an empty lineage, no
-        // sealed records, and no ends of eras.
-        (2, mut body) => file::take_older_record(&mut body, &[0; 4]),
-        (3..=5, mut body) => file::take_older_record(&mut body, &[0; 3]),
-        (6, mut body) => file::take_older_record(&mut body, &[0; 2]),
-        (7, mut body) => file::take_older_record(&mut body, &[0]),
+        // sealed records, no ends of eras, and no numberings.
+        (2, mut body) => file::take_older_record(&mut body, &[0; 5]),
+        (3..=5, mut body) => file::take_older_record(&mut body, &[0; 4]),
+        (6, mut body) => file::take_older_record(&mut body, &[0; 3]),
+        (7, mut body) => file::take_older_record(&mut body, &[0; 2]),
+        (8 | 9, mut body) => file::take_older_record(&mut body, &[0]),
         (_, mut body) => file::take_record(&mut body),
     };
-    Ok(record.map(|(meta, mut state, mut lineage, sealed, era_ends)| {
+    Ok(record.map(|(meta, mut state, mut lineage, sealed, era_ends, numberings)| {
+        state.put_back_numberings(numberings);
         state.era_ends = era_ends;
         state.put_back(sealed);
         state.rebuild_lookups();

@@ -91,6 +91,7 @@ impl From<Refusal> for Problem {
         let status = match &refusal {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
+            Refusal::NotThatDispute(_) | Refusal::NoDispute(_) => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
             Refusal::DigestNeeded => StatusCode::PRECONDITION_REQUIRED,

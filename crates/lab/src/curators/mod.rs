@@ -9,6 +9,7 @@ mod parse;
 mod policy;
 mod saving;
 mod searches;
+mod settlement;
 mod sourceless;
 mod upload;
 mod upload_places;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use api::Problem;
 use axum::Router;
 use axum::http::StatusCode;
-use axum::routing::{delete, get};
+use axum::routing::{delete, get, put};
 
 use self::context::CuratorApi;
 
@@ -27,6 +28,7 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
     Router::new()
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
+        .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))

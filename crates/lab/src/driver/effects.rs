@@ -47,6 +47,7 @@ impl Effects {
                 DirectoryChange::DropUnpublished(era) => {
                     directory.in_era(era).drop_unpublished().await
                 }
+                DirectoryChange::Settle(era, word) => directory.in_era(era).settle(word).await,
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),

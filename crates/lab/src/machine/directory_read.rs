@@ -1,14 +1,15 @@
-//! Taking one read of the directory into the ledger. Where the two differ, the directory's word stands,
-//! except for the unpublished records of a lab that is not confirmed. Those are *in doubt*: they may
-//! be from a backup's uncommitted tail, and receipts may have given their numbers to other files.
+//! Taking one read of the directory into the ledger. Until the lab is confirmed, the records that the
+//! ledger lacks are *in doubt*: they may be from a backup's uncommitted tail or from an abandoned
+//! history, and a peer may have given their numbers to other files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use directory::{DepositPage, RecordedDeposit, extend_running_hash};
+use directory::{DepositPage, Dispute, Era, RecordedDeposit, Side, extend_running_hash};
 use library::Digest;
 
 use super::directory_gaps::{final_count, unrecorded_withdrawals, up_to};
+use super::dispute::{first_dispute, judge};
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::protocol::Action;
@@ -67,24 +68,26 @@ impl DirectoryRead {
         if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
             return DirectoryVerdict::OtherHistory;
         }
-        let is_in_doubt = |record: &RecordedDeposit| {
-            record.number > final_count(page) && !ledger.has_record(record)
-        };
+        let dispute = first_dispute(ledger, &records);
+        let yields = dispute.is_some_and(|it| judge(it, ledger, page) == Some(Side::Directory));
+        let sure_count = if page.is_confirmed || yields { final_count(page) } else { 0 };
+        let is_in_doubt =
+            |record: &RecordedDeposit| record.number > sure_count && !ledger.has_record(record);
         let sure = records.iter().position(is_in_doubt).unwrap_or(records.len());
         page.deposits = records.split_off(sure);
-        let difference = ledger.first_difference(&records);
-        if let Some(number) = difference {
+        let difference = dispute.filter(|it| it.number <= sure_count);
+        if let Some(dispute) = difference {
             if ledger.running_hash() != self.running_hash {
                 return DirectoryVerdict::Overtaken;
             }
-            tracing::error!(deposit = number, "the directory has given a number to another file");
-            inventory.truncate(number - 1, turn);
+            give_way(dispute, inventory, turn);
         }
         for record in records {
             assert!(inventory.append(record, turn), "the two have the same history");
         }
-        inventory.ledger_mut().note_published(page.published);
         let agreed = agreed_count(page);
+        inventory.ledger_mut().note_published(page.published.min(agreed));
+        note_agreement(page, agreed, inventory.ledger_mut());
         inventory.set_retired(&up_to(agreed, &page.retired), turn);
         for &number in &page.withdrawn {
             let record = match number.checked_sub(agreed + 1) {
@@ -112,11 +115,35 @@ pub fn agreed_count(page: &DepositPage) -> u32 {
     page.count - page.deposits.len() as u32
 }
 
-/// Takes in the records in doubt, and says no if the ledger has others in their place. That is for a
-/// ledger which has all that was ever published, so that they take no receipt's number.
+pub fn earlier_eras(page: &DepositPage) -> Vec<Era> {
+    page.earlier_eras.iter().map(|(era, _)| *era).collect()
+}
+
+pub fn note_agreement(page: &DepositPage, through: u32, ledger: &mut Ledger) {
+    ledger.note_agreement(page.era, &earlier_eras(page), through);
+}
+
+/// The ledger's files from there on will be recorded anew.
+fn give_way(dispute: Dispute, inventory: &mut Inventory, turn: &mut Turn) {
+    tracing::error!(deposit = dispute.number, "the directory has given a number to another file");
+    inventory.truncate(dispute.number - 1, turn);
+}
+
+/// Takes in the records in doubt, and says no if the ledger has others in their place and keeps them.
+/// That is for a ledger which has all that was ever published, so that they take no receipt's number.
 pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &mut Turn) -> bool {
+    if let Some(dispute) = first_dispute(inventory.ledger(), &page.deposits) {
+        if judge(dispute, inventory.ledger(), page) != Some(Side::Directory) {
+            return false;
+        }
+        report_loss(turn);
+        give_way(dispute, inventory, turn);
+    }
     let (agreed, ledger) = (agreed_count(page), inventory.ledger());
-    let fits = |one: &RecordedDeposit| one.number > ledger.count() || ledger.has_record(one);
+    // The files are the same, but perhaps not how they were read.
+    let fits = |one: &RecordedDeposit| {
+        one.number <= page.published || one.number > ledger.count() || ledger.has_record(one)
+    };
     if !page.deposits.iter().all(fits) {
         return false;
     }
@@ -126,6 +153,9 @@ pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &m
     if agreed < page.count {
         inventory.set_retired(&page.retired, turn);
     }
+    let ledger = inventory.ledger_mut();
+    ledger.note_published(page.published);
+    note_agreement(page, ledger.count(), ledger);
     true
 }
 

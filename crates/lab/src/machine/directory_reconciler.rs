@@ -9,17 +9,20 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use directory::{DepositPage, DirectoryError, Era, RecordedDeposit};
+use directory::{DepositPage, DirectoryError, Dispute, Era, RecordedDeposit, Settlement};
 
 use super::directory_gaps;
 use super::directory_read::{
-    DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, report_loss,
+    DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, earlier_eras, note_agreement,
+    report_loss,
 };
+use super::dispute::undecided;
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
 use super::peers::Peers;
 use super::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
+use super::refusal::Refusal;
 use super::rounds::{Rounds, Ticket};
 use super::saver::LedgerSaver;
 use super::sync_message::LedgerTrust;
@@ -82,6 +85,12 @@ pub struct DirectoryReconciler {
     /// The eras of the records that have entered the ledger since the pass began. It checks none.
     eras_of_news: BTreeSet<Option<Era>>,
     era: Option<Era>,
+    /// Those before the era of the latest read.
+    earlier_eras: Vec<Era>,
+    /// It holds up every pass, until a peer confirms the lab or an operator settles it.
+    dispute: Option<Dispute>,
+    /// An operator's word that the directory has not been told yet.
+    settlement: Option<Settlement>,
     /// The number up to which this pass publishes.
     to_publish: u32,
     /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
@@ -117,6 +126,21 @@ impl DirectoryReconciler {
 
     pub fn numbering(&self) -> (Era, bool) {
         self.numbering
+    }
+
+    pub fn dispute(&self) -> Option<Dispute> {
+        self.dispute
+    }
+
+    pub fn settle(&mut self, word: Option<Settlement>) {
+        self.settlement = word;
+    }
+
+    /// Lets the ledger know in which era its numbers are the directory's.
+    pub fn note_agreement(&self, ledger: &mut Ledger) {
+        if let Some(era) = self.standing.numbered_in {
+            ledger.note_agreement(era, &self.earlier_eras, ledger.count());
+        }
     }
 
     pub fn recorded_count(&self) -> u32 {
@@ -203,6 +227,7 @@ impl DirectoryReconciler {
             Err(error) => return self.on_error(error, inventory, turn),
         };
         self.numbering = (page.era, page.is_renumbered);
+        self.earlier_eras = earlier_eras(&page);
         if self.standing.numbered_in != Some(page.era) {
             (self.standing.numbered_in, self.era) = (None, None);
         }
@@ -215,7 +240,8 @@ impl DirectoryReconciler {
                 return self.request();
             }
         };
-        self.histories_differ = false;
+        self.dispute.take_if(|known| undecided(inventory.ledger(), &page) != Some(*known));
+        self.histories_differ = self.dispute.is_some();
         self.to_publish = inventory.ledger().published();
         if !page.is_confirmed {
             self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
@@ -258,6 +284,10 @@ impl DirectoryReconciler {
             let rest_until = *rest_until.get_or_insert(turn.after(WAIT_FOR_THE_REST));
             if are_all_heard_out || turn.has_reached(rest_until) {
                 let mut page = std::mem::take(page);
+                if let Some(dispute) = undecided(inventory.ledger(), &page) {
+                    return self.on_dispute(dispute, page.era, turn);
+                }
+                self.dispute = None;
                 if !adopt_doubted(&mut page, inventory, turn) {
                     return self.drop_unpublished(page.era, turn);
                 }
@@ -282,6 +312,20 @@ impl DirectoryReconciler {
             let reason = "too few of the lab's nodes answer to check it";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
         }
+    }
+
+    /// The node believes neither side, and so searches nothing and changes nothing.
+    fn on_dispute(&mut self, dispute: Dispute, era: Era, turn: &mut Turn) {
+        (self.standing, self.era, self.histories_differ) = (LedgerTrust::default(), None, true);
+        if self.dispute.replace(dispute) != Some(dispute) {
+            tracing::error!(deposit = dispute.number, "the lab is damaged: a number is in dispute");
+            report_loss(turn);
+        }
+        if let Some(word) = self.settlement.take().filter(|word| word.dispute == dispute) {
+            self.stage = Stage::Preparing;
+            return turn.act(Action::Change(DirectoryChange::Settle(era, word)));
+        }
+        self.fail(DirectoryError::Unavailable(Refusal::Disputed(dispute).to_string()), turn);
     }
 
     fn drop_unpublished(&mut self, era: Era, turn: &mut Turn) {
@@ -400,7 +444,11 @@ impl DirectoryReconciler {
                 self.succeed(&page, inventory, turn);
             }
             (Stage::Restoring { page, records, then }, _) => {
+                let restored_through = records.last().map_or(0, |last| last.number);
                 let do_all_fit = records.into_iter().all(|record| inventory.append(record, turn));
+                if do_all_fit {
+                    note_agreement(&page, restored_through, inventory.ledger_mut());
+                }
                 if do_all_fit && then == AfterRestoring::SearchAndRead {
                     self.reconcile(page.era);
                 }
@@ -455,7 +503,9 @@ impl DirectoryReconciler {
     }
 
     fn fail(&mut self, error: DirectoryError, turn: &Turn) {
-        tracing::warn!(%error, "cannot read the lab's deposits from the directory");
+        if self.dispute.is_none() {
+            tracing::warn!(%error, "cannot read the lab's deposits from the directory");
+        }
         self.passes.end(false);
         (self.stage, self.is_wanted, self.failure) = (Stage::Idle, true, Some(error));
         self.pause_until = Some(turn.after(RETRY));

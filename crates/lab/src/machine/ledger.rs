@@ -7,15 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use directory::{RecordedDeposit, SealedName, VOLUME, extend_running_hash};
+use directory::{Era, RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
 use spectra::{History, HistoryHash};
+
+use super::agreements::{Agreement, Agreements};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fact {
     Joined,
     Recorded(RecordedDeposit),
+    Agreed(Agreement),
     Retired(u32),
     Withdrawn(Digest),
     Left,
@@ -37,6 +40,7 @@ pub struct Ledger {
     withdrawn: BTreeSet<Digest>,
     /// The exclusive or of those digests, by which two nodes see that they have the same.
     withdrawn_sum: Digest,
+    agreements: Agreements,
     has_joined: bool,
     has_left: bool,
     /// How often records were dropped.
@@ -54,6 +58,7 @@ impl Ledger {
             match fact {
                 Fact::Joined => ledger.join(),
                 Fact::Recorded(record) => drop(records.insert(record.number, record)),
+                Fact::Agreed(it) => drop(ledger.agreements.note(it.era, &it.earlier, it.through)),
                 Fact::Retired(number) => retired.push(number),
                 Fact::Withdrawn(digest) => drop(ledger.withdraw(digest)),
                 Fact::Left => drop(ledger.leave()),
@@ -64,7 +69,10 @@ impl Ledger {
         retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
         ledger.set_retired(&retired);
         ledger.unsaved.clear();
-        ledger.needs_rewrite = !is_whole || ledger.records.len() + retired.len() < listed;
+        let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
+        ledger.agreements.truncate(ledger.count());
+        ledger.needs_rewrite =
+            !is_whole || lacks_agreed || ledger.records.len() + retired.len() < listed;
         ledger
     }
 
@@ -80,6 +88,7 @@ impl Ledger {
         }
         let all = (self.has_joined.then_some(Fact::Joined).into_iter())
             .chain(self.records_after(0).cloned().map(Fact::Recorded))
+            .chain(self.agreements().iter().cloned().map(Fact::Agreed))
             .chain(self.retired.iter().copied().map(Fact::Retired))
             .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
             .chain(self.has_left.then_some(Fact::Left));
@@ -127,9 +136,20 @@ impl Ledger {
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);
+        self.agreements.truncate(count);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped
+    }
+
+    /// See [`Agreement`].
+    pub fn note_agreement(&mut self, era: Era, earlier: &[Era], through: u32) {
+        let news = self.agreements.note(era, earlier, through.min(self.count()));
+        self.unsaved.extend(news.map(Fact::Agreed));
+    }
+
+    pub fn agreements(&self) -> &[Agreement] {
+        self.agreements.all()
     }
 
     /// Says whether that was news.
@@ -229,14 +249,6 @@ impl Ledger {
         let is_same =
             |own: &RecordedDeposit| (own.digest, own.reading) == (record.digest, record.reading);
         self.record(record.number).is_some_and(is_same)
-    }
-
-    /// The number of the first of these records that has another digest here.
-    pub fn first_difference(&self, records: &[RecordedDeposit]) -> Option<u32> {
-        let differs = |theirs: &&RecordedDeposit| {
-            self.record(theirs.number).is_some_and(|own| own.digest != theirs.digest)
-        };
-        records.iter().find(differs).map(|record| record.number)
     }
 
     pub fn retired(&self) -> &Arc<[u32]> {

@@ -26,6 +26,9 @@ impl LabMachine {
         if ledger.has_left() {
             return Err(Refusal::Left);
         }
+        if let Some(dispute) = self.services.reconciler.dispute() {
+            return Err(Refusal::Disputed(dispute));
+        }
         if !self.status().is_ready {
             return Err(Refusal::NotReconciled);
         }

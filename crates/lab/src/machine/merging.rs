@@ -29,6 +29,10 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
     let agreement = merge_records(inventory, theirs, turn);
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
     if agreement == LedgerAgreement::Includes {
+        for it in &theirs.agreements {
+            let through = it.through.min(theirs.summary.count);
+            inventory.ledger_mut().note_agreement(it.era, &it.earlier, through);
+        }
         inventory.ledger_mut().note_published(theirs.summary.published.min(theirs.summary.count));
         let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
         // Which of two orders is right, only the directory can say.

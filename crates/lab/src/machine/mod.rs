@@ -14,9 +14,11 @@
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
 //!   them, and only what was withdrawn is erased.
 
+mod agreements;
 mod directory_gaps;
 mod directory_read;
 mod directory_reconciler;
+mod dispute;
 mod eraser;
 mod grace;
 mod hints;
@@ -51,6 +53,7 @@ use library::Digest;
 use net::DualClockInstant;
 use search::{Decisions, Lease, PolicyVersion};
 
+pub use self::agreements::Agreement;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
@@ -210,6 +213,8 @@ impl LabMachine {
         }
         upkeep.catch_up(services, turn);
         let Services { inventory, saver, policy, peers, reconciler, publisher, indexer } = services;
+        // Before anything is copied, so that no number is published without it.
+        reconciler.note_agreement(inventory.ledger_mut());
         publisher.step(reconciler.era(), inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         peers.step(inventory.ledger(), reconciler.standing(), policy, turn);

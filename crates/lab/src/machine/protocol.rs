@@ -2,6 +2,7 @@
 
 use directory::{
     DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration, RetirementNotice,
+    Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
@@ -31,6 +32,11 @@ pub enum Request {
     /// Needs no record of the file, which a restore may have lost.
     WithdrawFile(Digest),
     Leave,
+    /// Says which of the two files that dispute a number keeps it.
+    Settle {
+        number: u32,
+        keep: Digest,
+    },
     /// Is answered when the node has the policy of each peer that answers soon.
     HearPolicies,
     ChangePolicy(PolicyEdit),
@@ -173,6 +179,7 @@ pub enum DirectoryChange {
     Restore(Era, Restoration, u32),
     /// Makes room for the ledger's records, where the directory has unpublished others.
     DropUnpublished(Era),
+    Settle(Era, Settlement),
     Rejoin,
     Leave,
 }

@@ -1,6 +1,7 @@
 //! Why the machine did not do what it was asked.
 
-use directory::DirectoryError;
+use directory::{DirectoryError, Dispute};
+use library::hex;
 
 pub(super) const MAX_POLICY_ENTRIES: usize = 3000;
 /// With the removed entries that a peer may not know of. All must fit one frame between the nodes.
@@ -55,6 +56,20 @@ pub enum Refusal {
         "the node cannot check its list against the directory; try again, or another node: {0}"
     )]
     NotChecked(DirectoryError),
+    #[error(
+        "the lab is damaged: after a restore, the directory says that deposit {number} is the file \
+         {}, and the lab says that it is {}. Look up the digest on that deposit's receipt, and run \
+         `spectramesh lab settle {number} --keep DIGEST`",
+        hex(&.0.in_directory), hex(&.0.in_ledger), number = .0.number
+    )]
+    Disputed(Dispute),
+    #[error("nothing was settled, since that is not what is in dispute; {}", Refusal::Disputed(*.0))]
+    NotThatDispute(Dispute),
+    #[error(
+        "nothing was settled: deposit {0} is not in dispute, and is not that file; `spectramesh lab \
+         deposits` lists the numbers and digests"
+    )]
+    NoDispute(u32),
     #[error("the node has just started, and is still reading its deposits' names; try again")]
     Unnamed,
     #[error("the node is looking for deposits that it lacks; try again")]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::RecordedDeposit;
+use directory::{Dispute, RecordedDeposit};
 use search::EraId;
 use spectra::HistoryHash;
 
@@ -25,6 +25,8 @@ pub struct SearchStatus {
     /// Every search must leave out the first so many of them. The rest are still in the index.
     pub retired_at_least: usize,
     pub health: Health,
+    /// If there is one, the node is damaged and searches nothing.
+    pub dispute: Option<Dispute>,
     /// The node has tried its peers for changes of the policy that it missed, and the lab has not
     /// left. Only then may it be linked to its leaves.
     pub may_serve: bool,
@@ -44,7 +46,7 @@ pub enum Health {
     CatchingUp,
     /// A peer or the disk keeps the node from catching up.
     Stuck,
-    /// A recorded deposit is lost, and waits for the operator to restore it.
+    /// A recorded deposit is lost, or a number is in dispute. Either waits for the operator.
     Damaged,
 }
 

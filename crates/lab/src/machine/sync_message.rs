@@ -7,6 +7,7 @@ use library::Digest;
 use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
+use super::agreements::Agreement;
 use super::ledger::Ledger;
 
 const RECORDS_PER_MESSAGE: usize = 512;
@@ -45,6 +46,7 @@ pub struct SyncMessage {
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),
     pub records: Vec<RecordedDeposit>,
+    pub agreements: Vec<Agreement>,
     /// All of them, or nothing if the receiver seems to have the same.
     pub withdrawn: Option<Vec<Digest>>,
     /// Likewise.
@@ -77,6 +79,7 @@ impl SyncMessage {
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
             withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)
                 .then(|| ledger.withdrawn().iter().copied().collect()),
+            agreements: ledger.agreements().to_vec(),
             decisions: None,
             summary,
         }

@@ -144,7 +144,8 @@ impl Upkeep {
 
     pub fn status(&self, services: &Services) -> SearchStatus {
         let (inventory, is_ready) = (&services.inventory, self.is_ready(services));
-        let health = if !inventory.lost().is_empty() {
+        let dispute = services.reconciler.dispute();
+        let health = if !inventory.lost().is_empty() || dispute.is_some() {
             Health::Damaged
         } else if self.cannot_catch_up(services).is_some() {
             Health::Stuck
@@ -162,6 +163,7 @@ impl Upkeep {
             hinted: retired.len() - self.noticed.all().len(),
             retired_at_least: self.retired_at_least(inventory),
             health,
+            dispute,
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
             is_open: self.settler.is_open(),

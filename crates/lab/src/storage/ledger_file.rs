@@ -10,11 +10,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use directory::{Reading, RecordedDeposit, SealedName};
+use directory::{Era, Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex, short_from_hex};
 use spectra::{LabId, Provenance, Revision};
 
-use crate::machine::Fact;
+use crate::machine::{Agreement, Fact};
 use crate::synced_file;
 
 pub struct LedgerFile {
@@ -88,6 +88,10 @@ fn lines(facts: &[Fact]) -> String {
                 let provenance = words_of(reading.provenance);
                 format!("deposit {number} {} {}{provenance}", hex(digest), reading.spectra())
             }
+            Fact::Agreed(Agreement { era, earlier, through }) => {
+                let eras = [era].into_iter().chain(earlier).map(|it| format!(" {:x}", it.number()));
+                format!("agreed {through}{}", String::from_iter(eras))
+            }
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
             Fact::Left => "left".to_owned(),
@@ -100,6 +104,7 @@ fn lines(facts: &[Fact]) -> String {
 fn parse(line: &str) -> Option<Fact> {
     let (text, _) = line.rsplit_once(' ').filter(|(text, sum)| checksum(text) == *sum)?;
     let digest_of = |digits| blake3::Hash::from_hex(digits).ok().map(Digest::from);
+    let era_of = |digits| u64::from_str_radix(digits, 16).ok().map(Era::numbered);
     Some(match text.split(' ').collect::<Vec<_>>()[..] {
         ["joined"] => Fact::Joined,
         ["deposit", number, digest, spectra, ref words @ ..] => Fact::Recorded(RecordedDeposit {
@@ -107,6 +112,11 @@ fn parse(line: &str) -> Option<Fact> {
             digest: digest_of(digest)?,
             name: SealedName::default(),
             reading: Reading::new(spectra.parse::<u32>().ok()?.into(), provenance_in(words)?),
+        }),
+        ["agreed", through, era, ref earlier @ ..] => Fact::Agreed(Agreement {
+            era: era_of(era)?,
+            earlier: earlier.iter().copied().map(era_of).collect::<Option<_>>()?,
+            through: through.parse().ok()?,
         }),
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
@@ -206,7 +216,10 @@ mod tests {
             name,
             reading: Reading::new(9, provenance),
         });
-        let facts = [Fact::Joined, record, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
+        let earlier = vec![Era::numbered(0), Era::numbered(u64::MAX)];
+        let agreed = Fact::Agreed(Agreement { era: Era::numbered(11), earlier, through: 1 });
+        let facts =
+            [Fact::Joined, record, agreed, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
         let file = file_of(1, folder.path());
         file.replace(&facts[..2]).unwrap();
         file.append(&facts[2..]).unwrap();

@@ -17,6 +17,7 @@ pub struct DirectoryHost {
     /// The last is the present one.
     pub histories: Vec<Vec<Vec<Digest>>>,
     pub tails: Tails,
+    pub restores: u32,
     eras: u64,
 }
 
@@ -33,6 +34,7 @@ impl DirectoryHost {
             backups,
             histories,
             tails: Tails::default(),
+            restores: 0,
             eras: 0,
         }
     }
@@ -61,6 +63,7 @@ impl DirectoryHost {
 
     /// Later backups are deleted, as the operator is told to.
     pub fn restore(&mut self, backup: usize) {
+        self.restores += 1;
         self.backups.truncate(backup + 1);
         self.tails.on_restore(backup);
         self.state = self.backups[backup].clone();

@@ -84,6 +84,9 @@ impl World {
                 }
                 outcome
             }
+            DirectoryChange::Settle(era, word) => {
+                self.change_lab(lab, Some(era), LabChange::Settle(word))
+            }
             DirectoryChange::Leave => {
                 assert!(
                     self.promises[lab].was_asked_to_leave,

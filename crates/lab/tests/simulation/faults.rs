@@ -287,6 +287,10 @@ impl World {
     /// An aggregator says that some deposit was retired.
     fn forge_hint(&mut self, node: NodeId) {
         let number = self.random.random_range(1..5);
+        self.hint_that_it_is_retired(node, number);
+    }
+
+    pub fn hint_that_it_is_retired(&mut self, node: NodeId, number: u32) {
         self.at_node(node, move |world, node| {
             let lab = world.nodes[node].lab;
             let retired = world.directory.page(lab).unwrap_or_default().retired;

@@ -14,9 +14,11 @@ mod files;
 mod frozen_node;
 mod gateway;
 mod node;
+mod operator;
 mod recovery;
 mod search_links;
 mod tails;
+mod two_histories;
 mod world;
 
 use std::collections::BTreeMap;
@@ -61,12 +63,13 @@ fn seeds() -> Range<u64> {
     text.split_once("..").map_or_else(one, |(first, end)| number(first)..number(end))
 }
 
-/// Fails with the first seed that does.
+/// Stops at the first seed that fails, unless `KEEP_GOING` is set.
 fn run_all(run: fn(u64) -> Tally) -> Tally {
+    let keeps_going = std::env::var_os("KEEP_GOING").is_some();
     let threads = std::env::var("THREADS").map_or(2, |text| text.parse().expect("a number"));
     let (left, outcome) = (Mutex::new(seeds()), Mutex::new((Tally::new(), Vec::new())));
     let work = || {
-        while outcome.lock().unwrap().1.is_empty() {
+        while keeps_going || outcome.lock().unwrap().1.is_empty() {
             let Some(seed) = left.lock().unwrap().next() else { return };
             let schedule = catch_unwind(|| run(seed));
             let (total, failed) = &mut *outcome.lock().unwrap();
@@ -113,28 +116,16 @@ fn they_do_so_too_if_backups_have_uncommitted_tails() {
     assert!(seeds() != USUAL_SEEDS || total.get("drops of unpublished records") > Some(&100));
 }
 
-/// F562, which is open.
 #[test]
-#[should_panic]
 fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
-    for seed in USUAL_SEEDS {
-        run_with(seed, |world, length| {
+    let total = run_all(|seed| {
+        let plan = |world: &mut World, length| {
             world.directory.tails.are_of_the_earlier_release = true;
             world.plan_tails(length);
-        });
-    }
-}
-
-#[test]
-fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back() {
-    run(7_835_581);
-}
-
-/// F639, which is open.
-#[test]
-#[ignore = "the schedules have changed, so it needs a new seed"]
-fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has() {
-    run(7_976_755);
+        };
+        run_with(seed, plan).tally
+    });
+    assert!(seeds() != USUAL_SEEDS || total.get("settlements with all disks kept") > Some(&10));
 }
 
 #[test]

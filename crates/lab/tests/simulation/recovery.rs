@@ -34,6 +34,7 @@ impl World {
         for second in 1.. {
             self.run_for(ms(1000));
             (0..self.labs.len()).for_each(|lab| self.send_lost_files_again(lab));
+            (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
             trace!(self, "recovery: {fault}");

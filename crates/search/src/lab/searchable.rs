@@ -149,6 +149,9 @@ impl SearchableState<'_> {
                 History::among(self.hashes, count).ok_or(Obstacle::Lasting(Reason::Unproven))
             }
             Lease { published: Some(_), tried, .. } if tried < round => Err(Obstacle::PeerIsAsked),
+            Lease { published: None, .. } if self.damaged => {
+                Err(Obstacle::Lasting(Reason::Damaged))
+            }
             _ => Err(Obstacle::Lasting(Reason::Unproven)),
         }
     }

@@ -3,6 +3,7 @@
 pub mod approve;
 pub mod deposits;
 pub mod log;
+pub mod settle;
 pub mod watch;
 
 use std::process::ExitCode;
@@ -13,6 +14,8 @@ pub enum Command {
     Deposits(deposits::Arguments),
     /// List who searched a lab.
     Log(log::Arguments),
+    /// Say which of two files keeps a number that is in dispute after a restore.
+    Settle(settle::Arguments),
     /// Deposit the files that appear in a folder.
     Watch(watch::Arguments),
     /// List the files that `lab watch` holds back, and approve or decline them.
@@ -24,6 +27,7 @@ impl Command {
         match self {
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Log(arguments) => log::run(arguments),
+            Self::Settle(arguments) => settle::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Approve(arguments) => approve::run(arguments),
         }

@@ -30,9 +30,12 @@ impl Admission {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<(), Refusal>> {
-        let Services { inventory, peers, .. } = services;
+        let Services { inventory, peers, reconciler, .. } = services;
         if inventory.ledger().has_left() {
             return Some(Err(Refusal::Left));
+        }
+        if let Some(dispute) = reconciler.dispute() {
+            return Some(Err(Refusal::Disputed(dispute)));
         }
         if !is_open {
             return turn.has_reached(self.deadline).then_some(Err(Refusal::NotReconciled));

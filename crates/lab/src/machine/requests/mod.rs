@@ -8,6 +8,7 @@ pub mod comparison;
 mod confirmation;
 pub mod policy_change;
 mod removal;
+mod settlement;
 
 use self::admission::Admission;
 use self::catch_up::CatchUp;
@@ -15,6 +16,7 @@ use self::commit::Commit;
 use self::comparison::Comparison;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::{Removal, Removed};
+use self::settlement::Settling;
 use super::protocol::{Action, Request, RequestId, Response};
 use super::services::Services;
 use super::turn::Turn;
@@ -24,6 +26,7 @@ enum Progress {
     Commit(Commit),
     CatchUp(CatchUp),
     Removal(Removal),
+    Settling(Settling),
     PolicyCatchUp(PolicyCatchUp),
     PolicyChange(PolicyChange),
     Comparison(Box<Comparison>),
@@ -51,6 +54,9 @@ impl Requests {
                 Progress::Removal(Removal::begin(Removed::File(digest), services, turn))
             }
             Request::Leave => Progress::Removal(Removal::begin(Removed::Lab, services, turn)),
+            Request::Settle { number, keep } => {
+                Progress::Settling(Settling::begin(number, keep, services, turn))
+            }
             Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
@@ -80,6 +86,7 @@ impl Requests {
                 }
                 Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
+                Progress::Settling(settling) => settling.step(services, turn).map(done),
                 Progress::PolicyCatchUp(catch_up) => {
                     catch_up.is_over(services, turn).then_some(Ok(Response::Done))
                 }

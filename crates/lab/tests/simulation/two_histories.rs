@@ -1,0 +1,177 @@
+//! Scenes in which one number is given to two files. Random schedules reach them only rarely.
+
+use directory::{Command, LabChange};
+use library::Digest;
+use search::Reason;
+use spectra::LabId;
+use spectramesh_lab::machine::{DepositName, Fact, Request};
+
+use crate::disk::Disk;
+use crate::files::{self, PRECURSORS, digest};
+use crate::world::{Host, World, ms};
+
+/// The backup of a directory that knows the labs, and no deposit.
+const EMPTY: usize = 1;
+
+/// Each has one lab, of one to three nodes, and no slow messages.
+fn worlds() -> impl Iterator<Item = World> {
+    let is_plain = |world: &World| world.labs.len() == 1 && world.slow_share == 0.0;
+    (0..).map(World::new).filter(is_plain).take(24).map(|mut world| {
+        world.start_directory();
+        world.start_gateways();
+        (0..world.nodes.len()).for_each(|node| world.start_node(node));
+        world.run_for(ms(3000));
+        world
+    })
+}
+
+impl World {
+    fn save(&mut self, files: impl IntoIterator<Item = u8>) {
+        for file in files {
+            self.deposit(0, digest(file));
+            self.run_for(ms(3000));
+            assert_eq!(self.promises[0].receipts.last().unwrap().1, digest(file));
+        }
+    }
+
+    fn copy_disks(&self) -> Vec<Disk> {
+        self.nodes.iter().map(|node| Disk { is_from_backup: true, ..node.disk.clone() }).collect()
+    }
+
+    /// The lab's nodes stay stopped.
+    fn go_back(&mut self, backup: usize, disks: Option<Vec<Disk>>) {
+        (0..self.nodes.len()).for_each(|node| self.stop_node(node, false));
+        self.promises[0].has_lost_a_disk |= disks.is_some();
+        self.nodes
+            .iter_mut()
+            .zip(disks.into_iter().flatten())
+            .for_each(|(it, disk)| it.disk = disk);
+        self.directory.restore(backup);
+        self.drop_lost_promises(0);
+        self.directory.begin_era();
+        self.run_for(ms(4000));
+    }
+
+    fn start_lab(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.start_node(node));
+        self.run_for(ms(12_000));
+    }
+
+    /// Returns why the lab is missing, if it is.
+    fn search_all(&mut self) -> Option<Reason> {
+        self.search_for(0, "bo", &Vec::from_iter(0..PRECURSORS), 100);
+        self.run_for(ms(1000));
+        self.answers.last().unwrap().1.missing.get(&0).copied()
+    }
+
+    /// File 1 is saved as the first deposit, and everything is lost. Then file 2 is, and the directory
+    /// is backed up just before that is published. It goes back there, and the disks to file 1.
+    fn revive_abandoned_disks(&mut self) {
+        let empty = self.copy_disks();
+        self.save([1]);
+        let abandoned = self.copy_disks();
+        self.go_back(EMPTY, Some(empty));
+        self.start_lab();
+        self.deposit(0, digest(2));
+        while self.directory.page(0).unwrap().count == 0 {
+            self.run_for(ms(1));
+        }
+        assert_eq!(self.directory.page(0).unwrap().published, 0);
+        self.directory.backups.push(self.directory.state.clone());
+        self.run_for(ms(3000));
+        self.go_back(EMPTY + 1, Some(abandoned));
+        self.start_lab();
+    }
+
+    /// Nothing changes by itself, and the operator's word stands.
+    fn expect_dispute(&mut self, (in_directory, in_ledger): (Digest, Digest), keep: Digest) {
+        let disputes = self.nodes.iter().map(|it| it.running.as_ref().unwrap().status.dispute);
+        let dispute = directory::Dispute { number: 1, in_directory, in_ledger };
+        assert!(disputes.into_iter().all(|it| it == Some(dispute)));
+        assert_eq!(self.search_all(), Some(Reason::Damaged));
+        for (number, keep) in [(2, keep), (1, digest(99))] {
+            self.request(0, Request::Settle { number, keep }, |_, it| assert!(it.is_err()));
+            self.run_for(ms(5000));
+        }
+        assert_eq!(self.directory.present_history(0), [in_directory]);
+        assert!(self.nodes.iter().all(|node| node.disk.remembers(&[in_ledger])));
+
+        self.promises[0].receipts.retain(|receipt| receipt.1 == keep);
+        // The directory's file is on no disk.
+        self.promises[0].has_lost_a_disk |= keep == in_directory;
+        self.request(0, Request::Settle { number: 1, keep }, |_, _| ());
+        self.run_for(ms(15_000));
+        assert!(self.directory.page(0).unwrap().is_confirmed);
+        self.await_recovery();
+        let history = self.directory.present_history(0);
+        assert!(history[0] == keep && history.contains(&in_ledger));
+    }
+}
+
+#[test]
+fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back() {
+    for mut world in worlds() {
+        let empty = world.copy_disks();
+        world.save(1..=4);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.request(0, Request::Withdraw(DepositName { number: 2, digest: None }), |_, _| ());
+        world.run_for(ms(3000));
+        world.go_back(EMPTY, Some(empty));
+        let for_long = world.now + ms(100_000);
+        world.cuts.insert((Host::Gateway(0), Host::Directory), for_long);
+        world.start_lab();
+        world.save(5..=8);
+        world.run_for(ms(11_000));
+        for node in 0..world.nodes.len() {
+            world.cuts.insert((Host::Node(node), Host::Directory), for_long);
+            world.hint_that_it_is_retired(node, 2);
+        }
+        assert_eq!(world.search_all(), Some(Reason::Behind));
+        world.heal();
+        world.await_recovery();
+    }
+}
+
+#[test]
+fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has() {
+    for mut world in worlds() {
+        world.revive_abandoned_disks();
+        assert_eq!(world.directory.present_history(0)[0], digest(2));
+        assert!(world.directory.page(0).unwrap().is_confirmed, "it needs no operator");
+        world.await_recovery();
+        assert_eq!(world.directory.present_history(0)[..2], [digest(2), digest(1)]);
+    }
+}
+
+#[test]
+fn an_operator_chooses_between_histories_of_which_neither_knows_the_other() {
+    for keep in [1, 2] {
+        for mut world in worlds() {
+            world.directory.begin_era();
+            world.run_for(ms(5000));
+            world.revive_abandoned_disks();
+            world.expect_dispute((digest(2), digest(1)), digest(keep));
+        }
+    }
+}
+
+#[test]
+fn a_record_that_a_deposed_leader_published_takes_no_receipts_number() {
+    for (keep, is_ledger_old) in [(1, false), (1, true), (2, true)] {
+        for mut world in worlds() {
+            let mut tail = world.directory.state.clone();
+            for change in [LabChange::Record(files::describe(digest(2))), LabChange::Publish(1)] {
+                tail.apply(Command::ForLab { lab: LabId(0), era: None, change }).unwrap();
+            }
+            world.directory.backups.push(tail);
+            world.save([1]);
+            world.go_back(EMPTY + 1, None);
+            for disk in world.nodes.iter_mut().map(|node| &mut node.disk).filter(|_| is_ledger_old)
+            {
+                disk.ledger.retain(|fact| !matches!(fact, Fact::Agreed(_)));
+            }
+            world.start_lab();
+            world.expect_dispute((digest(2), digest(1)), digest(keep));
+        }
+    }
+}

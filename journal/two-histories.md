@@ -1,0 +1,48 @@
+# When the directory and a ledger give one number to two files
+
+## The problem
+
+The old rule went by one bit. A published record beat the ledger, and the ledger beat an unpublished one. [F562](bugs/F562-old-backup-publishes-a-false-record.md) breaks the first half,
+and [F639](bugs/F639-abandoned-disks-displace-a-record.md) the second. Turning either half round had only moved the loss.
+
+## The rule
+
+A number is given twice only if its first record was lost or never committed, so the later record stands (`lab/machine/dispute.rs`).
+
+| What is known, in this order | Who is right |
+|---|---|
+| The lab has confirmed this era | The directory |
+| An operator has settled this very dispute | The side that they chose |
+| The ledger's record was agreed in the era of the directory's, or in one that descends from it | The ledger. But nobody, if the directory's is published |
+| The directory's is of the present era, or all the ledger's eras ended before it | The directory |
+| Nothing of the kind | Nobody |
+
+The directory notes, as each era ends, which numbers it gave or had confirmed. A ledger gets a line `agreed COUNT ERA`, in the same write as the records, and peers pass those on.
+An era's first line lists up to 32 earlier ones. Until a lab is confirmed, a node takes no record that it lacks before it has heard its peers, even a published one.
+Otherwise a node on an empty disk would take a false record, and then outvote its peer.
+
+## What was considered, and not built
+
+- **A term in every record.** That was the plan. But a term can only order two records of one era, and there the order is known. A ledger takes only what is committed,
+  and a confirmed era drops nothing, so the directory's record must be a deposed leader's. Terms of different eras cannot be compared, since each restore counts on from its backup.
+- **An era in every record.** It would change every volume and each reply, and be wrong after a lab has given an old record back. What counts is the last agreement, and one line says that for all records.
+- **Eras ordered by the wall clock.** Fewer disputes, by a guess.
+- **Settling at one node only.** In a lab of three, the other two would agree with each other and go on disputing. So the operator's word goes through the directory.
+- **`--keep lab` or `--keep directory`.** A digest is what the receipt shows, and a repeated or late command cannot then choose the wrong file.
+
+## How often an operator is needed
+
+| Schedules of the lab's simulation | Settling commands after a lost disk | With all disks kept |
+|---|---|---|
+| 60,000 without tails | 8 | 0 |
+| 60,000 with tails | 40 | 1 |
+| 15,000 with tails of the earlier release | 248 | 340 |
+
+None of these failed. The earlier release's tails used to fail in 119 of 6,000.
+
+## What it costs, and what is left
+
+- A deposit adds a line of about 35 bytes to the ledger. A read of the directory and a message to a peer carry up to 32 eras.
+- A ledger of an earlier release names no era. If it meets a tail before the lab has been confirmed once, the operator is asked where the ledger used to win.
+- A lab that is not confirmed can now have its own published records dropped. Retirements go by digest and hold, and the lab is marked as renumbered.
+- Two histories that never meet are not found. If one is only shorter than the other, nothing differs.
