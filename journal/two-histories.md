@@ -7,19 +7,28 @@ and [F639](bugs/F639-abandoned-disks-displace-a-record.md) the second. Turning e
 
 ## The rule
 
-A number is given twice only if its first record was lost or never committed, so the later record stands (`lab/machine/dispute.rs`).
+A number is given twice only if its first record was lost or never committed, so the later record stands, if it is sure to be committed (`lab/machine/dispute.rs`).
 
 | What is known, in this order | Who is right |
 |---|---|
 | The lab has confirmed this era | The directory |
 | An operator has settled this very dispute | The side that they chose |
 | The ledger's record was agreed in the era of the directory's, or in one that descends from it | The ledger. But nobody, if the directory's is published |
-| The directory's is of the present era, or all the ledger's eras ended before it | The directory |
+| The directory's is of the present era. Or it is published, and all the ledger's eras ended before its own | The directory |
 | Nothing of the kind | Nobody |
 
 The directory notes, as each era ends, which numbers it gave or had confirmed. A ledger gets a line `agreed COUNT ERA`, in the same write as the records, and peers pass those on.
 An era's first line lists up to 32 earlier ones. Until a lab is confirmed, a node takes no record that it lacks before it has heard its peers, even a published one.
 Otherwise a node on an empty disk would take a false record, and then outvote its peer.
+
+## The first rule was wrong
+
+It let the directory's record win whenever its era was the later, published or not. That settled F639 with no operator, and passed 135,000 schedules. Seed 11572317, with tails, then lost four receipts.
+After one restore, a leader was cut off before the lab had given its records back, and logged a new file as number 1. The directory later went on from that folder, and the lab's disks from before the first restore.
+The later era's record had never been committed.
+
+Counting only eras in which the lab had confirmed would pass that seed. But a tail can follow a confirmation too, and those folders are then exactly F639's. So an unpublished record of an earlier
+era never wins by itself, and F639 needs an operator. The first rule is in the commit "Let the later history keep a number, and ask where neither is".
 
 ## What was considered, and not built
 

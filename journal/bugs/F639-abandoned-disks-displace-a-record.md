@@ -13,11 +13,11 @@ An unpublished record yielded to the lab's ledger, since it might be from a cut-
 
 ## Fix
 
-The directory and the ledger each note the era in which they last agreed on a number, and the later record stands. If nothing orders the two, the lab is `damaged` until its
-operator runs `spectramesh lab settle` ([two-histories.md](../two-histories.md)).
+The directory and the ledger each note the era in which they last agreed on a number, and an older ledger never displaces a record. The unpublished record may still be from a tail, so it does not win either.
+The lab is `damaged` until its operator runs `spectramesh lab settle` ([two-histories.md](../two-histories.md)).
 
 ## Tests
 
-- `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` stages the scene in 24 worlds of the lab's simulation, and allows no operator.
-- `an_operator_chooses_between_histories_of_which_neither_knows_the_other` adds a restart, after which nothing orders them.
+- `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` stages the scene in 24 worlds of the lab's simulation.
+- `an_operator_chooses_between_histories_of_which_neither_knows_the_other` and two more tests there vary it.
 - `probes/two_histories_dispute_a_number.py` settles a dispute each way on real processes, in labs of one and three nodes.

@@ -1,9 +1,9 @@
 //! Whose word stands when the directory and the ledger give one number to different files.
 //!
 //! A number is given twice only if its first record was lost or never committed. So the later one
-//! stands. Eras have random names, and are ordered only where one is known to descend from another.
-//! Within one era the ledger's is the later: it takes only what is committed, so the directory's must
-//! be from a deposed leader's tail.
+//! stands, if it is sure to be committed. A ledger's always is, but a directory's unpublished record
+//! may be from a deposed leader's tail. For that reason the ledger's is also the later within one era.
+//! Eras have random names, and are ordered only where one is known to descend from another.
 
 use directory::{DepositPage, Dispute, RecordedDeposit, Side};
 
@@ -33,7 +33,8 @@ pub fn judge(dispute: Dispute, ledger: &Ledger, page: &DepositPage) -> Option<Si
     }
     let is_ledger_older =
         agreed().next().is_some() && agreed().all(|it| page.is_before(it.era, given_in));
-    (given_in == page.era || is_ledger_older).then_some(Side::Directory)
+    let is_committed = dispute.number <= page.published;
+    (given_in == page.era || is_ledger_older && is_committed).then_some(Side::Directory)
 }
 
 /// What stands in the way of the records in doubt, if nothing decides it.

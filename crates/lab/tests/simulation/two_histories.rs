@@ -65,18 +65,19 @@ impl World {
     }
 
     /// File 1 is saved as the first deposit, and everything is lost. Then file 2 is, and the directory
-    /// is backed up just before that is published. It goes back there, and the disks to file 1.
-    fn revive_abandoned_disks(&mut self) {
+    /// is backed up with its record. It goes back there, and the disks to file 1.
+    fn revive_abandoned_disks(&mut self, published: u32) {
         let empty = self.copy_disks();
         self.save([1]);
         let abandoned = self.copy_disks();
         self.go_back(EMPTY, Some(empty));
         self.start_lab();
         self.deposit(0, digest(2));
-        while self.directory.page(0).unwrap().count == 0 {
+        while self.directory.page(0).is_ok_and(|page| page.count == 0 || page.published < published)
+        {
             self.run_for(ms(1));
         }
-        assert_eq!(self.directory.page(0).unwrap().published, 0);
+        assert_eq!(self.directory.page(0).unwrap().published, published);
         self.directory.backups.push(self.directory.state.clone());
         self.run_for(ms(3000));
         self.go_back(EMPTY + 1, Some(abandoned));
@@ -135,7 +136,32 @@ fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone
 #[test]
 fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has() {
     for mut world in worlds() {
-        world.revive_abandoned_disks();
+        world.revive_abandoned_disks(0);
+        world.expect_dispute((digest(2), digest(1)), digest(2));
+    }
+}
+
+#[test]
+fn the_tail_of_a_later_era_displaces_no_record_of_older_disks() {
+    for mut world in worlds() {
+        world.save([1]);
+        let older = world.copy_disks();
+        world.go_back(EMPTY, None);
+        let mut tail = world.directory.state.clone();
+        let change = LabChange::Record(files::describe(digest(2)));
+        tail.apply(Command::ForLab { lab: LabId(0), era: None, change }).unwrap();
+        world.directory.backups.push(tail);
+        world.start_lab();
+        world.go_back(EMPTY + 1, Some(older));
+        world.start_lab();
+        world.expect_dispute((digest(2), digest(1)), digest(1));
+    }
+}
+
+#[test]
+fn a_published_record_of_a_later_era_stands_against_abandoned_disks() {
+    for mut world in worlds() {
+        world.revive_abandoned_disks(1);
         assert_eq!(world.directory.present_history(0)[0], digest(2));
         assert!(world.directory.page(0).unwrap().is_confirmed, "it needs no operator");
         world.await_recovery();
@@ -149,7 +175,7 @@ fn an_operator_chooses_between_histories_of_which_neither_knows_the_other() {
         for mut world in worlds() {
             world.directory.begin_era();
             world.run_for(ms(5000));
-            world.revive_abandoned_disks();
+            world.revive_abandoned_disks(1);
             world.expect_dispute((digest(2), digest(1)), digest(keep));
         }
     }
