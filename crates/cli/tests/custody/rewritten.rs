@@ -8,7 +8,7 @@ use spectra::{Entry, Revision};
 use tempfile::TempDir;
 
 use crate::lab::*;
-use crate::old_deposits::save_as_read_by;
+use crate::old_deposits::{save_as_read_by, save_named};
 
 /// With a run and its table for each seed, as `1.mgf` and `1.tsv`.
 fn runs(seeds: &[u32]) -> TempDir {
@@ -57,7 +57,7 @@ fn read_otherwise(seed: u32) -> (Vec<Entry>, Vec<u8>) {
 
 fn save_as_of_old(data: &Path, seed: u32) {
     let (entries, bytes) = read_otherwise(seed);
-    save_as_read_by(Revision::SECOND, data, &bytes, entries);
+    save_named(&format!("{seed}.mgf"), Revision::SECOND, data, &bytes, entries);
 }
 
 /// Its deposits 1, 2, .. are these runs as 0.2.0 converted them.
@@ -92,6 +92,20 @@ async fn a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_as
     let list = String::from_utf8(list).unwrap();
     let marked = list.lines().filter(|line| line.contains("(read by an earlier revision)"));
     assert_eq!(Vec::from_iter(marked.map(|line| &line.trim()[..1])), ["2"]);
+}
+
+#[tokio::test]
+async fn shared_spectra_or_a_shared_name_alone_replace_nothing() {
+    let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1, 2]));
+    for ending in ["mgf", "tsv"] {
+        let path = |seed: u32| folder.path().join(format!("{seed}.{ending}"));
+        fs::rename(path(1), path(7)).unwrap();
+        fs::rename(path(2), path(1)).unwrap();
+    }
+    says(&deposit(&curator, &folder, 7, "--replace").await, "add --replace=1.");
+    says(&deposit(&curator, &folder, 1, "--replace").await, "may be deposit 1.");
+    assert_eq!(live(&curator).await, [1]);
+    says(&deposit(&curator, &folder, 7, "--replace=1").await, "replaces deposit 1,");
 }
 
 #[tokio::test]

@@ -74,15 +74,17 @@ async fn stage(
         has_unheard_node = timeout(WAIT_FOR_PEERS, are_settled.wait_for(|it| *it)).await.is_err();
         found = recognise();
     }
-    // The digest of an old deposit's entries is kept with its name.
+    // A run is compared with the old deposits' names, which also carry the digests of their entries.
     let is_old = found.record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
-    if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest) {
+    let is_unknown_run = sources.is_some() && !found.is_known;
+    if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest)
+        || is_unknown_run
+    {
         api.await_names().await?;
         found = recognise();
     }
     check_replaced(api, &request, &found)?;
-    let sourceless = (sources.is_some() && !found.is_known)
-        .then(|| driver.query(|machine| machine.sourceless()));
+    let sourceless = is_unknown_run.then(|| driver.query(|machine| machine.sourceless()));
 
     let known = found.record.as_ref().map(|record| record.digest);
     let touched = [found.digest, found.next];

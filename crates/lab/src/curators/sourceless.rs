@@ -54,6 +54,9 @@ pub struct Doubts<'a> {
     same: Vec<&'a ListedDeposit>,
     /// The lab no longer has their spectra, or they have its name.
     possible: Vec<&'a ListedDeposit>,
+    /// The one that is the same, if there is no other, it has the upload's name and it is not retired.
+    /// One of another name may be a larger library, which only its number may withdraw.
+    known: Option<&'a ListedDeposit>,
     unrecorded: &'a [Digest],
     /// A node that has not answered since the upgrade may hold one.
     has_unheard_node: bool,
@@ -67,12 +70,12 @@ impl<'a> Doubts<'a> {
         (disk, samples): (&Storage, &Samples),
     ) -> Result<Doubts<'a>, DepositError> {
         let (mut holders, mut possible) = (HashMap::<u64, Vec<usize>>::new(), BTreeSet::new());
+        let mut namesakes = BTreeSet::new();
         for (place, deposit) in sourceless.recorded.iter().enumerate() {
             let (sample, record) = (samples.of(disk, deposit), &deposit.record);
-            let name = || disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
-            if sample.is_none() || name().is_some_and(|name| name == request.name) {
-                possible.insert(place);
-            }
+            let name = disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
+            namesakes.extend(name.filter(|name| *name == request.name).map(|_| place));
+            possible.extend((sample.is_none() || namesakes.contains(&place)).then_some(place));
             sample.into_iter().flatten().for_each(|it| holders.entry(it).or_default().push(place));
         }
         let mut same = BTreeSet::new();
@@ -83,7 +86,9 @@ impl<'a> Doubts<'a> {
             parse::survey(request, note)?;
         }
         let deposit_at = |place: &usize| &sourceless.recorded[*place];
+        let only = same.first().filter(|place| same.len() == 1 && namesakes.contains(place));
         Ok(Doubts {
+            known: only.map(deposit_at).filter(|deposit| !deposit.is_retired),
             possible: possible.difference(&same).map(deposit_at).collect(),
             same: same.iter().map(deposit_at).collect(),
             unrecorded: &sourceless.unrecorded,
@@ -95,14 +100,16 @@ impl<'a> Doubts<'a> {
     pub fn settle(mut self, request: &DepositRequest) -> Result<Option<Digest>, DepositError> {
         let answer = &request.answer;
         self.same.retain(|deposit| !answer.beside.contains(&deposit.record.number));
-        let replaced = match (answer.replace, &self.same[..]) {
-            (Some(Replace::Deposit(number)), _) => {
+        let replaced = match answer.replace {
+            Some(Replace::Deposit(number)) => {
                 let mut all = self.same.iter().chain(&self.possible);
                 let named = all.find(|deposit| deposit.record.number == number);
                 Some(&named.ok_or(DepositError::NotOfTheseFiles(number))?.record)
             }
-            (Some(Replace::Known), [only]) if !only.is_retired => Some(&only.record),
-            _ => None,
+            Some(Replace::Known) => {
+                self.known.filter(|_| !self.same.is_empty()).map(|it| &it.record)
+            }
+            None => None,
         };
         self.same.retain(|deposit| Some(&deposit.record) != replaced);
         let names =
@@ -122,9 +129,9 @@ impl<'a> Doubts<'a> {
     }
 
     fn in_words(&self) -> String {
-        if let [first, others @ ..] = &self.same[..] {
+        if let Some(first) = self.same.first() {
             let number = first.record.number;
-            let replace = match others.is_empty() && !first.is_retired {
+            let replace = match self.known.is_some() {
                 true => "--replace".to_owned(),
                 false => format!("--replace={number}"),
             };
