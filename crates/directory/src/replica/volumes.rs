@@ -133,14 +133,19 @@ impl Core {
             let recent: BTreeSet<_> = self.machine.read().state.recent_volumes().collect();
             written_at.retain(|id, _| recent.contains(id));
             for id in recent {
-                let (volume, bounds, revision) = {
+                let (volume, bounds) = {
                     let state = &self.machine.read().state;
-                    (state.recent_volume(id), state.bounds(id), state.revision())
+                    let is_kept = |&(then, written): &(u64, Bounds)| {
+                        state.bounds(id) == Some(written) && state.revision() < then + OVERLAP
+                    };
+                    if written_at.get(&id).is_some_and(is_kept) {
+                        continue;
+                    }
+                    (state.recent_volume(id), state.bounds(id))
                 };
                 let Some((volume, bounds)) = volume.zip(bounds) else { continue };
                 // A volume that was opened again is sealed with other records.
                 match written_at.get(&id).filter(|(_, written)| *written == bounds) {
-                    Some((then, _)) if revision < then + OVERLAP => {}
                     Some(_) if self.is_sound(id, bounds).await => self.machine.leave_to_file(id),
                     None if self.was_filed_long_ago(id, volume.clone()).await => {
                         self.machine.leave_to_file(id);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spectra::{History, HistoryHash};
 
+use super::packed_volume::PackedVolume;
 use crate::{Reading, RecordedDeposit, SealedName, extend_running_hash};
 
 /// The records in a volume. The crate's own tests have small ones, so that every fault meets some.
@@ -41,7 +42,7 @@ pub struct Sealed {
     /// named nor withdrawn may leave the name to their volume.
     loose: BTreeMap<u32, RecordedDeposit>,
     /// The volumes that this replica does not yet leave to their files.
-    recent: BTreeMap<u32, Volume>,
+    recent: BTreeMap<u32, PackedVolume>,
 }
 
 /// What a volume must hold: the records that lead from one running hash to the other.
@@ -164,7 +165,7 @@ impl Deposits {
     /// For a record that is at hand.
     pub fn set_name(&mut self, number: u32, name: SealedName) {
         if let Some(volume) = self.sealed.recent.get_mut(&volume_of(number)) {
-            Arc::make_mut(volume)[((number - 1) % VOLUME) as usize].name = name.clone();
+            volume.set_name(number, name.clone());
         }
         let record = match number.checked_sub(self.sealed_count() + 1) {
             Some(place) => self.open.get_mut(place as usize),
@@ -175,8 +176,8 @@ impl Deposits {
 
     pub fn erase_names(&mut self) {
         let Sealed { loose, recent, .. } = &mut self.sealed;
-        let in_volumes = recent.values_mut().flat_map(|volume| Arc::make_mut(volume).iter_mut());
-        let all = self.open.iter_mut().chain(loose.values_mut()).chain(in_volumes);
+        recent.values_mut().for_each(PackedVolume::erase_names);
+        let all = self.open.iter_mut().chain(loose.values_mut());
         all.for_each(|record| record.name = SealedName::default());
     }
 
@@ -215,7 +216,7 @@ impl Deposits {
                 }
             }
             let before = self.sealed_hash();
-            self.sealed.recent.insert(self.volumes(), records.into());
+            self.sealed.recent.insert(self.volumes(), PackedVolume::of(records));
             self.sealed.ends.push(running_hash(before, records));
         }
     }
@@ -241,7 +242,7 @@ impl Deposits {
         dropped
     }
 
-    pub fn recent(&self) -> &BTreeMap<u32, Volume> {
+    pub fn recent(&self) -> &BTreeMap<u32, PackedVolume> {
         &self.sealed.recent
     }
 

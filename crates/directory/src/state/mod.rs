@@ -10,6 +10,7 @@ mod lab;
 mod lab_change;
 mod lookup;
 mod notices;
+mod packed_volume;
 mod renumbering;
 #[cfg(test)]
 mod researcher_tests;

@@ -45,7 +45,12 @@ impl State {
     }
 
     pub fn recent_volume(&self, id: VolumeId) -> Option<Volume> {
-        self.labs.get(&id.lab)?.deposits.recent().get(&id.index).cloned()
+        self.labs
+            .get(&id.lab)?
+            .deposits
+            .recent()
+            .get(&id.index)
+            .map(|volume| volume.unpack().into())
     }
 
     pub fn recent_volumes(&self) -> impl Iterator<Item = VolumeId> {
