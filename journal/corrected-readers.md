@@ -41,7 +41,22 @@ Making the old bytes again with the instrument's precursors proves a run the sam
 
 `probes/rewritten_deposit_is_not_restored.py` has 0.2.0 deposit 16 real libraries, a real run and four made-up files, and compares the restored entries to the byte.
 
-No number changed its entries, and nothing was doubled or revived, whether the disk was lost before the upgrade or after it. All the libraries were restored from their files.
+No number changed its entries, and nothing was doubled or revived, whether the disk was lost before the upgrade or after it. Of the 20 deposits that were not withdrawn, all 18 libraries
+were restored from their files. The two identified runs now have other precursors, so they were refused, and `--replace` mended the lab.
+
+In `probes/replacement_is_interrupted.py`, two curators replaced the same 60 runs of 0.2.0 at once, while a lab's three nodes were killed 11 times. The lab ended with 120 numbers and 60 live deposits.
+
+## What it costs
+
+A record takes 120 bytes of memory, where it took 72. We had not thought of that, and `probes/directory_outgrows_any_machine.py` failed. It allows 121 bytes for a record at the leader's peak.
+
+| Build | Resident | At the peak | A replica that is filled |
+|---|---|---|---|
+| With the provenance | 126 | 209 | 92 |
+| With the recent volumes kept encoded too | 25 | 144 | 78 |
+
+Each is one run on a busy machine. **The probe still fails.** The peak was 432 MB at a million records and 435 MB at one and a half, so it looks like the log's bounded share and not like growth.
+Boxing the provenance would probably pass, but only because the probe's records have no digests. Real records would cost more, so we did not.
 
 ## Wrong guesses, and what is left
 
