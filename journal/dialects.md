@@ -45,10 +45,13 @@ We read about 260 public files from the tests of Crux, mzLib, mzcore, mokapot, p
 - A PIN's `CalcMass` is a neutral mass for Sage, an MH+ for Comet and an m/z for MS-GF+, so it is not read.
 - Crux writes the rank -1 into its ids, and such results had found no spectrum. Proteome Discoverer keeps a methionine that it lists as lost. MetaMorpheus has about 30 names that Unimod lacks.
 
+A few came with their spectra, and were deposited by both releases. Three Crux searches of an ion trap's run, at a q-value of 0.03, gave 56, 54 and 54 entries before, and 55, 53 and 54 now. MetaMorpheus's mzIdentML at 0.05 gave
+59 entries and 6 faulty ones before. Now it gives 62 and 1, and 3 are left out for their ions. Comet's unfiltered first ranks of a yeast run fell from 86 to 63, and those at 0.03 from 48 to 47. We do not know whether those few were true.
+
 ## What was kept, and the size
 
 We planned to demand exact titles in merged files, and to delete all reading of runs from titles. That would have refused tables that deposit rightly, and no flag could have helped them. So `titled_runs.rs` stays, with one rule in place of three.
 The rules against times of day and SCIEX's cycles are gone, because the ions settle those cases. With `--skip-ion-check`, a title such as `HeLa_14.30.30` can again pass for scan 30, if the masses agree too.
 
-`identifications` had 2,906 lines, and has 2,899. That flatters the change: the notations and the ions are 249 new lines in `peptide`, which lost about 70, and the reader of rows is `sheet.rs`, which the libraries share.
+`identifications` had 2,906 lines, and has 2,901. That flatters the change: the notations and the ions are 249 new lines in `peptide`, which lost about 70, and the reader of rows is `sheet.rs`, which the libraries share.
 So the whole is larger than it was, and reads more.
