@@ -219,6 +219,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | Not yet checked |
 | `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | Not yet checked |
 | `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | Not yet checked |
+| `probes/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | Not yet checked |
 | `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | Not yet checked |
 | `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | Not yet checked |
 | `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | not yet checked |

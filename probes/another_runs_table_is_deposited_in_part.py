@@ -6,7 +6,7 @@ import random, sys, tempfile, time
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import staged, until
-from client_kit import await_count, listed, mgf, need, spectrum_of, start_watch
+from client_kit import answering, await_count, listed, mgf, need, spectrum_of, start_watch
 
 
 def peptides(seed):
@@ -40,7 +40,7 @@ with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder / "qc.mgf").write_text(run(tuesday))
     time.sleep(10)  # The search engine is at work.
     (folder / "qc.tsv").write_text(table("qc.mgf", tuesday))
-    until("Tuesday's run is deposited", lambda: listed(mesh)[-1]["spectra"] == 5000 and len(listed(mesh)) > 1)
+    need("Tuesday's run is deposited", answering(40, lambda: listed(mesh)[-1]["spectra"] == 5000 and len(listed(mesh)) > 1, folder / "qc.mgf"))
 
     Path(scratch, "tuesday.mgf").write_text(run(tuesday))
     Path(scratch, "monday.tsv").write_text(table("monday.mgf", monday))
