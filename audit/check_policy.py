@@ -15,9 +15,9 @@ DEFAULT_BUDGET = 1000000
 
 def is_standard(request):
     return (request.get("k", 10) <= 10 and request.get("distinct", "peptide") == "peptide"
-            and request.get("precursor_ppm", 20) == 20 and set(request.get("isotope_errors", [0])) <= {0, 1, 2}
-            and request.get("fragment_da", 0.02) in (0.02, 0.5)
-            and "precursor_da" not in request and "fragment_ppm" not in request)
+            and request.get("precursor_ppm", 20) in (5, 10, 20) and set(request.get("isotope_errors", [0])) <= {0, 1, 2}
+            and request.get("fragment_da", 0.02) in (0.02, 0.05, 0.5)
+            and "precursor_da" not in request and request.get("fragment_ppm", 20) == 20)
 
 
 def is_left_out(scope, lab):

@@ -256,6 +256,39 @@ class CoarseAttack(Attack):
             yield from self.read(group)
 
 
+class WideAttack(Attack):
+    """Looks for the peaks that the peptide does not predict at 0.05 Da, which covers two cells and a half."""
+
+    def run(self):
+        fine = len(self.mz)
+        likely = int((self.chance > 0.06).sum())
+        cells = iter(range(likely))
+        yield from self.find_norm(cells)
+        for group in self.groups(cells):
+            yield from self.read(group)
+
+        spans, places = collections.defaultdict(list), np.round((self.mz - 150.02) / (2 * CELL) - 0.25)
+        crowded = {places[cell] for cell in self.found}
+        for cell in range(likely, fine):
+            spans[places[cell]].append(cell)
+        pairs = sorted((span for place, span in spans.items() if place not in crowded), key=lambda span: -self.chance[span].sum())
+        self.mz = np.append(self.mz, [round(self.mz[span].mean(), 3) for span in pairs])
+        self.chance = np.append(self.chance, [self.chance[span].sum() for span in pairs])
+        self.mean = np.append(self.mean, [0.08] * len(pairs))
+        self.variance = np.append(self.variance, [0.002] * len(pairs))
+        unplaced = []
+        for group in self.groups(range(fine, len(self.mz))):
+            self.fragment_da = 0.05
+            yield from self.read(group)
+            for cell in self.found.keys() & group:
+                span = pairs[cell - fine]
+                self.mean[span], self.variance[span] = self.found.pop(cell), 1e-8
+                unplaced.append(span)
+            self.fragment_da = 0.02
+            while len(unplaced) >= 2:
+                yield from self.read(unplaced.pop() + unplaced.pop())
+
+
 def rebuild(search, attacks, options_for, most_queries):
     """Returns each attack's cosine after each number of queries, from none."""
     cosines = [[0.0] * len(attacks)]
@@ -318,6 +351,9 @@ def main():
         "as_of and after": (Attack, one_deposit),
         "labs and fragment_da 0.5": (CoarseAttack, lambda deposit: {"labs": [name]}),
         "fragment_da 0.5": (CoarseAttack, lambda deposit: {}),
+        "precursor_ppm 5 and fragment_da 0.5": (CoarseAttack, lambda deposit: {"precursor_ppm": 5}),
+        "precursor_ppm 5": (Attack, lambda deposit: {"precursor_ppm": 5}),
+        "as_of, after and fragment_da 0.05": (WideAttack, one_deposit),
     }
     for way, (attack, options_for) in ways.items():
         attacks = [attack(entry, prior, random) for entry in targets]

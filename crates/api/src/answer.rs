@@ -46,8 +46,8 @@ impl Declined {
             }
             DeclineCause::Options => {
                 "The lab answers you only standard searches: k of at most 10, distinct peptides, \
-                 precursor_ppm 20, isotope_errors among 0, 1 and 2, and fragment_da 0.02 or 0.5. \
-                 For other options, ask the lab to trust you."
+                 precursor_ppm 5, 10 or 20, isotope_errors among 0, 1 and 2, and fragment_da 0.02, \
+                 0.05 or 0.5, or fragment_ppm 20. For other options, ask the lab to trust you."
             }
             DeclineCause::Budget => {
                 "The batch does not fit in what is left of your daily budget of spectra at the lab. \

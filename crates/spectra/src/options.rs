@@ -75,9 +75,10 @@ impl SearchOptions {
     pub fn is_standard(&self) -> bool {
         self.k <= 10
             && self.distinct == Distinct::Peptide
-            && self.precursor == PrecursorTolerance::Ppm(20.0)
+            && [5.0, 10.0, 20.0].map(PrecursorTolerance::Ppm).contains(&self.precursor)
             && self.isotope_errors.iter().all(|error| (0..=2).contains(error))
-            && [0.02, 0.5].map(FragmentTolerance::Da).contains(&self.fragment)
+            && ([0.02, 0.05, 0.5].map(FragmentTolerance::Da).contains(&self.fragment)
+                || self.fragment == FragmentTolerance::Ppm(20.0))
     }
 
     /// The keys that make a library spectrum of `charge` a candidate for a query at `key`: one

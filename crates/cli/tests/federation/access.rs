@@ -77,6 +77,8 @@ async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
         json!({}),
         json!({"k": 1, "min_score": 0.5, "distinct": "peptide", "precursor_ppm": 20}),
         json!({"isotope_errors": [2, 0, 1], "fragment_da": 0.5}),
+        json!({"precursor_ppm": 10, "fragment_ppm": 20}),
+        json!({"precursor_ppm": 5, "fragment_da": 0.05}),
         json!({"as_of": {LAB: 1, "lab-0001": 0}, "after": {LAB: 0}}),
     ];
     for options in standard {
@@ -92,7 +94,9 @@ async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
         json!({"isotope_errors": [-1, 0]}),
         json!({"isotope_errors": [3]}),
         json!({"fragment_da": 0.0201}),
-        json!({"fragment_ppm": 20}),
+        json!({"precursor_ppm": 7}),
+        json!({"fragment_ppm": 19.9}),
+        json!({"fragment_ppm": 20.1}),
     ];
     for options in &others {
         let answer = federation.search(&with(&plain, options.clone())).await.unwrap();
@@ -104,7 +108,7 @@ async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
     let log: SearchLog =
         serde_json::from_str(&run(&federation, "lab log --lab lab-0000 --json")).unwrap();
     let row = &log.searchers[0];
-    assert_eq!((log.daily_budget, row.budget_used), (1_000_000, 4));
+    assert_eq!((log.daily_budget, row.budget_used), (1_000_000, 6));
     assert!(row.declined.options >= others.len() as u64, "{row:?}");
     assert!(row.options.iter().any(|used| used.options == "k=11"), "{row:?}");
 
