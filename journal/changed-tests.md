@@ -248,3 +248,11 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | Not yet checked |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | Not yet checked |
 | The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | Not yet checked |
+## Look-ups of sequences, and the wider standard search
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Not yet checked |
+| The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Not yet checked |
+| `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Not yet checked |
+| `lying_lab.rs` | Its helper is split, so that a new test can send forms | Not yet checked |

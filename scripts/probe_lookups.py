@@ -52,3 +52,18 @@ for name, guesses in lists.items():
     with ThreadPoolExecutor(12) as pool:
         found = sum(pool.map(look_up, guesses))
     print(f"{name}: {len(guesses)} look-ups find {found} of the {pairs} pairs of a lab and a peptide")
+
+
+def bare(peptide):
+    return re.sub(r"\[[^]]*\]|[^A-Z]", "", peptide).replace("I", "L")
+
+
+for name, guesses in lists.items():
+    sequences, found, began = sorted(set(map(bare, guesses))), set(), time.monotonic()
+    for first in range(0, len(sequences), 2000):
+        body = json.dumps({"sequences": sequences[first : first + 2000], "deadline_ms": 20_000}).encode()
+        results = call(f"{mesh['gateways'][0]}/v1/peptides", mesh["researchers"][0]["token"], body)["results"]
+        found |= {(lab["lab"], *form) for result in results for lab in result["labs"] for form in lab["forms"].items()}
+    taken, asked = time.monotonic() - began, set(sequences)
+    assert found == {(lab, *form) for lab, peptides in held.items() for form in peptides.items() if bare(form[0]) in asked}
+    print(f"{name}: {len(sequences)} sequences find {len(found)} of the {pairs} pairs, in {taken:.2f} s")

@@ -143,7 +143,8 @@ class Attack:
     def find_norm(self, cells):
         """Reads four peaks one by one. The entry's norm is the least that makes their weights whole."""
         while len(self.found) < 4:
-            cell = next(cells)
+            # Once the cells have run out, this attack has failed, and repeats a query to the end.
+            cell = next(cells, 0)
             score, _ = yield {cell: FULL}
             self.found.update({cell: score * 2**0.5} if score else {})
         scores = np.array(list(self.found.values()))
@@ -322,6 +323,7 @@ def main():
     parser.add_argument("--targets", type=int, default=100, help="how many entries to rebuild")
     parser.add_argument("--queries", type=int, default=300, help="the most queries for one entry")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--only", help="one of the ways, as it is printed")
     arguments = parser.parse_args()
     mesh, random = json.loads((arguments.mesh / "mesh.json").read_text()), np.random.default_rng(arguments.seed)
     lab, entries = mesh["labs"][0], []
@@ -352,10 +354,11 @@ def main():
         "labs and fragment_da 0.5": (CoarseAttack, lambda deposit: {"labs": [name]}),
         "fragment_da 0.5": (CoarseAttack, lambda deposit: {}),
         "precursor_ppm 5 and fragment_da 0.5": (CoarseAttack, lambda deposit: {"precursor_ppm": 5}),
-        "precursor_ppm 5": (Attack, lambda deposit: {"precursor_ppm": 5}),
         "as_of, after and fragment_da 0.05": (WideAttack, one_deposit),
     }
     for way, (attack, options_for) in ways.items():
+        if arguments.only not in (None, way):
+            continue
         attacks = [attack(entry, prior, random) for entry in targets]
         print(json.dumps({"options": way, **summarise(rebuild(search, attacks, options_for, arguments.queries))}), flush=True)
 

@@ -5,6 +5,7 @@ import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
 import { entriesOfFile, spectrumOfPeaks } from "./files.js";
 import { aboutMesh } from "./gateway.js";
+import { offerLookups } from "./lookup-form.js";
 import { showResult, showVerdict } from "./result.js";
 import { Run } from "./run.js";
 import { SpectrumList } from "./spectrum-list.js";
@@ -70,7 +71,9 @@ async function open(file, signal, notes = []) {
   } catch (error) {
     if (signal.aborted) return;
     say("notice", "");
-    const advice = /cut off|damaged|Malformed/.test(error.message) ? " Copy or convert it again." : "";
+    const isFasta = /\.(fa|faa|fasta)(\.gz)?$/i.test(file.name);
+    const advice = isFasta ? " For a FASTA file, open “Look up a peptide or proteins”." :
+      /cut off|damaged|Malformed/.test(error.message) ? " Copy or convert it again." : "";
     throw new Error(`${file.name} cannot be read, and nothing was searched. ${error.message}${advice}`, { cause: error });
   }
   if (signal.aborted) return;
@@ -185,12 +188,22 @@ function takeLinkedToken() {
   useToken();
 }
 
+/** A form outlasts a reload. It is then shown open, so that no earlier setting is used unseen. */
+function remember(form) {
+  const saved = new URLSearchParams(sessionStorage.getItem(form.id) ?? "");
+  for (const [name, value] of saved) if (form.elements[name]) form.elements[name].value = value;
+  form.parentElement.open = saved.size > 0;
+  form.addEventListener("input", () => sessionStorage.setItem(form.id, new URLSearchParams(new FormData(form))));
+}
+
 function searchAgain() {
   if (run) attend((signal) => start(run.source, signal));
 }
 
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
+remember(byId("options"));
+remember(byId("paste-form"));
 window.onhashchange = takeLinkedToken;
 byId("token").onchange = useToken;
 byId("token").oninput = (event) => {
@@ -202,8 +215,10 @@ byId("options").onsubmit = (event) => {
 };
 byId("with-isotopes").onclick = () => {
   byId("options").elements.isotope_errors.value = "0, 1, 2";
+  byId("options").dispatchEvent(new Event("input"));
   searchAgain();
 };
+offerLookups(byId("lookup-form"), byId("found"), () => ({ token: token(), deadline_ms: chosenOptions().deadline_ms }));
 byId("go-on").onclick = () => attend(goOn);
 byId("stop").onclick = () => attend(() => {
   run.isWorking = false;

@@ -2,8 +2,8 @@
 
 const ATTEMPTS = 6;
 const TRAVEL_TIME_MS = 5000;
-/** A whole run's winners can be some megabytes. */
-const Q_VALUES_MS = 60_000;
+/** A whole run's winners, or a proteome, can be some megabytes. */
+const LONG_CALL_MS = 60_000;
 
 class Refusal extends Error {
   constructor(status, detail) {
@@ -88,7 +88,7 @@ export function lookUp(token, peptide, deadline_ms) {
 /** For the winners of a whole file, in their order. */
 export async function qValuesOf(token, winners, signal) {
   const request = { method: "POST", body: JSON.stringify({ winners }), signal };
-  return (await patiently(() => call("v1/q-values", token, Q_VALUES_MS, request), signal)).results;
+  return (await patiently(() => call("v1/q-values", token, LONG_CALL_MS, request), signal)).results;
 }
 
 /** Whether the mesh has `generated_data`, and the page a `generated_example`. */
@@ -102,4 +102,14 @@ export function peaksOf(token, { lab, deposit, index }) {
 /** A peptide's `sequence`, and its `modifications` with their positions and masses. */
 export function compositionOf(token, proforma) {
   return call(`web/peptide.json?${new URLSearchParams({ proforma })}`, token, TRAVEL_TIME_MS);
+}
+
+/** The labs that hold any form of up to 2,000 sequences. */
+export function lookUpSequences(token, sequences, deadline_ms, signal) {
+  return patiently(() => inTime("v1/peptides", token, { sequences, deadline_ms }, signal), signal);
+}
+
+/** The `proteins` of `request.fasta`, each with its peptides. */
+export function digestOf(token, request, signal) {
+  return patiently(() => call("v1/digest", token, LONG_CALL_MS, { method: "POST", body: JSON.stringify(request), signal }), signal);
 }

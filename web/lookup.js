@@ -1,7 +1,8 @@
-// Which labs hold the chosen hit's peptide. Labs charge for a look-up, so it waits for a click.
+// Which labs hold a peptide. Labs charge for a look-up, so it waits for a click.
 
 import { byId, counted, grouped, html } from "./dom.js";
 import { lookUp } from "./gateway.js";
+import { whyUnanswered } from "./run-coverage.js";
 
 const MOST_NAMED_MISSING = 20;
 
@@ -21,19 +22,39 @@ export function offerLookup(hit, { token, options }) {
   byId("lookup").replaceChildren(...(hit ? [button, outcome] : []));
 }
 
-function describe({ status, coverage, labs, contacts = {} }) {
+/** The answer about one peptide. */
+export function describe(answer) {
+  const { status, coverage, labs, other_forms = [], contacts = {}, warnings = [] } = answer;
   const covered = Object.keys(coverage.covered).length;
-  const missing = Object.entries(coverage.missing).map(([lab, why]) => `${lab} (${why})`);
-  const named = missing.slice(0, MOST_NAMED_MISSING).join(", ") + (missing.length > MOST_NAMED_MISSING ? ", …" : "");
+  if (covered === 0) return [html("p", { class: "warning" }, `No lab answered. ${whyUnanswered(answer)}`)];
+  if (labs.length === 0 && warnings.length > 0) return [html("p", { class: "warning" }, `The peptide may be misspelt. ${warnings.join(" ")}`)];
   const summary = [
     `${status === "complete" ? "Complete" : "Partial"}: it is at ${grouped(labs.length)} of the ${counted(covered, "lab")} covered.`,
-    missing.length > 0 ? `${grouped(missing.length)} missing, which may hold it too: ${named}.` : "",
-    coverage.stale_members ? "A lab that has just joined may be unlisted." : "",
+    other_forms.length > 0 ? `Other forms of its sequence are at ${grouped(other_forms.length)}.` : "",
+    gapsOf(Object.entries(coverage.missing), coverage.stale_members),
   ];
+  const rows = [...labs].sort((a, b) => b.spectra - a.spectra).map(({ lab, spectra }) => [lab, grouped(spectra), contacts[lab] ?? ""]);
+  const others = other_forms.flatMap(({ lab, forms }) =>
+    Object.entries(forms).map(([form, spectra]) => [lab, form, grouped(spectra), contacts[lab] ?? ""]));
+  return [
+    html("p", { class: status === "complete" ? "" : "warning" }, summary.filter(Boolean).join(" ")),
+    tableOf(["Lab", "Spectra", "Contact"], rows),
+    tableOf(["Lab", "Other form", "Spectra", "Contact"], others),
+  ];
+}
+
+/** `missing` has each lab with its reason. */
+export function gapsOf(missing, hasStaleMembers) {
+  const named = missing.slice(0, MOST_NAMED_MISSING).map(([lab, why]) => `${lab} (${why})`);
+  if (missing.length > MOST_NAMED_MISSING) named.push("…");
+  return [
+    missing.length > 0 ? `${grouped(missing.length)} missing, which may hold it too: ${named.join(", ")}.` : "",
+    hasStaleMembers ? "A lab that has just joined may be unlisted." : "",
+  ].filter(Boolean).join(" ");
+}
+
+export function tableOf(columns, rows) {
   const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
-  const rows = [...labs]
-    .sort((a, b) => b.spectra - a.spectra)
-    .map(({ lab, spectra }) => row("td", [lab, grouped(spectra), contacts[lab] ?? ""]));
-  const table = html("table", {}, html("thead", {}, row("th", ["Lab", "Spectra", "Contact"])), html("tbody", {}, ...rows));
-  return [html("p", {}, summary.join(" ").trim()), labs.length > 0 ? html("div", { class: "scrolls" }, table) : ""];
+  const table = html("table", {}, html("thead", {}, row("th", columns)), html("tbody", {}, ...rows.map((cells) => row("td", cells))));
+  return rows.length > 0 ? html("div", { class: "scrolls" }, table) : "";
 }

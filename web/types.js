@@ -29,6 +29,12 @@
  * @typedef {{spectrum: Spectrum, hits: Hit[], assessment?: Assessment, qValues?: QValues, answer: Answer,
  *   options: Options, token: string}} Result
  *
+ * @typedef {{lab: string, spectra: number, forms: Record<string, number>}} LabCount
+ *
+ * @typedef {{sequence: string, start: number, end: number, background?: string}} Peptide
+ *
+ * @typedef {{accession: string, description: string, length: number, peptides: Peptide[]}} Protein
+ *
  * @typedef {{name: string, spectra: Spectrum[], leftOut: number}} Source
  */
 

@@ -233,3 +233,12 @@ def test_a_phone_shows_an_error_on_its_screen_and_needs_no_sideways_scrolling(pa
     (tmp_path / "empty.mgf").touch()
     page.set_input_files("#file", tmp_path / "empty.mgf")
     expect(page.locator("#error")).to_be_in_viewport()
+
+
+def test_settings_outlast_a_reload_and_are_then_on_show(page):
+    page.click("#settings summary")
+    page.fill("#options [name=precursor]", "10")
+    page.reload()
+    expect(page.locator("#options [name=precursor]")).to_have_value("10")
+    expect(page.locator("#options")).to_be_visible()
+    expect(page.locator("#paste-form")).to_be_hidden()

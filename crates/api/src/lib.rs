@@ -4,6 +4,7 @@
 mod answer;
 mod body;
 mod deposit;
+mod digest;
 mod identification;
 mod lookup;
 mod mesh_file;
@@ -23,11 +24,15 @@ pub use deposit::{
     Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, SettledDeposit,
     Withdrawal,
 };
+pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use identification::{
     Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,
     QValuesAnswer, QValuesRequest, Verdict, Winner,
 };
-pub use lookup::{LabCount, LookupAnswer, LookupRequest};
+pub use lookup::{
+    LabCount, LookupAnswer, LookupRequest, MAX_LOOKUP_SEQUENCES, SequenceResult, SequencesAnswer,
+    SequencesRequest,
+};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};

@@ -1,4 +1,4 @@
-//! Asking which labs hold a peptide.
+//! Asking which labs hold a peptide, or any form of some sequences.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,13 +8,17 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{Coverage, Problem, SearchRequest, Status};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+pub const MAX_LOOKUP_SEQUENCES: usize = 2000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct LookupRequest {
     /// In ProForma, or in any notation that a deposit may use. A charge is ignored.
     #[param(example = "LVNELTEFAK")]
-    pub peptide: String,
+    pub peptide: Option<String>,
+    /// In place of `peptide`: bare residues, to find every modified form, with I and L alike.
+    pub sequence: Option<String>,
     /// As for a search.
     #[param(default = 1000, minimum = 1, maximum = 60000)]
     pub deadline_ms: Option<i64>,
@@ -36,6 +40,9 @@ pub struct LookupAnswer {
     pub peptide: String,
     /// The covered labs that hold it, in order of name.
     pub labs: Vec<LabCount>,
+    /// For a `peptide` without modifications: the covered labs that hold other forms of its sequence.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_forms: Vec<LabCount>,
     /// Whom to write to, for the labs that hold it or have declined.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub contacts: BTreeMap<String, String>,
@@ -49,4 +56,81 @@ pub struct LabCount {
     pub lab: String,
     /// At any charge.
     pub spectra: u64,
+    /// For a sequence: each peptide that those spectra are of, with its count.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub forms: BTreeMap<String, u64>,
+}
+
+/// Each sequence costs one spectrum of the budget at a guarded lab.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SequencesRequest {
+    /// Bare residues.
+    #[schema(min_items = 1, max_items = 2000, example = json!(["LVNELTEFAK"]))]
+    pub sequences: Vec<String>,
+    /// This and the other options are as for a search.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(default = 1000, minimum = 1, maximum = 60000)]
+    pub deadline_ms: Option<i64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub labs: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exclude_labs: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<BTreeMap<String, u32>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<BTreeMap<String, u32>>,
+}
+
+impl SequencesRequest {
+    /// Checks every field, and gives the options as those of a search without spectra.
+    pub fn options(&self) -> Result<SearchRequest, Problem> {
+        match self.sequences.len() {
+            0 => return Err(Problem::bad_request("sequences is empty; give at least one")),
+            1..=MAX_LOOKUP_SEQUENCES => {}
+            count => {
+                return Err(Problem::too_large(format!(
+                    "there are {count} sequences; ask for at most {MAX_LOOKUP_SEQUENCES} at a time"
+                )));
+            }
+        }
+        let is_bare = |text: &String| {
+            (1..=spectra::Entry::MAX_PEPTIDE_BYTES).contains(&text.len())
+                && text.bytes().all(|letter| letter.is_ascii_uppercase())
+        };
+        if let Some(wrong) = self.sequences.iter().find(|text| !is_bare(text)) {
+            return Err(Problem::bad_request(format!(
+                "\"{wrong:.100}\" is not a peptide's bare sequence; write only its residues, in \
+                 capitals, as in LVNELTEFAK"
+            )));
+        }
+        let search = SearchRequest {
+            deadline_ms: self.deadline_ms,
+            labs: self.labs.clone(),
+            exclude_labs: self.exclude_labs.clone(),
+            as_of: self.as_of.clone(),
+            after: self.after.clone(),
+            ..SearchRequest::default()
+        };
+        search.options().map(|_| search)
+    }
+}
+
+/// The exact counts of every form of each sequence, over the labs and deposits that `coverage` lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SequencesAnswer {
+    pub status: Status,
+    pub coverage: Coverage,
+    /// One for each sequence, in the order of the request.
+    pub results: Vec<SequenceResult>,
+    /// Whom to write to, for the labs that hold a sequence or have declined.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub contacts: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SequenceResult {
+    pub sequence: String,
+    /// The covered labs that hold a form of it, in order of name.
+    pub labs: Vec<LabCount>,
 }

@@ -8,10 +8,11 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    Departure, DepositList, DepositReceipt, FileWithdrawal, HitPeaks, IdentifyAnswer, LabPolicy,
-    LookupAnswer, LookupRequest, PeaksRequest, PolicyChange, PolicyVersion, Problem, QValuesAnswer,
-    QValuesRequest, Renumbered, RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer,
-    SearchLog, SearchRequest, Withdrawal,
+    Departure, DepositList, DepositReceipt, Digest, DigestRequest, FileWithdrawal, HitPeaks,
+    IdentifyAnswer, LabPolicy, LookupAnswer, LookupRequest, PeaksRequest, PolicyChange,
+    PolicyVersion, Problem, QValuesAnswer, QValuesRequest, Renumbered, RenumberedRequest,
+    RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest, SequencesAnswer,
+    SequencesRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -20,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -71,7 +72,7 @@ fn identify() {}
 ))]
 fn q_values() {}
 
-/// Ask which labs hold a peptide, and how many spectra of it.
+/// Ask which labs hold a peptide, or any form of a sequence, and how many spectra of it.
 ///
 /// At a guarded lab it costs one spectrum of the researcher's daily budget.
 #[utoipa::path(get, path = "/v1/peptides", tag = "gateway", params(LookupRequest), responses(
@@ -82,6 +83,26 @@ fn q_values() {}
     (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn lookup() {}
+
+/// Ask which labs hold any form of up to 2,000 sequences, with I and L alike.
+#[utoipa::path(post, path = "/v1/peptides", tag = "gateway", request_body = SequencesRequest, responses(
+    (status = 200, description = "The exact counts at the covered labs.", body = SequencesAnswer),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 413, description = "There are too many sequences, or too many forms of them. Ask for fewer.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "More than this researcher's share; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn lookup_sequences() {}
+
+/// Cut proteins into the sequences to look up. No lab is asked.
+#[utoipa::path(post, path = "/v1/digest", tag = "gateway", request_body = DigestRequest, responses(
+    (status = 200, description = "Each protein's peptides.", body = Digest),
+    (status = 400, description = "The request is wrong, or the proteins are too many.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 413, description = "The body is over 32 MiB.", body = Problem, content_type = "application/problem+json"),
+))]
+fn digest() {}
 
 /// Ask a lab for the peaks of a hit.
 ///

@@ -11,6 +11,7 @@ mod earlier_search;
 mod lab_selection;
 mod logging;
 mod output;
+mod protein_input;
 mod tolerances;
 
 use std::process::ExitCode;

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::{Coverage, LookupAnswer, LookupRequest, QuerySpectrum, SearchAnswer, SearchRequest};
+use api::{
+    Coverage, LookupAnswer, LookupRequest, QuerySpectrum, SearchAnswer, SearchRequest,
+    SequencesAnswer, SequencesRequest,
+};
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
@@ -83,9 +86,35 @@ impl Gateways {
         });
         attempt.await
     }
+
+    /// Asks which labs hold any form of one batch of sequences.
+    pub async fn lookup_sequences(
+        &self,
+        request: &SequencesRequest,
+    ) -> Result<SequencesAnswer, Error> {
+        let deadline = request.options()?.deadline();
+        let attempt = self.failover.call(|attempt| async move {
+            let deadline_ms = Some(shortened_ms(deadline, attempt.late_answers));
+            let post = (self.failover.http.post(format!("{}/v1/peptides", attempt.url)))
+                .header(CONTENT_TYPE, "application/json")
+                .body(to_json(&SequencesRequest { deadline_ms, ..request.clone() }))
+                .timeout(deadline + TRAVEL_TIME * (1 << attempt.timeouts.min(7)));
+            let sent = Instant::now();
+            let answer: SequencesAnswer = exchange(&attempt.url, post).await?;
+            if sent.elapsed() > deadline {
+                return Err(AttemptError::Late);
+            }
+            if answer.results.len() != request.sequences.len() {
+                let reason = "it did not return one result for each sequence".to_owned();
+                return Err(AttemptError::Unintelligible(reason));
+            }
+            Ok(answer)
+        });
+        attempt.await
+    }
 }
 
-fn to_json(request: &SearchRequest) -> Bytes {
+fn to_json(request: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(request).expect("a request is valid JSON").into()
 }
 

@@ -11,6 +11,7 @@
 
 mod competition;
 mod decoy;
+mod digest;
 mod evidence;
 mod ions;
 mod precursor;
@@ -23,6 +24,7 @@ mod warnings;
 
 pub use competition::{assess, assess_batch, assess_prepared, search_options};
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
+pub use digest::{digest, mark_background};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;

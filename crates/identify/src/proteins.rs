@@ -139,7 +139,7 @@ fn fewest_explaining<'a>(held: &[BTreeSet<&'a str>]) -> (Vec<usize>, BTreeMap<&'
     (chosen, holders)
 }
 
-fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
+pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
     let not_fasta = || io::Error::other("it is not a FASTA file, which starts with >");
     let (mut header, mut residues) = (None::<String>, Vec::new());
     for line in fasta.split(b'\n') {

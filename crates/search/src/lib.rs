@@ -49,6 +49,7 @@ pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
 pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
 pub use protocol::catch_up_hint::CatchUpHint;
+pub use protocol::count::{Count, Forms, MAX_SEQUENCES};
 pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;

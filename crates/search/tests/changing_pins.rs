@@ -165,10 +165,10 @@ fn a_look_up_keeps_the_counts_of_both_tries() {
         (1, COVERED),
     ][..]
         .into();
-    gateway.hear(Reply { id: first.id, outcomes, counts: vec![(1, 2)], ..Reply::default() });
+    gateway.hear(Reply { id: first.id, outcomes, counts: vec![(1, 2.into())], ..Reply::default() });
     let (id, outcomes) = (gateway.next_request().unwrap().id, [(0, COVERED)].into());
-    gateway.hear(Reply { id, outcomes, counts: vec![(0, 3)], ..Reply::default() });
-    assert_eq!(gateway.answer().counts, [(0, 3), (1, 2)].into());
+    gateway.hear(Reply { id, outcomes, counts: vec![(0, 3.into())], ..Reply::default() });
+    assert_eq!(gateway.answer().counts, [(0, 3.into()), (1, 2.into())].into());
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod packed;
 mod peaks;
 mod provenance;
 pub mod score;
+mod sequence;
 mod spectrum;
 
 pub use bins::Bins;
@@ -22,6 +23,7 @@ pub use outline::{Outline, Summary};
 pub use packed::{MalformedQuery, PackedQuery};
 pub use peaks::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
 pub use provenance::{Provenance, Revision, ShortDigest, shorten};
+pub use sequence::{SequenceKey, residues};
 pub use spectrum::{Entry, InvalidSpectrum, Spectrum, precursor_key};
 
 /// Rounds halves up, also below zero, where `f64::round` would round them down.

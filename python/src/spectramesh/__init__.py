@@ -4,7 +4,7 @@ from .answer import Answer, Coverage, Hit, Result
 from .client import Client
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
 from .identification import Identifications, Match
-from .lookup import Lookup
+from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .spectra import Spectrum
 
 __all__ = [
@@ -17,8 +17,11 @@ __all__ = [
     "Match",
     "MeshError",
     "PartialAnswerWarning",
+    "ProteinLookup",
+    "ProteinPeptide",
     "Rejected",
     "Result",
+    "SequenceLookup",
     "Spectrum",
     "SpectrumError",
     "Unavailable",

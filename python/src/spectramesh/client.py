@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gzip
 import json
 import os
 import warnings
@@ -12,14 +13,16 @@ from pathlib import Path
 from typing import Any, Literal
 
 from .answer import Answer, Coverage
-from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
+from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
-from .lookup import Lookup
+from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .spectra import entries_of
 
 BATCH_SPECTRA = 200
 BATCH_PEAKS = 250_000
+BATCH_SEQUENCES = 2000
+DIGEST_TIMEOUT_MS = 60_000
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 #: Counting the q-values of the longest run takes a gateway far less.
@@ -160,6 +163,51 @@ class Client:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=2)
         return found
 
+    def lookup_sequences(self, sequences: str | Iterable[str], *, deadline_ms: int = 5000) -> SequenceLookup:
+        """Asks which labs hold any form of any number of bare sequences, with I and L alike."""
+        return self._lookup_all(_names(sequences) or [], deadline_ms)
+
+    def lookup_proteins(
+        self,
+        fasta: str | os.PathLike[str],
+        *,
+        background: str | os.PathLike[str] | None = None,
+        semi_tryptic: bool = False,
+        deadline_ms: int = 5000,
+    ) -> ProteinLookup:
+        """Looks up the tryptic peptides of a FASTA file, and marks those that the file `background` has too.
+
+        Both files are sent to a gateway, which cuts the proteins as the command does.
+        """
+        request = {"fasta": _text_of(fasta), "background": background and _text_of(background), "semi_tryptic": semi_tryptic}
+        peptides = [
+            ProteinPeptide(protein["accession"], it["start"], it["end"], it["sequence"], it.get("background"))
+            for protein in self._gateways.post("digest", request, DIGEST_TIMEOUT_MS)["proteins"]
+            for it in protein["peptides"]
+        ]
+        found = self._lookup_all([peptide.sequence for peptide in peptides], deadline_ms)
+        return ProteinLookup(found.results, found.contacts, found.coverage, peptides)
+
+    def _lookup_all(self, sequences: Sequence[str], deadline_ms: int) -> SequenceLookup:
+        """A batch whose answer would be too large is halved."""
+        rest, size, answers = list(dict.fromkeys(sequences)), BATCH_SEQUENCES, []
+        if not rest:
+            raise ValueError("give at least one sequence")
+        while batch := rest[:size]:
+            try:
+                answers.append(self._gateways.post("peptides", {"sequences": batch, "deadline_ms": deadline_ms}))
+                del rest[:size]
+            except Rejected as refusal:
+                if refusal.status != 413 or len(batch) == 1:
+                    raise
+                size = len(batch) // 2
+        found = SequenceLookup._of(answers)
+        if not found.coverage.has_all_wanted:
+            warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=3)
+        elif found.coverage.uneven:
+            warnings.warn(str(found.coverage), UnevenCoverageWarning, stacklevel=3)
+        return found
+
     def retired(self, coverage: Coverage, lab: str) -> list[int]:
         """The deposits of `lab` that were left out as retired. It asks a gateway if `coverage` omits them."""
         if lab not in coverage.retired_omitted:
@@ -240,6 +288,11 @@ class Client:
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
         return answer, answers
+
+
+def _text_of(path: str | os.PathLike[str]) -> str:
+    content = Path(path).read_bytes()
+    return (gzip.decompress(content) if content.startswith(b"\x1f\x8b") else content).decode(errors="replace")
 
 
 def _names(labs: str | Iterable[str] | None) -> list[str] | None:

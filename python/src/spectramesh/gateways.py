@@ -25,6 +25,7 @@ _FIELDS = {
     "search": {"status", "coverage", "results"},
     "identify": {"status", "coverage", "results", "assessments"},
     "peptides": {"status", "coverage", "peptide", "labs"},
+    "digest": {"proteins"},
     "q-values": {"results"},
     "retired": {"retired"},
     "renumbered": {"labs"},
@@ -136,8 +137,9 @@ def _understood(reply: bytes, path: str, request: dict[str, Any]) -> Any:
     """None if it is no answer to the request, as a proxy's own page is not."""
     try:
         answer = json.loads(reply)
-        has_fields = _FIELDS[path.partition("?")[0]] <= answer.keys()
-        has_all_results = "spectra" not in request or len(answer["results"]) == len(request["spectra"])
+        has_fields = _FIELDS["search" if "sequences" in request else path.partition("?")[0]] <= answer.keys()
+        asked = request.get("spectra", request.get("sequences"))
+        has_all_results = asked is None or len(answer["results"]) == len(asked)
     except (AttributeError, KeyError, TypeError, ValueError):
         return None
     return answer if has_fields and has_all_results else None

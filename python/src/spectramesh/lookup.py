@@ -1,12 +1,18 @@
-"""Which labs hold a peptide."""
+"""Which labs hold a peptide, any form of some sequences, or parts of some proteins."""
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
 
 from .answer import Coverage
+
+if TYPE_CHECKING:
+    import pandas
+
+#: Lab to each peptide that it holds, to its count of spectra at any charge.
+Forms = Mapping[str, Mapping[str, int]]
 
 
 @dataclass(frozen=True)
@@ -20,8 +26,70 @@ class Lookup:
     #: Lab to whom to write to.
     contacts: Mapping[str, str]
     coverage: Coverage
+    #: For a peptide without modifications: the other forms of its sequence, with I and L alike.
+    other_forms: Forms = field(default_factory=dict)
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Lookup:
         labs = {count["lab"]: count["spectra"] for count in answer["labs"]}
-        return cls(answer["peptide"], labs, answer.get("contacts", {}), Coverage._of(answer))
+        return cls(answer["peptide"], labs, answer.get("contacts", {}), Coverage._of(answer), _forms(answer.get("other_forms", ())))
+
+
+@dataclass(frozen=True)
+class SequenceLookup:
+    """Exact counts of every form of some sequences, over the labs and deposits that `coverage` lists."""
+
+    #: Each sequence that was asked for, to the covered labs that hold it.
+    results: Mapping[str, Forms]
+    contacts: Mapping[str, str]
+    coverage: Coverage
+
+    @classmethod
+    def _of(cls, answers: Sequence[Mapping[str, Any]]) -> SequenceLookup:
+        results = {result["sequence"]: _forms(result["labs"]) for answer in answers for result in answer["results"]}
+        contacts = {lab: contact for answer in answers for lab, contact in answer.get("contacts", {}).items()}
+        return cls(results, contacts, Coverage.common_to([Coverage._of(answer) for answer in answers]))
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """A row for each form at each lab, and one with 0 spectra for each sequence that no covered lab holds."""
+        return self._frame([{"sequence": sequence} for sequence in self.results])
+
+    def _frame(self, asked: Sequence[Mapping[str, Any]]) -> pandas.DataFrame:
+        import pandas
+
+        rows: list[dict[str, Any]] = []
+        columns = ["lab", "peptide", "spectra", "contact"]
+        for head in asked:
+            labs = self.results[head["sequence"]].items()
+            held = [(lab, form, spectra, self.contacts.get(lab)) for lab, forms in labs for form, spectra in forms.items()]
+            rows += [{**head, **dict(zip(columns, cells))} for cells in held] or [{**head, **dict.fromkeys(columns), "spectra": 0}]
+        return pandas.DataFrame(rows).assign(status=self.coverage.status, missing_lab_count=len(self.coverage.missing))
+
+
+@dataclass(frozen=True)
+class ProteinPeptide:
+    """A part of a protein."""
+
+    #: The protein's accession.
+    protein: str
+    #: Its first and last residue in the protein, from 1.
+    start: int
+    end: int
+    sequence: str
+    #: A protein of the background that has it too. It is then no evidence of `protein`.
+    background: str | None = None
+
+
+@dataclass(frozen=True)
+class ProteinLookup(SequenceLookup):
+    """The look-up of all the peptides of some proteins."""
+
+    peptides: Sequence[ProteinPeptide]
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """The table of `spectramesh lookup --fasta`."""
+        return self._frame([vars(peptide) for peptide in self.peptides])
+
+
+def _forms(labs: Sequence[Mapping[str, Any]]) -> Forms:
+    return {count["lab"]: count["forms"] for count in labs}

@@ -1,24 +1,39 @@
-//! `spectramesh lookup`: which labs hold a peptide.
+//! `spectramesh lookup`: which labs hold a peptide, or which parts of some proteins.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::ensure;
-use api::{LabCount, LookupAnswer, LookupRequest};
+use anyhow::{Context, bail, ensure};
+use api::{Coverage, Digest, LabCount, LookupAnswer, LookupRequest, SequencesRequest, Status};
+use client::proteins::ProteinReport;
 use client::{Gateways, printable};
 
-use super::search::{INCOMPLETE, fail_for_want_of_labs};
+use super::search::{INCOMPLETE, draft_of, fail_for_want_of_labs, is_same_file};
 use crate::connection::Connection;
+use crate::protein_input::ProteinInput;
+
+/// 2,000 sequences may have a long answer.
+const PROTEINS_DEADLINE_MS: i64 = 5000;
+
+type Writer = fn(&ProteinReport, &mut dyn io::Write) -> io::Result<()>;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// In ProForma, as in LVNELTEFAK or `PEM[Oxidation]K`. Modifications count; the charge does not.
-    peptide: String,
-    /// Print the gateway's answer as JSON.
+    /// In ProForma, as in `PEM[Oxidation]K`. For a bare sequence, such as LVNELTEFAK, its other forms
+    /// are listed too, with I and L alike.
+    #[arg(required_unless_present = "fasta", conflicts_with = "fasta")]
+    peptide: Option<String>,
+    /// With --fasta: also write each peptide to a .tsv or .json file, or a picture to a .svg file. It may be repeated.
+    #[arg(short, long, value_name = "OUT", conflicts_with = "peptide")]
+    output: Vec<PathBuf>,
+    /// Print the answer as JSON.
     #[arg(long)]
     json: bool,
-    /// How long to wait for slow labs [default: 1000].
+    /// How long to wait for slow labs [default: 1000, and 5000 with --fasta].
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<i64>,
     /// Exit with 3 if a lab is not covered.
@@ -28,6 +43,8 @@ pub struct Arguments {
     #[arg(long)]
     require_complete: bool,
     #[command(flatten)]
+    proteins: ProteinInput,
+    #[command(flatten)]
     connection: Connection,
     /// With --mesh: as which of its researchers [default: the first].
     #[arg(long, value_name = "NAME")]
@@ -36,12 +53,94 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { peptide, json, deadline_ms, require_complete, connection, researcher } =
-        arguments;
-    let gateways = Gateways::new(connection.to_gateways(researcher.as_deref())?)?;
-    let answer = gateways.lookup(&LookupRequest { peptide, deadline_ms }).await?;
+    let gateways =
+        Gateways::new(arguments.connection.to_gateways(arguments.researcher.as_deref())?)?;
+    let (coverage, is_answered) = match arguments.proteins.digest()? {
+        Some(digest) => look_up_proteins(&arguments, &gateways, digest).await?,
+        None => look_up_peptide(&arguments, &gateways).await?,
+    };
+    if !is_answered {
+        return Ok(fail_for_want_of_labs());
+    }
+    Ok(if arguments.falls_short(&coverage) {
+        ExitCode::from(INCOMPLETE)
+    } else {
+        ExitCode::SUCCESS
+    })
+}
+
+impl Arguments {
+    fn falls_short(&self, coverage: &Coverage) -> bool {
+        self.require_complete && !coverage.has_all_wanted()
+    }
+}
+
+/// Returns the coverage, and whether any lab answered.
+async fn look_up_proteins(
+    arguments: &Arguments,
+    gateways: &Gateways,
+    digest: Digest,
+) -> anyhow::Result<(Coverage, bool)> {
+    // Made first, so that a wrong name does not waste the budget.
+    let open = |path| anyhow::Ok((path, writer_of(path, &arguments.proteins)?, draft_of(path)?));
+    let drafts: Vec<_> =
+        arguments.output.iter().map(PathBuf::as_path).map(open).collect::<Result<_, _>>()?;
+    let deadline_ms = arguments.deadline_ms.or(Some(PROTEINS_DEADLINE_MS));
+    let options = SequencesRequest { deadline_ms, ..Default::default() };
+    let run = gateways.lookup_all(&digest.sequences(), &options).await?;
+    let report = ProteinReport { digest, run };
+    let (summary, mut shown) = (&report.run.summary, Vec::new());
+    if arguments.json {
+        report.write_json(&mut shown)?;
+    } else {
+        if report.run.is_answered {
+            report.write_text(&mut shown)?;
+        }
+        let kind = match arguments.proteins.semi_tryptic {
+            true => "sequences were asked for.",
+            false => "tryptic sequences were asked for. --semi-tryptic may find more.",
+        };
+        let coverage = describe_coverage(summary.status, &summary.coverage, &summary.contacts)?;
+        shown.extend(format!("{} {kind}\n{coverage}", summary.spectra).bytes());
+        if summary.uneven_coverage {
+            shown.extend(b"They were not all looked up in the same deposits.\n");
+        }
+    }
+    for (path, write, mut draft) in drafts.into_iter().filter(|_| report.run.is_answered) {
+        let mut bytes = Vec::new();
+        let written =
+            write(&report, &mut bytes).and_then(|()| io::Write::write_all(&mut draft, &bytes));
+        written
+            .and_then(|()| draft.commit())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    match io::Write::write_all(&mut io::stdout(), &shown) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        written => written?,
+    }
+    Ok((report.run.summary.coverage, report.run.is_answered))
+}
+
+fn writer_of(path: &Path, input: &ProteinInput) -> anyhow::Result<Writer> {
+    let is_an_input = input.fasta.iter().chain(&input.background).any(|it| is_same_file(it, path));
+    ensure!(!is_an_input, "{} is a file of proteins; give -o another name", path.display());
+    Ok(match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+        Some("tsv") => ProteinReport::write_tsv,
+        Some("json") => ProteinReport::write_json,
+        Some("svg") => ProteinReport::write_svg,
+        _ => bail!("the name {}, given with -o, must end in .tsv, .json or .svg", path.display()),
+    })
+}
+
+async fn look_up_peptide(
+    arguments: &Arguments,
+    gateways: &Gateways,
+) -> anyhow::Result<(Coverage, bool)> {
+    let Arguments { json, deadline_ms, .. } = *arguments;
+    let request = LookupRequest { peptide: arguments.peptide.clone(), deadline_ms, sequence: None };
+    let answer = gateways.lookup(&request).await?;
     let has_no_lab = answer.coverage.covered.is_empty();
-    let falls_short = has_no_lab || require_complete && !answer.coverage.has_all_wanted();
+    let falls_short = has_no_lab || arguments.falls_short(&answer.coverage);
     // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
     let is_misspelt = answer.labs.is_empty() && !answer.warnings.is_empty() && !falls_short;
     if json {
@@ -54,27 +153,47 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !warnings.is_empty() {
         eprintln!("warning: {warnings}");
     }
-    if has_no_lab {
-        return Ok(fail_for_want_of_labs());
-    }
-    Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
+    Ok((answer.coverage, !has_no_lab))
 }
 
 fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
-    let LookupAnswer { status, coverage, peptide, labs, contacts, .. } = answer;
+    let LookupAnswer { status, coverage, peptide, labs, other_forms, contacts, .. } = answer;
     let contact = |lab| printable(contacts.get(lab).map_or("", String::as_str));
-    let (covered, missing) = (coverage.covered.len(), coverage.missing.len());
+    let covered = coverage.covered.len();
     let mut text = String::new();
     writeln!(text, "{} is at {} of the {covered} labs covered.", printable(peptide), labs.len())?;
     let mut labs = Vec::from_iter(labs);
     labs.sort_by_key(|count| Reverse(count.spectra));
     if let Some(width) = labs.iter().map(|count| count.lab.len()).max() {
         writeln!(text, "\n{:width$}  {:>9}  contact", "lab", "spectra")?;
-        for LabCount { lab, spectra } in labs {
+        for LabCount { lab, spectra, .. } in labs {
             writeln!(text, "{lab:width$}  {spectra:>9}  {}", contact(lab))?;
         }
     }
-    writeln!(text, "\n{}: {covered} of {} labs covered.", status.as_str(), covered + missing)?;
+    if let Some(width) = other_forms.iter().map(|count| count.lab.len()).max() {
+        let forms = other_forms.iter().flat_map(|count| count.forms.keys());
+        let form_width = forms.map(|form| form.chars().count()).max().unwrap_or(0);
+        writeln!(text, "\nOther forms of its sequence are at {} of them.", other_forms.len())?;
+        writeln!(text, "\n{:width$}  {:>9}  {:form_width$}  contact", "lab", "spectra", "form")?;
+        for LabCount { lab, forms, .. } in other_forms {
+            for (form, spectra) in forms {
+                let form = printable(form);
+                writeln!(text, "{lab:width$}  {spectra:>9}  {form:form_width$}  {}", contact(lab))?;
+            }
+        }
+    }
+    Ok(text + "\n" + &describe_coverage(*status, coverage, contacts)?)
+}
+
+fn describe_coverage(
+    status: Status,
+    coverage: &Coverage,
+    contacts: &BTreeMap<String, String>,
+) -> Result<String, std::fmt::Error> {
+    let contact = |lab| printable(contacts.get(lab).map_or("", String::as_str));
+    let (covered, missing) = (coverage.covered.len(), coverage.missing.len());
+    let mut text = String::new();
+    writeln!(text, "{}: {covered} of {} labs covered.", status.as_str(), covered + missing)?;
     for (lab, reason) in &coverage.missing {
         writeln!(text, "{lab} is missing ({reason}), and may hold it. {}", contact(lab))?;
     }

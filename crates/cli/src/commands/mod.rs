@@ -40,9 +40,9 @@ pub enum Command {
     Search(Box<search::Arguments>),
     /// Identify a run's peptides and proteins, with q-values and a report.
     Identify(Box<identify::Arguments>),
-    /// List the labs that hold a peptide, with their counts of spectra and their contacts.
-    Lookup(lookup::Arguments),
-    /// Keep searching new deposits for a file's spectra, and print each new confident match once.
+    /// List the labs that hold a peptide, or parts of some proteins, with their counts of spectra and their contacts.
+    Lookup(Box<lookup::Arguments>),
+    /// Keep searching new deposits for a file's spectra or proteins, and print each new match once.
     Follow(Box<follow::Arguments>),
 
     // For a lab's operator.
@@ -102,7 +102,7 @@ impl Command {
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
-            Self::Lookup(arguments) => lookup::run(arguments),
+            Self::Lookup(arguments) => lookup::run(*arguments),
             Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Lab(command) => command.run(),

@@ -166,12 +166,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Under any spelling of their paths, and through links.
-fn is_same_file(one: &Path, other: &Path) -> bool {
+pub(super) fn is_same_file(one: &Path, other: &Path) -> bool {
     let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
     identity(one).is_some_and(|one| Some(one) == identity(other))
 }
 
-fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
+pub(super) fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
     AtomicWriteFile::open(path).with_context(|| format!("cannot write {}", path.display()))
 }
 

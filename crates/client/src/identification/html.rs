@@ -139,6 +139,6 @@ fn table<const N: usize>(
 }
 
 /// For text between tags; none from outside goes into an attribute.
-fn escape(text: &str) -> String {
+pub(crate) fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

@@ -2,7 +2,7 @@
 
 mod checkpoint;
 mod histogram;
-mod html;
+pub(crate) mod html;
 mod mztab;
 mod pin;
 mod tsv;

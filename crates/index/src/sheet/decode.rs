@@ -78,6 +78,12 @@ impl<'a> Block<'a> {
         Ok(())
     }
 
+    /// One of its groups.
+    pub fn only(self, group: usize) -> Block<'a> {
+        let first = self.groups.start + group;
+        Block { groups: first..first + 1, ..self }
+    }
+
     /// Visits each group's peptide.
     pub fn peptides(&self, mut visit: impl FnMut(&[u8])) -> Result<(), Damaged> {
         self.verified_labels().try_for_each(|label| label.map(|label| visit(label.peptide())))

@@ -66,12 +66,16 @@ fn check_a_lab(seed: u64) {
             [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[1, 3]), (1, 3, &[]), (2, 4, &[3])];
         let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
         let scope = Scope { after, through, without };
-        for peptide in [0, 1, 2, 17, 449, 450].map(|number| format!("PEPT{number}K")) {
-            let held = (after + 1..=through).filter(|number| !without.contains(number));
-            let entries = held.flat_map(|number| &deposits[number as usize - 1]);
-            let expected = entries.filter(|entry| entry.peptide == peptide).count() as u64;
-            assert_eq!(snapshot.count_peptide(peptide.as_bytes(), scope, || true), Ok(expected));
+        // A number is no residue, so all the peptides here are forms of one sequence.
+        let (sequence, mut forms) =
+            (spectra::SequenceKey::of(b"PEPTK"), std::collections::BTreeMap::new());
+        let held = (after + 1..=through).filter(|number| !without.contains(number));
+        for entry in held.flat_map(|number| &deposits[number as usize - 1]) {
+            *forms.entry(entry.peptide.as_bytes()).or_default() += 1;
         }
+        let absent = spectra::SequenceKey::of(b"PEPTR");
+        assert_eq!(snapshot.count_forms(&[sequence, absent, sequence], scope, || true), Ok(forms));
+        assert_eq!(snapshot.count_forms(&[absent], scope, || true), Ok(Default::default()));
         let (mut queries, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..chemistry.random.random_range(1..max_queries) {
             let query = chemistry.query();

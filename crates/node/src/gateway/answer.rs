@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{DeclineCause, Declined, LabCount, OmittedList, Status};
+use api::{DeclineCause, Declined, OmittedList, Status};
 use search::{Answer, Decline, EraId, Member, Reason};
 use serde::{Serialize, Serializer};
 
@@ -28,15 +28,13 @@ struct SearchAnswer<'a, Coverage, Results> {
 }
 
 #[derive(Serialize)]
-struct LookupAnswer<'a, Coverage> {
+struct LookupAnswer<'a, Coverage, Findings> {
     status: Status,
     coverage: Coverage,
-    peptide: &'a str,
-    labs: Vec<LabCount>,
+    #[serde(flatten)]
+    findings: Findings,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     contacts: BTreeMap<&'a str, &'a str>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -170,27 +168,12 @@ fn contacts(answer: &Answer, with_results: impl Iterator<Item = u16>) -> BTreeMa
         .collect()
 }
 
-pub fn lookup_to_json(
-    answer: &Answer,
-    peptide: &str,
-    warnings: Vec<String>,
-    view: ViewFacts,
-) -> Vec<u8> {
-    let labs = answer.counts.iter().map(|(&lab, &spectra)| LabCount {
-        lab: answer.roster[usize::from(lab)].name.to_string(),
-        spectra,
-    });
+/// `findings` has the answer's other fields.
+pub fn lookup_to_json(answer: &Answer, findings: impl Serialize, view: ViewFacts) -> Vec<u8> {
     let (status, coverage) = (status(answer, view), coverage(answer, view));
     let contacts = contacts(answer, answer.counts.keys().copied());
-    serde_json::to_vec(&LookupAnswer {
-        status,
-        coverage,
-        peptide,
-        labs: labs.collect(),
-        contacts,
-        warnings,
-    })
-    .expect("an answer has only string keys")
+    serde_json::to_vec(&LookupAnswer { status, coverage, findings, contacts })
+        .expect("an answer has only string keys")
 }
 
 pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {

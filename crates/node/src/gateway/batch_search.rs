@@ -45,14 +45,13 @@ impl Search {
         Search { ids, packed: PackedBatch::new(queries), options, selection, work: Work::Search }
     }
 
-    /// A look-up of a canonical peptide, at all labs.
-    pub fn lookup(peptide: &str) -> Search {
+    pub fn lookup(work: Work, selection: Selection) -> Search {
         Search {
             ids: Vec::new(),
             packed: PackedBatch::for_lookup(),
             options: SearchOptions::default(),
-            selection: Selection::default(),
-            work: Work::Lookup(peptide.into()),
+            selection,
+            work,
         }
     }
 }
@@ -64,7 +63,8 @@ pub(super) async fn search(
     Search { ids, packed, options, selection, work }: Search,
     deadline: Deadline,
 ) -> Result<Searched, Problem> {
-    let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
+    let cut_off =
+        deadline.cut_off(packed.len().max(work.sequences().len()) * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
     let pacing = &gateway.shares.pacing;
     let turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;

@@ -11,6 +11,7 @@ mod fair_share;
 mod freshness;
 mod identify_endpoints;
 mod lease_refresh;
+mod lookup_endpoints;
 mod lost_numbers;
 mod pacing;
 mod peaks_endpoint;
@@ -131,7 +132,8 @@ pub async fn run(
         .route("/v1/search", post(search_endpoint::search))
         .route("/v1/identify", post(identify_endpoints::identify))
         .route("/v1/q-values", post(identify_endpoints::q_values))
-        .route("/v1/peptides", get(search_endpoint::lookup))
+        .route("/v1/peptides", get(lookup_endpoints::one).post(lookup_endpoints::many))
+        .route("/v1/digest", post(lookup_endpoints::digest))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/v1/retired", get(retired::list))
         .route("/v1/renumbered", post(renumbering::answer))

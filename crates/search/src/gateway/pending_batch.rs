@@ -8,8 +8,8 @@ use super::next_try::{Heard, NextTries};
 use super::wave::FirstWave;
 use crate::protocol::hits::TopKMerger;
 use crate::{
-    Batch, BatchParams, Hits, Member, Outcome, PackedBatch, QuerySubset, Reason, Reply, Request,
-    Roster, Target,
+    Batch, BatchParams, Count, Forms, Hits, Member, Outcome, PackedBatch, QuerySubset, Reason,
+    Reply, Request, Roster, Target,
 };
 
 #[derive(Debug, PartialEq)]
@@ -20,7 +20,8 @@ pub struct Answer {
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
     /// For a look-up, by ordinal: the spectra of each covered lab that has any.
-    pub counts: BTreeMap<u16, u64>,
+    /// Those that came after [`Forms::MAX_BYTES_OF_ANSWER`] have lost their forms.
+    pub counts: BTreeMap<u16, Count>,
     /// For labs that are [`Reason::Ahead`], by ordinal: what each has retired next.
     pub also_retired: BTreeMap<u16, Vec<u32>>,
     /// For labs that were ahead, and have a newer pin in the roster: what they had at first.
@@ -46,7 +47,8 @@ pub(crate) struct PendingBatch {
     outcomes: Vec<Option<Outcome>>,
     awaited: usize,
     hits: TopKMerger,
-    counts: BTreeMap<u16, u64>,
+    counts: BTreeMap<u16, Count>,
+    form_bytes: usize,
     also_retired: BTreeMap<u16, Vec<u32>>,
     /// For unheard labs, by ordinal: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
@@ -76,6 +78,7 @@ impl PendingBatch {
             awaited: batch.targets.len(),
             hits: TopKMerger::default(),
             counts: BTreeMap::new(),
+            form_bytes: 0,
             also_retired: BTreeMap::new(),
             ceilings: Vec::new(),
             batch,
@@ -161,9 +164,13 @@ impl PendingBatch {
     pub fn merge(&mut self, mut reply: Reply, heard: Heard) {
         self.drop_what_is_outdated(&mut reply, heard.fanout);
         self.hits.add(reply.hits, &self.batch.params.options);
-        for (ordinal, spectra) in reply.counts {
-            let count = self.counts.entry(ordinal).or_default();
-            *count = spectra.max(*count);
+        for (ordinal, count) in reply.counts {
+            let kept = self.counts.entry(ordinal).or_default();
+            if count.spectra > kept.spectra {
+                self.form_bytes += count.forms.byte_count();
+                let has_room = self.form_bytes <= Forms::MAX_BYTES_OF_ANSWER;
+                *kept = if has_room { count } else { count.spectra.into() };
+            }
         }
         for (ordinal, history) in reply.extended {
             self.next_tries.extend(&mut self.batch, ordinal, history);

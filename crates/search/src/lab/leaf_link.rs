@@ -187,7 +187,7 @@ impl LeafLink {
     ) -> Result<u64, Obstacle> {
         let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
         let BatchParams { researcher, batch, spectra, work, .. } = &*request.params;
-        let spectra = u32::from(*spectra).max(request.entries.len() as u32);
+        let spectra = u32::from(*spectra).max(spectra_of(request));
         let has_budget =
             *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
         state.check(self.lab, request, *round)?;
@@ -201,6 +201,11 @@ impl LeafLink {
     }
 }
 
+/// A sequence counts as a spectrum.
+fn spectra_of(request: &Request) -> u32 {
+    request.entries.len().max(request.params.work.sequences().len()) as u32
+}
+
 impl FrameActions {
     fn add_to_log(&mut self, request: &Request, verdict: Result<u64, Reason>) {
         let outcome = match verdict {
@@ -210,7 +215,7 @@ impl FrameActions {
         };
         self.log.push(LogEntry {
             params: request.params.clone(),
-            spectra: request.entries.len() as u32,
+            spectra: spectra_of(request),
             has_after: request.targets.iter().any(|target| target.pin.after > 0),
             outcome,
         });

@@ -11,6 +11,7 @@
 
 use std::time::{Duration, Instant};
 
+use crate::protocol::count::form_bytes;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{Hits, Outcome, Reason, Up};
 
@@ -20,7 +21,7 @@ const OUTLINE: Duration = Duration::from_millis(20);
 const NOTICE: Duration = Duration::from_millis(2);
 const FRAME: Duration = Duration::from_micros(40);
 const MESSAGE: Duration = Duration::from_micros(4);
-/// Hits are read in place, and all else must be decoded: 250 MB and 4 MB a second.
+/// Hits and forms are read in place, and all else must be decoded: 250 MB and 4 MB a second.
 const NANOS_PER_HIT_BYTE: u64 = 4;
 const NANOS_PER_OTHER_BYTE: u64 = 250;
 /// Enough for a node to restart several times in a row, with a large outline each time.
@@ -119,7 +120,7 @@ impl InboundLimit {
         for message in messages {
             price += if matches!(message, Up::Outline { .. }) { OUTLINE } else { MESSAGE };
             if let Up::Reply(reply) = message {
-                hit_bytes += reply.hits.byte_count();
+                hit_bytes += reply.hits.byte_count() + form_bytes(&reply.counts);
             }
         }
         let other_bytes = frame_bytes.saturating_sub(hit_bytes) as u64;

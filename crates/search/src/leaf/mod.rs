@@ -29,7 +29,8 @@ use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::{earlier, ms};
 use crate::{
-    Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work, relative_cost,
+    Backlog, Count, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work,
+    relative_cost,
 };
 
 /// A request with less time than this cannot afford a whole tick.
@@ -193,6 +194,13 @@ impl Tier for Leaf {
         let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
         if reply.outcomes.len() > 1 || !reply.ceilings.is_empty() {
+            return Err(Violation);
+        }
+        let could_be_counted = |(_, count): &(u16, Count)| match &params.work {
+            Work::Sequences(sequences) => count.could_be_of(sequences),
+            _ => count.forms.byte_count() == 0,
+        };
+        if !reply.counts.iter().all(could_be_counted) {
             return Err(Violation);
         }
         if reply.hits.is_empty() {

@@ -41,7 +41,7 @@ impl Reply {
 
 /// Orders the numbers by lab, and keeps each lab's highest. A hedge's twin brings one again, and
 /// may have searched more.
-pub(crate) fn keep_highest<Number: Copy + Ord>(numbers: &mut Vec<(u16, Number)>) {
-    numbers.sort_unstable_by_key(|&(lab, number)| (lab, std::cmp::Reverse(number)));
+pub(crate) fn keep_highest<Number: Ord>(numbers: &mut Vec<(u16, Number)>) {
+    numbers.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| other.1.cmp(&one.1)));
     numbers.dedup_by_key(|(lab, _)| *lab);
 }

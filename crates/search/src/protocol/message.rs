@@ -6,10 +6,11 @@ use std::sync::Arc;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use spectra::{History, LabId, Outline, SearchOptions};
+use spectra::{History, LabId, Outline, SearchOptions, SequenceKey};
 
 use crate::{
-    Backlog, CatchUpHint, EraId, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly,
+    Backlog, CatchUpHint, Count, EraId, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset,
+    is_costly,
 };
 
 /// Ordinals are 16 bits wide.
@@ -204,12 +205,20 @@ pub enum Work {
     /// Whether a lab can answer for its pin, and under a lease whether it has anything newer. It is a
     /// gateway's own question, which no policy applies to, so it must have no query entry.
     LeaseRefresh,
+    /// Which forms of these sequences each lab holds. They are sorted, and each costs one spectrum
+    /// of the budget. The batch carries one query entry, as for one peptide.
+    Sequences(Arc<[SequenceKey]>),
 }
 
 impl Work {
     /// Whether the labs reply with counts, and not with hits.
     pub fn is_lookup(&self) -> bool {
-        matches!(self, Work::Lookup(_))
+        matches!(self, Work::Lookup(_) | Work::Sequences(_))
+    }
+
+    /// Empty for any other work.
+    pub fn sequences(&self) -> &[SequenceKey] {
+        if let Work::Sequences(sequences) = self { sequences } else { &[] }
     }
 }
 
@@ -274,7 +283,7 @@ pub struct Reply {
     /// covers.
     pub hits: Hits,
     /// For a look-up: the covered labs that hold the peptide, in order, with their counts of spectra.
-    pub counts: Vec<(u16, u64)>,
+    pub counts: Vec<(u16, Count)>,
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
     /// For labs that are [`Reason::Ahead`], in order: what each has retired next after its pin's.

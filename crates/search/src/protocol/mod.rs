@@ -1,6 +1,7 @@
 //! What the tiers say to each other, and how it is written.
 
 pub(crate) mod catch_up_hint;
+pub(crate) mod count;
 pub(crate) mod era;
 pub(crate) mod extension;
 pub(crate) mod fetch_peaks;

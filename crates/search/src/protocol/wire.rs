@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{FragmentTolerance, LabId, PrecursorTolerance, SearchOptions};
 
+use super::count::form_bytes;
 use super::metered::Metered;
 use crate::{
     BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, QuerySubset, Request, ShedCounts,
@@ -130,6 +131,8 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                 let is_sane = budget_ms <= MAX_BUDGET_MS
                     && are_sane(&params.options)
                     && (params.work != Work::LeaseRefresh || packed.is_empty())
+                    && params.work.sequences().len() <= crate::MAX_SEQUENCES
+                    && params.work.sequences().is_sorted()
                     && targets.is_sorted_by(|a, b| a.ordinal < b.ordinal);
                 if !is_sane {
                     return Err(WireError::Malformed);
@@ -173,7 +176,7 @@ fn rough_size(message: &Up) -> usize {
             let retired: usize = reply.also_retired.iter().map(|(_, next)| next.len()).sum();
             let pairs = reply.counts.len() + 2 * reply.extended.len();
             let numbers = reply.outcomes.len() + 2 * pairs + retired;
-            32 + 4 * numbers + reply.hits.byte_count()
+            32 + 4 * numbers + reply.hits.byte_count() + form_bytes(&reply.counts)
         }
         _ => 16,
     }

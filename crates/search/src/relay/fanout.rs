@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
+use crate::protocol::count::form_bytes;
 use crate::protocol::extension::keep_highest;
 use crate::protocol::hits::TopKMerger;
 use crate::tuning::earlier;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{
-    BatchParams, ChildId, Hits, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target, Work,
+    BatchParams, ChildId, Forms, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target, Work,
 };
 
 /// The second wave waits for the first, so its results are held no longer than this.
@@ -333,20 +334,24 @@ impl Fanout {
         });
         let counts_are_plausible = (self.params.work.is_lookup() || reply.counts.is_empty())
             && reply.counts.is_sorted_by(|one, next| one.0 < next.0)
-            && reply
-                .counts
-                .iter()
-                .all(|&(lab, spectra)| spectra > 0 && pin_if_covered(lab).is_some());
+            && reply.counts.iter().all(|(lab, count)| {
+                count.spectra > 0
+                    && count.forms.byte_count() <= Forms::MAX_BYTES
+                    && pin_if_covered(*lab).is_some()
+            });
         extensions_are_plausible
             && hits_are_plausible
             && counts_are_plausible
             && reply.hits.len() <= entries * usize::from(options.k)
     }
 
-    /// Whether the results would still fit a frame with `hits` in it. If not, they must go up
-    /// first.
-    pub fn has_room_for(&mut self, hits: &Hits) -> bool {
-        let fits = |bytes| bytes + hits.byte_count() <= FULL_FRAME_BYTES;
+    /// Whether the results would still fit a frame with the findings of `reply` in it. If not,
+    /// they must go up first.
+    pub fn has_room_for(&mut self, reply: &Reply) -> bool {
+        if !reply.counts.is_empty() {
+            return form_bytes(&self.unsent.counts) + form_bytes(&reply.counts) <= FULL_FRAME_BYTES;
+        }
+        let fits = |bytes| bytes + reply.hits.byte_count() <= FULL_FRAME_BYTES;
         fits(self.hits.byte_count()) || fits(self.hits.merge(&self.params.options).byte_count())
     }
 

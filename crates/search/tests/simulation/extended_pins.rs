@@ -35,7 +35,7 @@ fn check_counts(mesh: &Mesh, answer: &Answer) {
     let counts = answer.roster.iter().zip(0..).filter_map(|(member, ordinal)| {
         let pin = Pin { deposits: member.deposits, retired: member.retired.len() as u32, after: 0 };
         let spectra = mesh.labs[member.id.0 as usize].count(PEPTIDE, pin);
-        (spectra > 0 && !answer.missing.contains_key(&ordinal)).then_some((ordinal, spectra))
+        (spectra > 0 && !answer.missing.contains_key(&ordinal)).then_some((ordinal, spectra.into()))
     });
     assert_eq!(answer.counts, BTreeMap::from_iter(counts));
 }

@@ -2,7 +2,9 @@
 
 use rand::prelude::*;
 use spectra::*;
-use spectramesh_search::{Access, Budgets, Member, Outcome, Pin, Policy, Reply, Request, Up, Work};
+use spectramesh_search::{
+    Access, Budgets, Count, Member, Outcome, Pin, Policy, Reply, Request, Up, Work,
+};
 
 pub struct Stored {
     pub deposit: u32,
@@ -158,6 +160,13 @@ impl Lab {
         hits.filter(|hit| hit.score >= options.floor).collect()
     }
 
+    /// A number is no residue, so these peptides are all forms of `PEPTIDE`.
+    pub fn forms(&self, pin: Pin) -> Count {
+        let names = Vec::from_iter((0..10).map(|number| format!("PEPTIDE{number}")));
+        let forms = names.iter().map(|name| (name.as_bytes(), self.count(name, pin)));
+        Count::of_forms(forms.filter(|&(_, spectra)| spectra > 0))
+    }
+
     pub fn count(&self, peptide: &str, pin: Pin) -> u64 {
         self.spectra_at(pin).filter(|stored| stored.peptide == peptide).count() as u64
     }
@@ -175,7 +184,12 @@ impl Lab {
         let mut reply = Reply::covering(request);
         if let Work::Lookup(peptide) = &request.params.work {
             let spectra = self.count(peptide, searched);
-            reply.counts.extend((spectra > 0).then_some((target.ordinal, spectra)));
+            reply.counts.extend((spectra > 0).then_some((target.ordinal, spectra.into())));
+            return reply;
+        }
+        if request.params.work.is_lookup() {
+            let count = self.forms(searched);
+            reply.counts.extend((count.spectra > 0).then_some((target.ordinal, count)));
             return reply;
         }
         for entry in request.entries.pack().iter() {

@@ -1,5 +1,6 @@
 //! `spectramesh follow`: a standing search of new deposits.
 
+mod proteins;
 mod state;
 
 use std::collections::BTreeMap;
@@ -20,15 +21,18 @@ use serde_json::json;
 use spectra::SearchOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::proteins::Sequences;
 use self::state::State;
 use super::search::INCOMPLETE;
 use crate::connection::Connection;
 use crate::output::warn;
+use crate::protein_input::ProteinInput;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The spectra to look for: MGF, mzML or mzXML, gzipped or not.
-    file: PathBuf,
+    #[arg(required_unless_present = "fasta", conflicts_with = "fasta")]
+    file: Option<PathBuf>,
     /// Where to remember what was searched and printed [default: FILE.follow.json].
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -42,16 +46,33 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     /// The fragment tolerance in m/z, plus or minus; 0.5 for an ion trap [default: 0.02].
-    #[arg(long, value_name = "DA")]
+    #[arg(long, value_name = "DA", conflicts_with = "fasta")]
     fragment_da: Option<f64>,
     /// How long each batch waits for slow labs.
     #[arg(long, value_name = "MS", default_value_t = 5000)]
     deadline_ms: i64,
     #[command(flatten)]
+    proteins: ProteinInput,
+    #[command(flatten)]
     connection: Connection,
     /// With --mesh: as which of its researchers [default: the first].
     #[arg(long, value_name = "NAME")]
     researcher: Option<String>,
+}
+
+/// What is followed, in batches that each have their key in the state.
+enum Subject {
+    Spectra(Vec<(String, Vec<QuerySpectrum>)>),
+    Proteins(Sequences),
+}
+
+impl Subject {
+    fn has_batch(&self, key: &str) -> bool {
+        match self {
+            Subject::Spectra(batches) => batches.iter().any(|batch| batch.0 == key),
+            Subject::Proteins(sequences) => sequences.batches.iter().any(|batch| batch.0 == key),
+        }
+    }
 }
 
 struct Follower {
@@ -66,7 +87,9 @@ struct Follower {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { file, fragment_da, deadline_ms, .. } = &arguments;
+    let Arguments { fragment_da, deadline_ms, .. } = &arguments;
+    let file =
+        arguments.file.as_ref().or(arguments.proteins.fasta.as_ref()).expect("one is required");
     let mut request = SearchRequest {
         fragment_da: *fragment_da,
         deadline_ms: Some(*deadline_ms),
@@ -75,25 +98,34 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options =
         identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
-    let batches: Vec<_> = (read_batches(file)?.into_iter())
-        .map(|spectra| (digest(&(&credentials.urls, &options, DECOY_SHIFT, &spectra)), spectra))
-        .collect();
+    let subject = match arguments.proteins.digest()? {
+        Some(proteins) => Subject::Proteins(Sequences::of(proteins, &credentials.urls)),
+        None => Subject::Spectra(
+            (read_batches(file)?.into_iter())
+                .map(|spectra| {
+                    (digest(&(&credentials.urls, &options, DECOY_SHIFT, &spectra)), spectra)
+                })
+                .collect(),
+        ),
+    };
     let state_path =
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
     let mut state = State::load(&state_path)?;
-    state.batches.retain(|saved, _| batches.iter().any(|(key, _)| key == saved));
+    state.batches.retain(|saved, _| subject.has_batch(saved));
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
 
-    warn("A match that is printed has no error rate. It is a candidate, so confirm it.");
+    if arguments.file.is_some() {
+        warn("A match that is printed has no error rate. It is a candidate, so confirm it.");
+    }
 
     // A signal ends it only while it waits, and never between printing a match and saving that.
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let pause = (!arguments.once).then(|| Duration::from_secs(arguments.every));
     tokio::select! {
-        outcome = follower.follow(&batches, pause) => outcome,
+        outcome = follower.follow(&subject, pause) => outcome,
         _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
         _ = terminate.recv() => Ok(ExitCode::SUCCESS),
     }
@@ -137,12 +169,16 @@ fn digest_without_place(spectrum: &QuerySpectrum) -> String {
 impl Follower {
     async fn follow(
         &mut self,
-        batches: &[(String, Vec<QuerySpectrum>)],
+        subject: &Subject,
         pause: Option<Duration>,
     ) -> anyhow::Result<ExitCode> {
         let mut last_notice = String::new();
         loop {
-            let (notice, is_complete) = match self.round(batches).await {
+            let round = match subject {
+                Subject::Spectra(batches) => self.round(batches).await,
+                Subject::Proteins(sequences) => self.round_of_sequences(sequences).await,
+            };
+            let (notice, is_complete) = match round {
                 Ok(lacked) if lacked.covered.is_empty() && lacked.missing.is_empty() => {
                     ("The mesh has no lab, so nothing was searched.".to_owned(), false)
                 }

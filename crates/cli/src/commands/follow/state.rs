@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct State {
     /// By a digest of the batch's spectra and options, so that a changed file is searched again.
     pub batches: BTreeMap<String, Progress>,
-    /// Each match so far, as a digest of its spectrum, and its peptide.
+    /// Each match so far, as a digest of its spectrum, and its peptide. For proteins, a lab and a peptide.
     pub reported: BTreeSet<(String, String)>,
 }
 

@@ -19,11 +19,12 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use self::reading::{RunReader, open_fasta};
+use self::reading::RunReader;
 use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
+use crate::protein_input::open_fasta;
 use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
@@ -130,7 +131,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
-    let fasta = arguments.fasta.as_deref().map(open_fasta).transpose()?;
+    let fasta = arguments.fasta.as_deref().map(|path| open_fasta(path, "--fasta")).transpose()?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut settings.request, &credentials)?;

@@ -1,15 +1,12 @@
-//! Reading a run into batches with decoys, and opening a FASTA file.
+//! Reading a run into batches with decoys.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use api::{MAX_IDENTIFY_SPECTRA, QuerySpectrum};
 use client::Batch;
 use client::identification::{BatchKey, Scan};
-use flate2::bufread::MultiGzDecoder;
 use formats::{NamedSpectrum, QueryReader};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
@@ -101,21 +98,4 @@ impl RunReader {
         }
         Ok((!batch.spectra.is_empty()).then_some(batch))
     }
-}
-
-pub fn open_fasta(path: &Path) -> anyhow::Result<Box<dyn BufRead>> {
-    let cannot_read = || format!("cannot read {}, given with --fasta", path.display());
-    let mut fasta: Box<dyn BufRead> =
-        Box::new(BufReader::new(File::open(path).with_context(cannot_read)?));
-    if fasta.fill_buf().with_context(cannot_read)?.starts_with(&[0x1f, 0x8b]) {
-        fasta = Box::new(BufReader::new(MultiGzDecoder::new(fasta)));
-    }
-    let first_letter =
-        fasta.fill_buf().with_context(cannot_read)?.iter().find(|byte| byte.is_ascii_graphic());
-    ensure!(
-        first_letter.is_some_and(|letter| b">;#".contains(letter)),
-        "{} is not a FASTA file, which starts with >; give --fasta a file of proteins",
-        path.display()
-    );
-    Ok(fasta)
 }

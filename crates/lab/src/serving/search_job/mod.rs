@@ -1,6 +1,7 @@
 //! The requests of one frame that are alike, searched together and answered together.
 
 mod giving_way;
+mod lookup;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
-use search::{
-    Hits, InboundLimit, Reason, Reply, Request, Retirements, Up, Work, relative_cost, wire,
-};
+use search::{Hits, InboundLimit, Reason, Reply, Request, Retirements, Up, relative_cost, wire};
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;
@@ -218,14 +217,10 @@ impl SearchJob {
         let pin = self.requests[0].targets[0].pin;
         let without = &self.context.retired.first_ascending(pin.retired as usize);
         let scope = Scope { after: pin.after, through: pin.deposits, without };
-        if let Work::Lookup(peptide) = &self.requests[0].params.work {
+        if self.requests[0].params.work.is_lookup() {
             let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
-            let count = |name: &str| {
-                self.context.snapshot.count_peptide(name.as_bytes(), scope, keep_going)
-            };
-            let former = formats::former_name(peptide);
-            match former.as_deref().into_iter().chain([peptide.as_str()]).map(count).sum() {
-                Ok(spectra) => self.reply_with_count(spectra),
+            match self.count(scope, keep_going) {
+                Ok(count) => self.reply_with_count(count),
                 Err(_) if stop_at < last_expiry => return Err(Unfinished::OutOfTime),
                 Err(_) => self.refuse(Reason::Deadline),
             }
@@ -291,13 +286,6 @@ impl SearchJob {
         self.reply(vec![Err(reason); self.requests.len()]);
     }
 
-    fn reply_with_count(&self, spectra: u64) {
-        let ordinal = self.requests[0].targets[0].ordinal;
-        let counts = Vec::from_iter((spectra > 0).then_some((ordinal, spectra)));
-        let reply = Reply { counts, ..Reply::covering(&self.requests[0]) };
-        (self.context.replies)(vec![reply]);
-    }
-
     fn reply(&self, results: Vec<Result<Hits, Reason>>) {
         let (mut short, now) = (Vec::with_capacity(results.len()), Instant::now());
         for ((request, &expires), result) in self.requests.iter().zip(&self.expiries).zip(results) {
@@ -314,13 +302,18 @@ impl SearchJob {
                 continue;
             }
             short.extend((!self.is_costly()).then(|| Reply::set_aside(request.id)));
-            let (params, cancelled) = (request.params.clone(), self.cancelled.clone());
-            let frame = wire::encode_up(&[Up::Reply(reply)]);
-            self.context.long_replies.add(LongReply { frame, params, expires, cancelled }, now);
+            self.reply_at_length(request, reply, expires);
         }
         if !short.is_empty() {
             (self.context.replies)(short);
         }
+    }
+
+    fn reply_at_length(&self, request: &Request, reply: Reply, expires: Instant) {
+        let (params, cancelled) = (request.params.clone(), self.cancelled.clone());
+        let frame = wire::encode_up(&[Up::Reply(reply)]);
+        let reply = LongReply { frame, params, expires, cancelled };
+        self.context.long_replies.add(reply, Instant::now());
     }
 }
 

@@ -2,7 +2,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use generator::{LabProfile, QueryMix, World};
 use index::{Index, Tuning};
-use search::{BatchParams, Outcome, PackedBatch, Pin, QuerySubset, Target};
+use search::{BatchParams, Outcome, PackedBatch, Pin, QuerySubset, Target, Work};
 use spectra::{Hit, LabId, PrecursorTolerance, Query};
 
 use super::*;

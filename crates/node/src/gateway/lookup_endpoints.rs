@@ -1,0 +1,282 @@
+//! `GET /v1/peptides` and `POST /v1/peptides`, and `POST /v1/digest`, which gives the sequences of proteins.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{DigestRequest, LookupRequest, Problem, SequencesRequest};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request, State};
+use axum::response::Response;
+use search::{Answer, Forms, Selection, Work};
+use serde::Serialize;
+use spectra::{SequenceKey, residues};
+
+use super::batch_search::{self, Search, Searched};
+use super::{Gateway, answer, caller, selection};
+
+/// Room for the longest sequences, and for the counts of all labs in `after` and `as_of`.
+const MAX_BODY_BYTES: usize = 4 << 20;
+/// Writing out a byte of forms takes about as long as parsing so many bytes of a body.
+const WORK_PER_FORM_BYTE: usize = 16;
+
+const _: () = assert!(api::MAX_LOOKUP_SEQUENCES == search::MAX_SEQUENCES);
+
+/// An [`api::LabCount`] that borrows its texts.
+#[derive(Clone, Serialize)]
+struct LabCount<'a> {
+    lab: &'a str,
+    spectra: u64,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    forms: BTreeMap<&'a str, u64>,
+}
+
+#[derive(Default, Serialize)]
+struct OneFinding<'a> {
+    peptide: &'a str,
+    labs: Vec<LabCount<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    other_forms: Vec<LabCount<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct SequenceResult<'a> {
+    sequence: &'a str,
+    labs: &'a [LabCount<'a>],
+}
+
+enum Wanted {
+    /// Canonical, with the doubts about its spelling.
+    Modified(String, Vec<String>),
+    /// People who ask for it often mean any form, so those are shown beside it.
+    Unmodified(String),
+    Sequence(String),
+}
+
+pub(super) async fn one(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<LookupRequest>, QueryRejection>,
+    request: Request,
+) -> Response {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let (wanted, length) =
+            gateway.shares.parse(&caller.researcher, 0, || read_query(query)).await?;
+        drop(caller.admit(gateway, body).await?);
+        let work = match &wanted {
+            Wanted::Modified(peptide, _) => Work::Lookup(peptide.into()),
+            Wanted::Unmodified(bare) | Wanted::Sequence(bare) => work_of([bare]),
+        };
+        let (search, deadline) =
+            (Search::lookup(work, Selection::default()), caller.deadline(length));
+        let Searched { answer, view, .. } =
+            batch_search::search(gateway, &mut caller, search, deadline).await?;
+        let write =
+            || Ok::<_, Problem>(answer::lookup_to_json(&answer, wanted.find_in(&answer)?, view));
+        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        caller.reply_by(deadline, json)
+    });
+    gateway.count_batch(answering.await)
+}
+
+pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let body = caller.admit(gateway, body).await?;
+        let (sequences, search, length) = caller.read(gateway, body, read_body).await?;
+        let deadline = caller.deadline(length);
+        let Searched { answer, view, .. } =
+            batch_search::search(gateway, &mut caller, search, deadline).await?;
+        let write = || {
+            let labs = labs_by_sequence(&answer, &sequences)?;
+            let results = Vec::from_iter(sequences.iter().map(|sequence| SequenceResult {
+                sequence,
+                labs: labs.get(&plain(sequence)).map_or(&[], Vec::as_slice),
+            }));
+            Ok::<_, Problem>(answer::lookup_to_json(
+                &answer,
+                BTreeMap::from([("results", results)]),
+                view,
+            ))
+        };
+        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        caller.reply_by(deadline, json)
+    });
+    gateway.count_batch(answering.await)
+}
+
+pub(super) async fn digest(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let request = caller.read(gateway, body, read_digest_request).await?;
+        // A short text can have many peptides, so it counts as the largest of bodies.
+        let json = gateway
+            .shares
+            .parse(&caller.researcher, usize::MAX, || digest_to_json(&request))
+            .await?;
+        caller.reply(json)
+    });
+    answering.await
+}
+
+fn read_digest_request(body: &[u8]) -> Result<DigestRequest, Problem> {
+    serde_json::from_slice(body).map_err(|error| {
+        Problem::bad_request(format!(
+            r#"the body is not like {{"fasta": "..."}}: {:.500}"#,
+            error.to_string()
+        ))
+    })
+}
+
+fn digest_to_json(request: &DigestRequest) -> Result<Vec<u8>, Problem> {
+    let refusal =
+        |what| move |error| Problem::bad_request(format!("cannot use the {what}: {error}"));
+    let mut digest = identify::digest(request.fasta.as_bytes(), request.semi_tryptic)
+        .map_err(refusal("FASTA"))?;
+    if let Some(background) = &request.background {
+        identify::mark_background(&mut digest, background.as_bytes())
+            .map_err(refusal("background"))?;
+    }
+    Ok(serde_json::to_vec(&digest).expect("it is plain data"))
+}
+
+fn read_query(
+    query: Result<Query<LookupRequest>, QueryRejection>,
+) -> Result<(Wanted, Duration), Problem> {
+    const EXAMPLE: &str = "ask as in /v1/peptides?peptide=LVNELTEFAK, or with ?sequence=LVNELTEFAK";
+    let Query(request) =
+        query.map_err(|error| Problem::bad_request(format!("{error}; {EXAMPLE}")))?;
+    let deadline = request.deadline()?;
+    let wanted = match (request.peptide, request.sequence) {
+        (Some(peptide), None) => {
+            let peptide = formats::Peptide::parse(&peptide).map_err(|error| {
+                Problem::bad_request(format!("the peptide cannot be read: {error}"))
+            })?;
+            let (doubts, peptide) = (peptide.doubts(), peptide.into_proforma());
+            match peptide.bytes().all(|letter| letter.is_ascii_uppercase()) {
+                true => Wanted::Unmodified(peptide),
+                false => Wanted::Modified(peptide, doubts),
+            }
+        }
+        (None, Some(sequence)) => {
+            SequencesRequest { sequences: vec![sequence.clone()], ..Default::default() }
+                .options()?;
+            Wanted::Sequence(sequence)
+        }
+        _ => {
+            return Err(Problem::bad_request(format!(
+                "give one peptide or one sequence; {EXAMPLE}"
+            )));
+        }
+    };
+    Ok((wanted, deadline))
+}
+
+/// The sequences, their look-up, and its deadline.
+fn read_body(body: &[u8]) -> Result<(Vec<String>, Search, Duration), Problem> {
+    if body.len() > MAX_BODY_BYTES {
+        return Err(Problem::too_large(
+            "the body is over 4 MiB; ask for fewer sequences at a time",
+        ));
+    }
+    let request: SequencesRequest = serde_json::from_slice(body).map_err(|error| {
+        Problem::bad_request(format!(
+            r#"the body is not like {{"sequences": ["LVNELTEFAK"]}}: {:.500}"#,
+            error.to_string()
+        ))
+    })?;
+    let mut options = request.options()?;
+    let search = Search::lookup(work_of(&request.sequences), selection::take(&mut options));
+    Ok((request.sequences, search, options.deadline()))
+}
+
+fn work_of<'a>(sequences: impl IntoIterator<Item = &'a String>) -> Work {
+    let mut keys = Vec::from_iter(sequences.into_iter().map(|it| SequenceKey::of(it.as_bytes())));
+    keys.sort_unstable();
+    Work::Sequences(keys.into())
+}
+
+fn work_to_write(answer: &Answer) -> usize {
+    answer.counts.values().map(|count| count.forms.byte_count() * WORK_PER_FORM_BYTE).sum()
+}
+
+fn plain(peptide: &str) -> Vec<u8> {
+    residues(peptide.as_bytes()).collect()
+}
+
+impl Wanted {
+    fn find_in<'a>(&'a self, answer: &'a Answer) -> Result<OneFinding<'a>, Problem> {
+        let labs_of = |sequence: &String| {
+            let all = labs_by_sequence(answer, std::slice::from_ref(sequence))?;
+            Ok::<_, Problem>(all.into_values().next().unwrap_or_default())
+        };
+        let without_forms = |lab, spectra| LabCount { lab, spectra, forms: BTreeMap::new() };
+        Ok(match self {
+            Wanted::Sequence(sequence) => {
+                OneFinding { peptide: sequence, labs: labs_of(sequence)?, ..Default::default() }
+            }
+            Wanted::Unmodified(peptide) => {
+                let (mut labs, mut other_forms) = (Vec::new(), labs_of(peptide)?);
+                for row in &mut other_forms {
+                    let Some(spectra) = row.forms.remove(peptide.as_str()) else { continue };
+                    row.spectra -= spectra;
+                    labs.push(without_forms(row.lab, spectra));
+                }
+                other_forms.retain(|row| row.spectra > 0);
+                OneFinding { peptide, labs, other_forms, ..Default::default() }
+            }
+            Wanted::Modified(peptide, doubts) => {
+                let labs = (answer.counts.iter()).map(|(&lab, count)| {
+                    without_forms(&answer.roster[usize::from(lab)].name, count.spectra)
+                });
+                OneFinding {
+                    peptide,
+                    labs: labs.collect(),
+                    warnings: doubts.clone(),
+                    ..Default::default()
+                }
+            }
+        })
+    }
+}
+
+/// By the sequences' [`plain`] spelling. A form that only shares a sequence's key is left out.
+fn labs_by_sequence<'a>(
+    answer: &'a Answer,
+    sequences: &[String],
+) -> Result<HashMap<Vec<u8>, Vec<LabCount<'a>>>, Problem> {
+    let too_large = || {
+        Problem::too_large(
+            "the labs hold too many forms of these sequences; ask for fewer at a time",
+        )
+    };
+    let mut times_asked = HashMap::<_, usize>::new();
+    sequences.iter().for_each(|sequence| *times_asked.entry(plain(sequence)).or_default() += 1);
+    let mut labs = HashMap::<_, Vec<LabCount>>::new();
+    let mut room = Forms::MAX_BYTES_OF_ANSWER;
+    for (&ordinal, count) in &answer.counts {
+        if count.forms.byte_count() == 0 {
+            return Err(too_large());
+        }
+        let lab = &*answer.roster[usize::from(ordinal)].name;
+        for (peptide, spectra) in count.forms.iter() {
+            let sequence = plain(peptide);
+            let Some(times) = times_asked.get(&sequence) else { continue };
+            // A sequence that is asked for twice is written twice.
+            room = room.checked_sub(times * peptide.len()).ok_or_else(too_large)?;
+            let rows = labs.entry(sequence).or_default();
+            let row = match rows.last_mut() {
+                Some(row) if row.lab == lab => row,
+                _ => rows.push_mut(LabCount { lab, spectra: 0, forms: BTreeMap::new() }),
+            };
+            row.spectra = row.spectra.saturating_add(spectra);
+            row.forms.insert(peptide, spectra);
+        }
+    }
+    Ok(labs)
+}

@@ -1,0 +1,119 @@
+//! What a lab answers to a look-up.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use spectra::{Entry, SequenceKey};
+
+/// The most sequences of one look-up.
+pub const MAX_SEQUENCES: usize = 2000;
+
+/// Of two counts from one lab, the greater is that of more deposits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Count {
+    pub spectra: u64,
+    /// Only for a look-up of sequences: which peptides those spectra are of.
+    pub forms: Forms,
+}
+
+/// Peptides with their counts of spectra, as bytes that the tiers pass on unread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Forms(Vec<u8>);
+
+impl From<u64> for Count {
+    fn from(spectra: u64) -> Count {
+        Count { spectra, forms: Forms::default() }
+    }
+}
+
+impl Count {
+    /// `forms` are in order of peptide.
+    pub fn of_forms<'a>(forms: impl IntoIterator<Item = (&'a [u8], u64)>) -> Count {
+        forms.into_iter().fold(Count::default(), |Count { spectra, forms }, form| Count {
+            spectra: spectra + form.1,
+            forms: Forms(postcard::to_extend(&form, forms.0).expect("a form has a known length")),
+        })
+    }
+
+    /// Whether a lab could have counted this. `sequences` are sorted.
+    pub(crate) fn could_be_of(&self, sequences: &[SequenceKey]) -> bool {
+        let (mut rest, mut left, mut last) = (&self.forms.0[..], self.spectra, "");
+        while let Some((peptide, spectra)) = take_form(&mut rest) {
+            let is_plausible = last < peptide
+                && (1..=left).contains(&spectra)
+                && peptide.len() <= Entry::MAX_PEPTIDE_BYTES
+                && !peptide.contains(|letter: char| letter.is_ascii_control())
+                && sequences.binary_search(&SequenceKey::of(peptide.as_bytes())).is_ok();
+            if !is_plausible {
+                return false;
+            }
+            (left, last) = (left - spectra, peptide);
+        }
+        left == 0 && rest.is_empty()
+    }
+}
+
+impl Forms {
+    /// What one lab may send: about 20 forms of each sequence of a full look-up.
+    pub const MAX_BYTES: usize = 1 << 20;
+    /// What a gateway keeps of all labs together. Their JSON is about four times as long.
+    pub const MAX_BYTES_OF_ANSWER: usize = 16 << 20;
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || take_form(&mut rest))
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+pub(crate) fn form_bytes(counts: &[(u16, Count)]) -> usize {
+    counts.iter().map(|(_, count)| count.forms.byte_count()).sum()
+}
+
+fn take_form<'a>(bytes: &mut &'a [u8]) -> Option<(&'a str, u64)> {
+    let (form, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(form)
+}
+
+impl Serialize for Forms {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Forms {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Forms, D::Error> {
+        Ok(Forms(<&[u8]>::deserialize(deserializer)?.to_vec()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_distinct_forms_of_the_sequences_that_add_up_are_plausible() {
+        let asked = [SequenceKey::of(b"PEMLK")];
+        let count = |forms: &[(&'static str, u64)]| {
+            Count::of_forms(forms.iter().map(|&(peptide, spectra)| (peptide.as_bytes(), spectra)))
+        };
+        let honest = count(&[("PEMIK", 2), ("PEM[Oxidation]LK", 1)]);
+        assert!(honest.could_be_of(&asked));
+        assert!(honest.forms.iter().eq([("PEMIK", 2), ("PEM[Oxidation]LK", 1)]));
+        let with_a_tail = Forms([&honest.forms.0[..], &[9]].concat());
+        for lie in [
+            count(&[("PEMLR", 1)]),
+            count(&[("PEMLK", 1), ("PEMLK", 1)]),
+            count(&[("PEMIK", 0), ("PEMLK", 1)]),
+            count(&[("PEM[\x1b]LK", 1)]),
+            Count::from(1),
+            Count { spectra: 2, ..honest.clone() },
+            Count { spectra: 4, ..honest.clone() },
+            Count { forms: with_a_tail, ..honest.clone() },
+        ] {
+            assert!(!lie.could_be_of(&asked), "{lie:?}");
+        }
+    }
+}

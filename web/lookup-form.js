@@ -1,0 +1,76 @@
+// The form that looks up a peptide or some proteins, with no spectrum. It leaves a search alone.
+
+import { grouped, html } from "./dom.js";
+import { lookUp } from "./gateway.js";
+import { gunzip } from "./gzip.js";
+import { describe } from "./lookup.js";
+import { lookUpProteins } from "./protein-lookup.js";
+import { describeProteins } from "./protein-map.js";
+
+/** @typedef {{token: string, deadline_ms: number}} Caller */
+
+/**
+ * @param {HTMLFormElement} form
+ * @param {HTMLElement} card Where the answer goes.
+ * @param {() => Caller} caller It fails if there is no token.
+ */
+export function offerLookups(form, card, caller) {
+  let latest = new AbortController();
+  const close = html("button", { class: "link" }, "Close");
+  close.onclick = () => {
+    latest.abort();
+    card.hidden = true;
+  };
+  form.onreset = () => close.click();
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    latest.abort();
+    latest = new AbortController();
+    const { signal } = latest;
+    const [title, outcome] = [html("h2"), html("div", { role: "status" }, "Asking every lab…")];
+    card.replaceChildren(html("div", { class: "heading" }, title, close), outcome);
+    card.hidden = false;
+    try {
+      outcome.replaceChildren(...(await answerTo(new FormData(form), { ...caller(), signal }, title, outcome)));
+    } catch (error) {
+      outcome.replaceChildren(html("p", { class: "warning" }, error instanceof Error ? error.message : String(error)));
+    }
+    if (!signal.aborted) title.scrollIntoView({ block: "nearest" });
+  };
+}
+
+/**
+ * @param {FormData} form
+ * @param {Caller & {signal: AbortSignal}} how
+ * @param {HTMLElement} title
+ * @param {HTMLElement} progress
+ */
+async function answerTo(form, how, title, progress) {
+  const typed = String(form.get("typed")).trim();
+  const [fasta, background] = ["fasta", "background"].map((name) => form.get(name)).map((file) => (file instanceof File && file.name ? file : null));
+  if (Boolean(typed) === Boolean(fasta)) throw new Error("Either type a peptide or choose a FASTA file. “Clear” empties the form.");
+  if (!fasta && !typed.startsWith(">")) {
+    title.textContent = `Who holds ${typed}?`;
+    if (typed.includes("\n") || background) throw new Error("Type one peptide. Proteins, and a background for them, need FASTA, which starts with a line such as >spike.");
+    return describe(await lookUp(how.token, typed, how.deadline_ms));
+  }
+  title.textContent = `Who holds parts of ${fasta?.name ?? "these proteins"}?`;
+  const request = {
+    fasta: fasta ? await textOf(fasta) : typed,
+    background: background ? await textOf(background) : undefined,
+    semi_tryptic: form.has("semi_tryptic"),
+  };
+  /** @type {(done: number, all: number) => void} */
+  const onProgress = (done, all) => progress.replaceChildren(`Asking every lab: ${grouped(done)} of ${grouped(all)} sequences…`);
+  const found = await lookUpProteins(request, { ...how, onProgress });
+  return describeProteins(found, fasta?.name.replace(/\..*/, "") || "proteins");
+}
+
+/** @param {File} file */
+async function textOf(file) {
+  const [first, second] = new Uint8Array(await file.slice(0, 2).arrayBuffer());
+  if (first !== 0x1f || second !== 0x8b) return file.text();
+  const pieces = [];
+  for await (const piece of gunzip(file)) pieces.push(piece);
+  return new Blob(pieces).text();
+}

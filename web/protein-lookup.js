@@ -1,0 +1,64 @@
+// Looking up all the peptides of some proteins, and the table of `spectramesh lookup --fasta`.
+
+import { cellOf, inert } from "./download.js";
+import { digestOf, lookUpSequences } from "./gateway.js";
+import { RunCoverage, whyUnanswered } from "./run-coverage.js";
+
+/** @import { Coverage, LabCount, Protein } from "./types.js" */
+/**
+ * `labs` has each sequence that was asked for.
+ * @typedef {{proteins: Protein[], labs: Map<string, LabCount[]>, coverage: RunCoverage, batches: Coverage[]}} ProteinLookup
+ */
+
+const BATCH_SEQUENCES = 2000;
+/** 2,000 sequences may have a long answer. */
+const LEAST_DEADLINE_MS = 5000;
+const COLUMNS = ["protein", "start", "end", "sequence", "background", "lab", "peptide", "spectra", "contact", "status", "missing_lab_count", "coverage"];
+
+/**
+ * @param {{fasta: string, background?: string, semi_tryptic: boolean}} request
+ * @param {{token: string, deadline_ms: number, signal: AbortSignal, onProgress: (done: number, all: number) => void}} how
+ * @returns {Promise<ProteinLookup>}
+ */
+export async function lookUpProteins(request, { token, deadline_ms, signal, onProgress }) {
+  /** @type {{proteins: Protein[]}} */
+  const { proteins } = await digestOf(token, request, signal);
+  const sequences = [...new Set(proteins.flatMap(({ peptides }) => peptides.map(({ sequence }) => sequence)))].sort();
+  /** @type {ProteinLookup} */
+  const found = { proteins, labs: new Map(), coverage: new RunCoverage(), batches: [] };
+  for (let size = BATCH_SEQUENCES; found.labs.size < sequences.length; ) {
+    onProgress(found.labs.size, sequences.length);
+    const batch = sequences.slice(found.labs.size, found.labs.size + size);
+    const answer = await lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), signal).catch((error) => {
+      if (error.status !== 413 || batch.length === 1) throw error;
+      size = Math.floor(batch.length / 2);
+    });
+    if (!answer) continue;
+    for (const [i, sequence] of batch.entries()) found.labs.set(sequence, answer.results[i].labs);
+    found.coverage.add(answer, batch.length);
+    found.batches.push(answer.coverage);
+    if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
+  }
+  return found;
+}
+
+/**
+ * A row for each form at each lab, and one for each peptide that no covered lab holds.
+ * @param {ProteinLookup} found
+ */
+export function* peptideTable({ proteins, labs, coverage, batches }) {
+  const brief = [coverage.isComplete ? "complete" : "partial", coverage.missing.size];
+  const missing = Object.fromEntries([...coverage.missing].map(([lab, { why }]) => [lab, why]));
+  let whole = JSON.stringify(coverage.isUneven ? { covered: Object.fromEntries(coverage.covered), missing, retired: coverage.retired } : batches[0]);
+  yield `${COLUMNS.join("\t")}\n`;
+  for (const { accession, peptides } of proteins) {
+    for (const { start, end, sequence, background } of peptides) {
+      const held = (labs.get(sequence) ?? []).flatMap(({ lab, forms }) =>
+        Object.entries(forms).map(([form, spectra]) => [lab, inert(form), spectra, inert(coverage.contacts[lab])]));
+      for (const cells of held.length > 0 ? held : [["", "", 0, ""]]) {
+        yield `${[inert(accession), start, end, sequence, inert(background), ...cells, ...brief, whole].map(cellOf).join("\t")}\n`;
+        whole = "";
+      }
+    }
+  }
+}
