@@ -107,6 +107,14 @@ We first tried expectation propagation over all likely peaks, on scores computed
 We have not defended against this. Rounded scores would break the exact decoding, which is new evidence for them, but they would change the
 score's definition, and we expect halving sets of peaks to work as before. The documents say instead that only the access list protects a spectrum.
 
+## The wider standard search
+
+Guarded labs declined 10 ppm and fragments within 20 ppm, which is how most people search. They now accept precursors within 5 or 10 ppm, and fragments within 0.05 m/z or 20 ppm.
+We wrote two attacks for them, and [the privacy page](../docs/reference/privacy.md#what-a-permitted-researcher-can-learn) has the table. It is for `nist-cho` with `massivekb-500`, and with `hela-maxquant` in its last column.
+
+We had expected the danger in 0.05, as a step between 0.02 and 0.5. It gained nothing: 86 queries against 62. The narrow precursor did gain, from 28% of the entries to 65%, which `as_of` and `after` had already exceeded.
+The surprise was an accident. Our first run used a library of annotated ions, and took 19 queries in the median with options that 0.2.0 accepts too. That run also stopped the script, which had assumed that every entry has four likely peaks.
+
 ## Checks
 
 The seeded simulation runs the real decisions under 2,500 more schedules, with random policies and choices of labs. `chaos` changes
