@@ -256,3 +256,5 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Not yet checked |
 | `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Not yet checked |
 | `lying_lab.rs` | Its helper is split, so that a new test can send forms | Not yet checked |
+| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | Not yet checked |
+| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | Not yet checked |

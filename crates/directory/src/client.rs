@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::paging::{self, Paging};
 use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
-use crate::state::{LabChange, MAX_NAMES_AT_ONCE};
+use crate::state::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, NewDeposit, News,
     NodeStatus, Reading, ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
@@ -65,14 +65,18 @@ impl DirectoryClient {
         self.change_lab(LabChange::Record(deposit)).await
     }
 
-    /// Likewise, if the digest is in none of the records that lead to the running hash `checked`.
-    /// That spares the directory a search of them, if they are a multiple of [`crate::VOLUME`].
-    pub async fn record_deposit_after(
+    /// Likewise, but it ends in `NewEra` if a node of the lab has started since `basis` was read.
+    pub async fn record_deposit_since(
         &self,
-        checked: [u8; 32],
+        basis: RecordBasis,
         deposit: NewDeposit,
     ) -> Result<u32, DirectoryError> {
-        self.change_lab(LabChange::RecordAfter(checked, deposit)).await
+        self.change_lab(LabChange::RecordSince(basis, deposit)).await
+    }
+
+    /// When this returns, no request that the lab's nodes sent before can still get a new number.
+    pub async fn note_start(&self) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Start).await.map(drop)
     }
 
     /// Lets gateways count the deposits up to this one, whose numbers the lab has saved.

@@ -93,6 +93,8 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
         storage::Lineage::default(),
         state.sealed_parts(),
         &state.era_ends,
+        state.numberings(),
+        &state.starts,
     );
     let snapshot = postcard::to_stdvec(&record).unwrap();
     vec![postcard::to_stdvec(&(file::VERSION as u8 - 1, snapshot)).unwrap()]

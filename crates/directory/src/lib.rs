@@ -47,4 +47,4 @@ pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
-pub use state::{Amendment, Command, LabChange, State, VOLUME, check_name};
+pub use state::{Amendment, Command, LabChange, RecordBasis, State, VOLUME, check_name};

@@ -89,6 +89,8 @@ pub struct DepositPage {
     /// Those of the retired that the lab itself took back, and must erase.
     pub withdrawn: Vec<u32>,
     pub era: Era,
+    /// How often the lab's nodes have started. A deposit gets a number only if that is unchanged.
+    pub starts: u64,
     /// One of the lab's nodes has said in this era that nothing is missing here.
     pub is_confirmed: bool,
     pub numbering: Numbering,

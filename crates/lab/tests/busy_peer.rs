@@ -45,7 +45,7 @@ fn is_answered_after_one_read(news: SyncMessage) -> bool {
 
     let withdrawal = Request::Withdraw(DepositName { number: 2, digest: None });
     let actions = machine.handle(Event::Request(WITHDRAWAL, withdrawal), now);
-    assert!(actions.iter().any(|action| matches!(action, Action::Read { after: 1 })));
+    assert!(actions.iter().any(|action| matches!(action, Action::Read { after: 1, .. })));
     machine.handle(Event::Request(RequestId(1), Request::Compare(news)), now);
     let actions = machine.handle(Event::Read(Ok(page(1, 1))), now);
     actions.iter().any(|it| matches!(it, Action::Reply(WITHDRAWAL, Err(Refusal::NoSuchDeposit(_)))))

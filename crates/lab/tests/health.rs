@@ -34,7 +34,7 @@ impl Node {
 
 fn outcome_of(action: Action, is_peer_up: bool) -> Option<Event> {
     Some(match action {
-        Action::Read { after } => Event::Read(Ok(records_after(after))),
+        Action::Read { after, .. } => Event::Read(Ok(records_after(after))),
         Action::SaveLedger { .. } => Event::LedgerSaved(Ok(())),
         Action::Compare(peer, own) if is_peer_up => {
             Event::Compared(peer, Ok(("peer".into(), SyncMessage { is_saved: true, ..own })))

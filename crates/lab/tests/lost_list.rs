@@ -27,7 +27,7 @@ fn node_on_an_older_disk(now: DualClockInstant) -> LabMachine {
     while let Some(event) = events.pop() {
         for action in machine.handle(event, now) {
             match action {
-                Action::Read { after } => events.push(read(after, 0)),
+                Action::Read { after, .. } => events.push(read(after, 0)),
                 Action::SaveLedger { .. } => events.push(Event::LedgerSaved(Ok(()))),
                 Action::Publish(..) => is_publishing = true,
                 _ => {}
@@ -55,7 +55,7 @@ fn a_list_does_not_ask_for_a_file_that_is_being_withdrawn() {
     machine.handle(Event::Published(Ok(())), now);
     let withdrawal = Request::Withdraw(DepositName { number: 1, digest: None });
     for action in machine.handle(Event::Request(RequestId(1), withdrawal), now) {
-        if let Action::Read { after } = action {
+        if let Action::Read { after, .. } = action {
             machine.handle(read(after, 1), now);
         }
     }

@@ -50,6 +50,7 @@ impl Node {
             RecordedDeposit { number, digest: digest(number), name, reading }
         };
         self.handle(Event::Read(Ok(DepositPage {
+            starts: 0,
             count: DEPOSITS,
             published: DEPOSITS,
             running_hash: RetirementNotice::hash_of((1..=DEPOSITS).map(digest)),

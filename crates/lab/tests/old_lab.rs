@@ -41,7 +41,7 @@ fn records_read(machine: &mut LabMachine, directory: &[RecordedDeposit], second:
     while let Some(event) = events.pop() {
         for action in machine.handle(event, now) {
             match action {
-                Action::Read { after } => {
+                Action::Read { after, .. } => {
                     let deposits = directory[after as usize..].to_vec();
                     read += deposits.len();
                     events.push(Event::Read(Ok(DepositPage { deposits, ..page.clone() })));

@@ -24,7 +24,11 @@ impl Core {
             // They only add, and are too many for another round trip each.
             Request::ForLab(
                 _,
-                LabChange::Record(_) | LabChange::RecordAfter(..) | LabChange::Publish(_),
+                LabChange::Record(_)
+                | LabChange::RecordAfter(..)
+                | LabChange::RecordSince(..)
+                | LabChange::Start
+                | LabChange::Publish(_),
             ) => {
                 self.require_ready()?;
             }

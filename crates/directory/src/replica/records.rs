@@ -65,7 +65,7 @@ impl Core {
             return Ok(number);
         }
         match change {
-            LabChange::Publish(_) | LabChange::Leave => {
+            LabChange::Publish(_) | LabChange::Leave | LabChange::Start => {
                 self.write(Command::ForLab { lab, era, change }).await
             }
             LabChange::Settle(_) => {

@@ -190,7 +190,7 @@ impl Lab {
         }
     }
 
-    pub fn ledger_page(&self, after: u32, eras: &Eras) -> DepositPage {
+    pub fn ledger_page(&self, after: u32, starts: u64, eras: &Eras) -> DepositPage {
         let later = self.deposits.open_after(after);
         DepositPage {
             count: self.count(),
@@ -202,6 +202,7 @@ impl Lab {
             era: eras.current,
             numbering: self.numbering.clone(),
             earlier_eras: eras.latest_ended(),
+            starts,
             is_confirmed: self.confirmed_at.is_some(),
             is_renumbered: false,
         }

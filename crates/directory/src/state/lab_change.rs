@@ -20,6 +20,16 @@ const MAX_CHANGED: usize = 1 << 20;
 /// A deposit's number, encoded.
 const LONGEST_NUMBER_BYTES: usize = 5;
 
+/// What a node had read when it asked for a deposit's number. Logs hold this type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordBasis {
+    /// The digest is in none of the records that lead to this running hash. That spares the
+    /// directory a search of them, if they are a multiple of [`VOLUME`].
+    pub checked: [u8; 32],
+    /// See [`DepositPage::starts`](crate::DepositPage::starts).
+    pub starts: u64,
+}
+
 /// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LabChange {
@@ -45,6 +55,11 @@ pub enum LabChange {
     DropUnpublished,
     /// Only for a lab that is not confirmed. Since format 10.
     Settle(Settlement),
+    /// A node of the lab has started. Its former self may still have requests on their way, and
+    /// from here on those get no number. Since format 10.
+    Start,
+    /// As `RecordAfter`, unless a node of the lab has started since the sender read the directory.
+    RecordSince(RecordBasis, NewDeposit),
 }
 
 impl LabChange {
@@ -57,7 +72,9 @@ impl LabChange {
             LabChange::RecordAndPublish(_) | LabChange::RestoreAndPublish(_) => {
                 Err(DirectoryError::Forbidden("publish a number that the lab has not saved".into()))
             }
-            LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit) => check(deposit),
+            LabChange::Record(deposit)
+            | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordSince(_, deposit) => check(deposit),
             LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }, _) => {
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
@@ -81,6 +98,7 @@ impl LabChange {
         match self {
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordSince(_, deposit)
             | LabChange::RecordAndPublish(deposit) => deposit.bins.size_in_use(),
             LabChange::Restore(restoration, _) | LabChange::RestoreAndPublish(restoration) => {
                 let Restoration { deposits, bins, retired, withdrawn, .. } = restoration;
@@ -95,7 +113,10 @@ impl LabChange {
             }
             // Its entry may bring a whole volume.
             LabChange::DropUnpublished => VOLUME as usize * size_of::<RecordedDeposit>(),
-            LabChange::Withdraw(_) | LabChange::Leave | LabChange::Publish(_) => 0,
+            LabChange::Withdraw(_)
+            | LabChange::Leave
+            | LabChange::Publish(_)
+            | LabChange::Start => 0,
             LabChange::Settle(_) => 0,
         }
     }
@@ -105,6 +126,7 @@ impl LabChange {
         match self {
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordSince(_, deposit)
             | LabChange::RecordAndPublish(deposit) => {
                 vec![(&deposit.digest, &mut deposit.name)]
             }
@@ -135,7 +157,17 @@ impl State {
             return Err(DirectoryError::NewEra);
         }
         match change {
-            LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit) => {
+            LabChange::Start => {
+                let starts = self.starts.entry(id).or_default();
+                *starts = starts.wrapping_add(1);
+            }
+            // As after a restart of the directory, a sender that still runs reads and asks again.
+            LabChange::RecordSince(basis, _) if basis.starts != self.starts_of(id) => {
+                return Err(DirectoryError::NewEra);
+            }
+            LabChange::Record(deposit)
+            | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordSince(_, deposit) => {
                 return self.record_deposit(id, deposit, false);
             }
             LabChange::Publish(count) => self.publish(id, count)?,
@@ -162,6 +194,10 @@ impl State {
             }
         }
         Ok(0)
+    }
+
+    pub(super) fn starts_of(&self, id: LabId) -> u64 {
+        self.starts.get(&id).copied().unwrap_or(0)
     }
 
     fn retire_own(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use super::deposits::{Deposits, VOLUME, volume_of};
-use super::{Command, LabChange, Outcome, State};
+use super::{Command, LabChange, Outcome, RecordBasis, State};
 use crate::{DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
 /// Logs hold this type: add variants at the end, and change no field.
@@ -111,7 +111,8 @@ impl State {
                 LabChange::Record(new) | LabChange::RecordAndPublish(new) => {
                     digests.push(new.digest);
                 }
-                LabChange::RecordAfter(checked, new) => {
+                LabChange::RecordAfter(checked, new)
+                | LabChange::RecordSince(RecordBasis { checked, .. }, new) => {
                     digests.push(new.digest);
                     first_unchecked = deposits.volumes_up_to(checked);
                 }
@@ -123,7 +124,10 @@ impl State {
                 LabChange::DropUnpublished if self.may_unseal(id) => {
                     numbers.extend((1..=deposits.sealed_count()).rev().take(VOLUME as usize));
                 }
-                LabChange::DropUnpublished | LabChange::Leave | LabChange::Publish(_) => {}
+                LabChange::DropUnpublished
+                | LabChange::Leave
+                | LabChange::Publish(_)
+                | LabChange::Start => {}
             },
         }
         // Open records may be sealed before the entry is applied. It is then refused, and made anew.
@@ -191,7 +195,10 @@ impl State {
     pub(super) fn lacks_lookup(&self, command: &Command) -> bool {
         let has_volumes = |id| self.labs.get(id).is_some_and(|lab| lab.deposits.volumes() > 0);
         match command {
-            Command::ForLab { change: LabChange::Publish(_) | LabChange::Leave, .. } => false,
+            Command::ForLab {
+                change: LabChange::Publish(_) | LabChange::Leave | LabChange::Start,
+                ..
+            } => false,
             Command::ForLab { lab, .. } | Command::RecordDeposit { lab, .. } => has_volumes(lab),
             Command::RetireDeposit { lab, .. } => self.lab_ids.get(lab).is_some_and(has_volumes),
             Command::RevokeAgain(all) => (all.iter())

@@ -39,7 +39,7 @@ use self::command::require;
 pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 pub use self::deposits::{Bounds, VOLUME, Volume, volume_of};
 use self::lab::Lab;
-pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
+pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 pub use self::lookup::{Lookup, RecordsChange};
 use self::revocation_list::RevocationList;
 pub use self::volumes::{Erased, SealedParts, VolumeId};
@@ -75,6 +75,9 @@ pub struct State {
     /// A snapshot has this after the state. No entry's outcome depends on it.
     #[serde(skip)]
     pub(crate) era_ends: Arc<EraEnds>,
+    /// How often each lab's nodes have started. A snapshot has this after the state too.
+    #[serde(skip)]
+    pub(crate) starts: BTreeMap<LabId, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -192,7 +195,10 @@ impl State {
     /// Spares the log what the state already holds: returns the deposit's number if that is final,
     /// and otherwise drops its known bins. Both stay true for the era, so an old state will do.
     pub fn trim(&self, id: LabId, era: Option<Era>, change: &mut LabChange) -> Option<u32> {
-        let (LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit)) = change else {
+        let (LabChange::Record(deposit)
+        | LabChange::RecordAfter(_, deposit)
+        | LabChange::RecordSince(_, deposit)) = change
+        else {
             return None;
         };
         let lab =
@@ -206,7 +212,7 @@ impl State {
 
     /// A page that would begin among the sealed records has none; see [`State::ledger_from`].
     pub fn ledger(&self, id: LabId, after: u32) -> Result<DepositPage, DirectoryError> {
-        let page = self.member(id)?.ledger_page(after, &self.eras);
+        let page = self.member(id)?.ledger_page(after, self.starts_of(id), &self.eras);
         Ok(DepositPage { is_renumbered: self.is_renumbered(id), ..page })
     }
 

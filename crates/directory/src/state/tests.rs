@@ -121,6 +121,8 @@ proptest! {
         }
         let mut copy: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
         copy.rebuild_lookups();
+        // A snapshot has these after the state.
+        copy.starts = state.starts.clone();
         prop_assert_eq!(copy, state);
     }
 }

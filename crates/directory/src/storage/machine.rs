@@ -142,32 +142,36 @@ fn entries_through(last: Option<LogId>) -> u64 {
 fn encode(Applied { meta, state, lineage }: &Applied) -> Vec<u8> {
     let mut bytes = file::header();
     let (sealed, numberings) = (state.sealed_parts(), state.numberings());
-    file::push_record(&mut bytes, &(meta, state, lineage, sealed, &state.era_ends, numberings));
+    file::push_record(
+        &mut bytes,
+        &(meta, state, lineage, sealed, &state.era_ends, numberings, &state.starts),
+    );
     bytes
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    type Record = (SnapshotMeta, State, Lineage, SealedParts, Arc<EraEnds>, Numberings);
+    type Record = (SnapshotMeta, State, Lineage, SealedParts, Arc<EraEnds>, Numberings, Starts);
+    type Starts = BTreeMap<LabId, u64>;
     type Numberings = BTreeMap<LabId, Numbering>;
     let record: Option<Record> = match file::body(bytes)? {
         (1, mut body) => {
             file::take_record::<(_, format1::State)>(&mut body).map(|(meta, state)| {
-                let (lineage, sealed, era_ends, numberings) = Default::default();
-                (meta, state.into(), lineage, sealed, era_ends, numberings)
+                let (lineage, sealed, era_ends, numberings, starts) = Default::default();
+                (meta, state.into(), lineage, sealed, era_ends, numberings, starts)
             })
         }
         // A zero encodes `None`, for the key that seals revocations, an empty lineage, no
-        // sealed records, no ends of eras, and no numberings.
-        (2, mut body) => file::take_older_record(&mut body, &[0; 5]),
-        (3..=5, mut body) => file::take_older_record(&mut body, &[0; 4]),
-        (6, mut body) => file::take_older_record(&mut body, &[0; 3]),
-        (7, mut body) => file::take_older_record(&mut body, &[0; 2]),
-        (8 | 9, mut body) => file::take_older_record(&mut body, &[0]),
+        // sealed records, no ends of eras, no numberings and no starts.
+        (2, mut body) => file::take_older_record(&mut body, &[0; 6]),
+        (3..=5, mut body) => file::take_older_record(&mut body, &[0; 5]),
+        (6, mut body) => file::take_older_record(&mut body, &[0; 4]),
+        (7, mut body) => file::take_older_record(&mut body, &[0; 3]),
+        (8 | 9, mut body) => file::take_older_record(&mut body, &[0; 2]),
         (_, mut body) => file::take_record(&mut body),
     };
-    Ok(record.map(|(meta, mut state, mut lineage, sealed, era_ends, numberings)| {
+    Ok(record.map(|(meta, mut state, mut lineage, sealed, era_ends, numberings, starts)| {
         state.put_back_numberings(numberings);
-        state.era_ends = era_ends;
+        (state.era_ends, state.starts) = (era_ends, starts);
         state.put_back(sealed);
         state.rebuild_lookups();
         meta.last_log_id.into_iter().for_each(|last| lineage.extend(last));
@@ -265,5 +269,17 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
             Ok(snapshot)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_keeps_the_starts_of_labs() {
+        let mut applied = Applied::default();
+        applied.state.starts.insert(LabId(7), 3);
+        assert_eq!(state_in(&encode(&applied)).unwrap().starts, applied.state.starts);
     }
 }

@@ -39,7 +39,15 @@ impl Effects {
                 let _ = directory.report_loss().await;
                 return None;
             }
-            Action::Read { after } => Event::Read(directory.ledger(after).await),
+            Action::Read { after, notes_start } => {
+                let reading = async {
+                    if notes_start {
+                        directory.note_start().await?;
+                    }
+                    directory.ledger(after).await
+                };
+                Event::Read(reading.await)
+            }
             Action::Change(change) => Event::Changed(match change {
                 DirectoryChange::Restore(era, lost, published) => {
                     directory.in_era(era).restore(lost, published).await
@@ -51,12 +59,12 @@ impl Effects {
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),
-            Action::Record(era, deposit, checked) => {
+            Action::Record(era, deposit, basis) => {
                 let digest = deposit.digest;
                 Event::Recorded {
                     digest,
                     era,
-                    number: directory.in_era(era).record_deposit_after(checked, deposit).await,
+                    number: directory.in_era(era).record_deposit_since(basis, deposit).await,
                 }
             }
             Action::Publish(era, count) => {

@@ -41,10 +41,15 @@ pub enum DirectoryVerdict {
 impl DirectoryRead {
     /// The running hash vouches for the records that the ledger has. They are read again only to
     /// find where `histories_differ`.
-    pub fn begin(ledger: &Ledger, histories_differ: bool, turn: &mut Turn) -> DirectoryRead {
+    pub fn begin(
+        ledger: &Ledger,
+        histories_differ: bool,
+        notes_start: bool,
+        turn: &mut Turn,
+    ) -> DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let after = if histories_differ { 0 } else { count };
-        turn.act(Action::Read { after });
+        turn.act(Action::Read { after, notes_start });
         let (retired, withdrawn) = (ledger.retired().clone(), ledger.withdrawn().clone());
         DirectoryRead {
             after,

@@ -9,7 +9,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use directory::{DepositPage, DirectoryError, Dispute, Era, RecordedDeposit, Settlement};
+use directory::{
+    DepositPage, DirectoryError, Dispute, Era, RecordBasis, RecordedDeposit, Settlement,
+};
+use library::Digest;
 
 use super::directory_gaps;
 use super::directory_read::{
@@ -91,6 +94,8 @@ pub struct DirectoryReconciler {
     dispute: Option<Dispute>,
     /// An operator's word that the directory has not been told yet.
     settlement: Option<Settlement>,
+    /// How often the lab's nodes had started at the latest read, if there has been one.
+    starts: Option<u64>,
     /// The number up to which this pass publishes.
     to_publish: u32,
     /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
@@ -141,6 +146,11 @@ impl DirectoryReconciler {
         if let Some(era) = self.standing.numbered_in {
             ledger.note_agreement(era, &self.earlier_eras, ledger.count());
         }
+    }
+
+    pub fn record_basis(&self, digest: &Digest, ledger: &Ledger) -> RecordBasis {
+        let starts = self.starts.expect("an era is known only from a read");
+        RecordBasis { checked: ledger.checked_without(digest), starts }
     }
 
     pub fn recorded_count(&self) -> u32 {
@@ -209,7 +219,12 @@ impl DirectoryReconciler {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
-        self.stage = Stage::Reading(DirectoryRead::begin(ledger, self.histories_differ, turn));
+        self.stage = Stage::Reading(DirectoryRead::begin(
+            ledger,
+            self.histories_differ,
+            self.starts.is_none(),
+            turn,
+        ));
     }
 
     pub fn on_read(
@@ -228,6 +243,7 @@ impl DirectoryReconciler {
         };
         self.numbering = (page.era, page.is_renumbered);
         self.earlier_eras = earlier_eras(&page);
+        self.starts = Some(page.starts);
         if self.standing.numbered_in != Some(page.era) {
             (self.standing.numbered_in, self.era) = (None, None);
         }

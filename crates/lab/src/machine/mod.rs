@@ -107,7 +107,7 @@ impl LabMachine {
             publisher: Default::default(),
             indexer: Default::default(),
         };
-        // The node's last run may have sent one.
+        // The node's last run may have been putting back records that the directory had lost.
         services.reconciler.expect_late_commit(&turn);
         let upkeep = Upkeep::new(&mut services, &turn);
         LabMachine { services, requests: Requests::default(), upkeep, wake_at: Some(now.monotonic) }

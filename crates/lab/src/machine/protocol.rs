@@ -1,8 +1,8 @@
 //! What goes into the machine, and what comes out of it.
 
 use directory::{
-    DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration, RetirementNotice,
-    Settlement,
+    DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit, Restoration,
+    RetirementNotice, Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
@@ -145,11 +145,14 @@ pub enum Action {
     ReportLoss,
 
     /// A linearizable read of the lab's records. Ends in [`Event::Read`].
-    Read { after: u32 },
+    ///
+    /// If it `notes_start`, it first has the directory refuse what the node's former self may still
+    /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
+    Read { after: u32, notes_start: bool },
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
-    /// With a running hash up to which no record has the digest. Ends in [`Event::Recorded`].
-    Record(Era, NewDeposit, [u8; 32]),
+    /// Ends in [`Event::Recorded`].
+    Record(Era, NewDeposit, RecordBasis),
     /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
     Publish(Era, u32),
     /// Ends in [`Event::Compared`].

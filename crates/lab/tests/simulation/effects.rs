@@ -30,9 +30,14 @@ impl World {
                 self.update_uplink(id);
             }
             Action::Unstage(_) | Action::ReportLoss => {}
-            Action::Read { after } => self.call_directory(
+            Action::Read { after, notes_start } => self.call_directory(
                 host,
-                move |world| world.directory.state.ledger(LabId(lab as u32), after),
+                move |world| {
+                    if notes_start {
+                        world.change_lab(lab, None, LabChange::Start)?;
+                    }
+                    world.directory.state.ledger(LabId(lab as u32), after)
+                },
                 move |world, page| world.send(id, Event::Read(page)),
             ),
             Action::Change(change) => self.call_directory(
@@ -40,12 +45,12 @@ impl World {
                 move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
-            Action::Record(era, deposit, checked) => {
+            Action::Record(era, deposit, basis) => {
                 let digest = deposit.digest;
                 self.call_directory(
                     host,
                     move |world| {
-                        let change = LabChange::RecordAfter(checked, deposit);
+                        let change = LabChange::RecordSince(basis, deposit);
                         world.log_in_tail(lab, era, &change);
                         world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                     },

@@ -180,8 +180,8 @@ impl Commit {
                 (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
                 (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
                     Some(era) => {
-                        let checked = inventory.ledger().checked_without(&digest);
-                        turn.act(Action::Record(era, self.deposit.clone(), checked));
+                        let basis = reconciler.record_basis(&digest, inventory.ledger());
+                        turn.act(Action::Record(era, self.deposit.clone(), basis));
                         Stage::Recording(era)
                     }
                     None if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),
