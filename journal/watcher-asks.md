@@ -39,7 +39,7 @@ a share of the matches at random, ten times for each of the 29 runs with at leas
 The first guess was 12, so that two libraries with the same 11 standards would pass. It misses too many copies, and libraries are rare. Rows of 2 or 3 look perfect here, but these
 runs are short slices, and a lab compares each run with thousands. No whole replicates were at hand. Simple samples, such as albumin or a targeted list, may repeat a row of 6, and are then held.
 
-A copy of a *live* run can still be deposited twice if it has a name that the run never had, and a much different search result, or if the run was not deposited from this folder.
+A copy of a *live* run can still be deposited twice if it has a name that the run never had, peaks that were computed anew and a much different search result, or if the run was not deposited from this folder.
 
 ## What can a lab prove after a withdrawal?
 
@@ -69,7 +69,8 @@ and `--all` would deposit two copies of one run. Questions and answers are two f
 
 ## Earlier states
 
-Every tie of versions 1 to 4 becomes a link. Their fingerprints are dropped. So a live run that left the folder before the upgrade is known only by its names and content.
+Every tie of versions 1 to 4 becomes a link. Their fingerprints were dropped at first, which doubled copies that 0.2.0 had left ([F820](bugs/F820-watch-doubles-a-copy-after-the-upgrade.md)).
+So the fingerprint is a mark again. It can only raise a question, and the rules that let it clear a file stay deleted.
 
 ## Trials
 
@@ -77,3 +78,7 @@ A folder had 200 runs, and 20 copies as MGF under other names, each with two mat
 and exactly the 20 copies were held. The state had 775 KB.
 
 A folder and a mesh of release 0.2.0, with two live runs, a withdrawn one and a library, were upgraded. Nothing was doubled or revived, and only a converted copy and a new run were held.
+
+Tried by somebody who did not write it: F820, [F821](bugs/F821-approval-outlasts-a-second-restore.md) and [F822](bugs/F822-watch-overlooks-a-forgotten-deposit.md) were found.
+With a share that is mounted late, nothing was sent unasked and a refusal stood. But the watcher has noted the lab's old withdrawals as new by then, so an unused approval lapses and the day begins again.
+Taking the share's earlier time would mend that, but would also let an old copy of the state renew an approval, so it stays, and the guide says so.

@@ -319,6 +319,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F544 | [Revoking one lab's node by name shut out another lab's](F544-revoking-a-name-hits-another-lab.md) |
 | F545 | [A lab that joined again after losing its keys started without its policy](F545-rejoining-forgets-a-block.md) |
 | F653 | [Joined mzML files share their parameter groups, so spectra can be left out](F653-joined-mzml-inherits-parameter-groups.md) |
+| F820 | [`lab watch` doubled a converted copy of a run that 0.2.0 had deposited](F820-watch-doubles-a-copy-after-the-upgrade.md) |
+| F821 | [An approval could bring a withdrawn run back after a second restore](F821-approval-outlasts-a-second-restore.md) |
+| F822 | [`lab watch` overlooked that the lab had forgotten a deposit that was made by hand](F822-watch-overlooks-a-forgotten-deposit.md) |
 | F735 | [PRIDE Cluster's MSP was refused, or had modifications on the wrong sites](F735-pride-cluster-sites.md) |
 | F730 | [Decoys matched real relatives, so a run could lose all its identifications](F730-decoys-match-real-relatives.md) |
 | F731 | [A variant passed for the peptide that a lab held](F731-variant-passes-for-the-held-peptide.md) |

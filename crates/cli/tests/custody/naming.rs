@@ -99,6 +99,6 @@ async fn watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_c
     let other = lab.curator(NODES[1]);
     eventually(async || other.client().withdraw(1, None).await.map_err(|it| it.to_string())).await;
     let verdict = watch([file(1), file(2)].concat()).await;
-    assert!(verdict.contains("was withdrawn"), "{verdict}");
+    assert!(verdict.contains("is held") && verdict.contains("deposit 1 (WITHDRAWN"), "{verdict}");
     assert_eq!(other.list().await.deposits.len(), 1);
 }

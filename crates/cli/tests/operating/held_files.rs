@@ -122,6 +122,30 @@ async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_le
     assert_eq!(deposits_through(&operator, "a.mgf").await, ":1 a.mgf:2");
 }
 
+/// Ten peaks of different heights, written with so many `decimals`, and a table of some `scans`.
+fn put_run(operator: &Operator, name: &str, decimals: usize, scans: std::ops::Range<u32>) {
+    let peak = |it: u32| format!("{:.decimals$} {it}\n", 100.1234 + f64::from(30 * it));
+    let peaks = String::from_iter((1..=10).map(peak));
+    put(operator, &format!("{name}.tsv"), table(scans));
+    put(operator, &format!("{name}.mgf"), run(1..4).replace("END", &format!("{peaks}END")));
+}
+
+#[tokio::test]
+async fn a_converted_copy_of_a_live_run_is_held_whatever_its_search_has_found() {
+    let operator = Operator::of_labs(1).await;
+    put_run(&operator, "run", 4, 1..3);
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "run.mgf: saved").await;
+    drop(watcher);
+
+    fs::remove_file(operator.path("new/run.mgf")).unwrap();
+    put_run(&operator, "copy", 2, 2..4);
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "run.mgf:2 z.mgf:1");
+    await_held(&operator, "copy.mgf").await;
+}
+
 /// One peak, at 200.0 with an intensity of 5, in this `scan`.
 fn mzml(scan: u32, converter: &str, start: &str) -> String {
     let term = |number, value| format!(r#"<cvParam accession="MS:{number}" value="{value}"/>"#);

@@ -48,6 +48,13 @@ pub async fn deposits_through(operator: &Operator, last: &str) -> String {
     eventually(last, list, |all| all.contains(last)).await
 }
 
+/// After a withdrawal every file is held. So only the reasons show that the copies of the live
+/// deposit 2 and of the withdrawn deposit 3 are known.
+async fn await_links(operator: &Operator) {
+    operator.await_text("watch.out", "the same run as deposit 2.").await;
+    operator.await_text("watch.out", "the same run as deposit 3 (WITHDRAWN").await;
+}
+
 #[tokio::test]
 async fn a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part() {
     let mut operator = Operator::of_labs(1).await;
@@ -213,8 +220,7 @@ async fn a_copy_in_another_format_is_known_under_a_new_name() {
     let _watcher = operator.start("watch", &watch());
     answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
-    operator.await_text("watch.out", "the same run as deposit 2.").await;
-    operator.await_text("watch.out", "the same run as deposit 3 (WITHDRAWN").await;
+    await_links(&operator).await;
 }
 
 #[tokio::test]
@@ -281,6 +287,7 @@ async fn a_renamed_run_is_known_when_another_format_is_put_beside_it() {
     let _watcher = operator.start("watch", &watch());
     answer(&operator, "2027_kept.mzXML 2027_withdrawn.mzXML z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 z.mgf:1");
+    await_links(&operator).await;
 }
 
 #[tokio::test]
@@ -365,6 +372,7 @@ async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it
     let _watcher = operator.start("watch", &watch());
     answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
+    await_links(&operator).await;
 }
 
 /// Twelve peaks whose heights differ from one injection to the next, with these header lines.
@@ -397,6 +405,7 @@ async fn a_copy_that_never_lay_beside_its_run_is_held_after_a_withdrawal() {
     answer(&operator, "a.mgf b.mgf replicate.mgf z.mgf", "replicate.mgf z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 replicate.mgf:1 z.mgf:1");
     await_held(&operator, "a.mgf b.mgf").await;
+    await_links(&operator).await;
 }
 
 #[tokio::test]

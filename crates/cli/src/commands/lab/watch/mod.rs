@@ -3,6 +3,7 @@
 //! It polls, because instruments write to network shares, where change notices are not reliable.
 
 mod agenda;
+mod fingerprint;
 mod folder;
 mod marks;
 mod pairing;

@@ -9,6 +9,7 @@ use client::Lab;
 use time::format_description::well_known::Iso8601;
 use time::{OffsetDateTime, PrimitiveDateTime};
 
+use super::fingerprint::Fingerprint;
 use super::marks::{self, Digest};
 use super::pairing::Candidate;
 use super::questions::{Answer, Doubt, Questions, Risk};
@@ -54,7 +55,8 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (offer, marks, prepared) = read?;
+    let (offer, marks, peaks, prepared) = read?;
+    state.memory.note_peaks(&candidate.contents[0], peaks);
     marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
 
@@ -73,7 +75,7 @@ pub async fn deposit(
         Verdict::MayRepeat(earlier) => hold(
             Risk::MayRepeat,
             format!(
-                "by its names, its content or its peptides, it may be the same run as {earlier}"
+                "by its names, its spectra or its peptides, it may be the same run as {earlier}"
             ),
         ),
         Verdict::MayBeGone => hold(Risk::MayBeGone, MAY_BE_GONE.into()),
@@ -124,7 +126,7 @@ fn now() -> i64 {
 fn read(
     candidate: &Candidate,
     selection: &Selection,
-) -> anyhow::Result<(Offer, Vec<Digest>, Prepared)> {
+) -> anyhow::Result<(Offer, Vec<Digest>, Fingerprint, Prepared)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut prepared = selection.prepare(spectra, table)?;
     // A run with a table has been rewritten into a temporary file already.
@@ -144,7 +146,7 @@ fn read(
     let peptides = marks::of_library(&prepared.file, &spectra.to_string_lossy())?;
     let marks = peptides.into_iter().chain([content.clone(), files.clone()]).collect();
     let offer = Offer { digest: prepared.digest()?, files, measured_at: measured_at(spectra)? };
-    Ok((offer, marks, prepared))
+    Ok((offer, marks, Fingerprint::of(spectra)?, prepared))
 }
 
 /// Its time zone is left out, since that is often wrong.

@@ -90,6 +90,28 @@ fn an_upload_without_an_answer_is_sent_again_only_while_nothing_can_have_been_fo
 }
 
 #[test]
+fn an_approval_does_not_outlast_a_second_restore() {
+    let mut memory = Memory::default();
+    memory.note_saved("", &"1".into());
+    memory.note_list(&list_of("restored", &[]), NOW);
+    let approved_for = memory.gone_at;
+    // It is sent again, and no receipt comes. It may be saved and withdrawn.
+    memory.unanswered.insert("1".into(), Some("restored".into()));
+    memory.note_list(&list_of("restored", &[]), NOW);
+    assert_eq!(memory.gone_at, approved_for);
+    memory.note_list(&list_of("restored again", &[]), NOW);
+    assert!(memory.gone_at > approved_for);
+}
+
+#[test]
+fn a_forgotten_deposit_counts_although_it_was_made_by_hand() {
+    let mut memory = Memory::default();
+    memory.note_list(&list_of("a", &["by hand"]), NOW);
+    let copy = ["2", "x", "run", "rows"];
+    assert_eq!(verdict(&mut memory, &list_of("restored", &[]), copy), Verdict::MayBeGone);
+}
+
+#[test]
 fn a_withdrawal_outlasts_the_labs_record_of_it_and_an_older_file() {
     let folder = tempfile::tempdir().unwrap();
     let (path, first) = (folder.path().join("state"), ["1", "x", "run", "rows"]);
@@ -140,9 +162,12 @@ fn a_file_of_version_4_still_knows_its_sources_neighbours_and_uploads() {
         "sources": {"1": source("a"), "2": source("b"), "3": source("c"), "4": source("d")},
         "side_by_side": {"a": ["copy"]}, "saved": {digest_of(""): ["3"]}, "unanswered": {"1": false, "4": true},
     }));
+    let peaks = serde_json::from_value(json!({"hashes": [7, 8]})).unwrap();
+    memory.note_peaks(&"same peaks".into(), peaks);
     let mut on = |files| verdict(&mut memory, &list_of("now", &["1"]), files);
     assert_eq!(on(["read anew", "a", "a", "rows"]), Verdict::Saved(1));
     assert_eq!(on(["5", "renamed", "copy", "rows"]), may_repeat("deposit 1"));
+    assert_eq!(on(["9", "new name", "same peaks", "other rows"]), may_repeat("deposit 1"));
     assert_eq!(on(["6", "b", "b", "rows"]), Verdict::Withdrawn);
     for files in [["7", "c", "c", "rows"], ["8", "d", "d", "rows"]] {
         assert!(matches!(on(files), Verdict::MayRepeat(it) if it.contains("forgotten")));

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 
 use super::Memory;
+use crate::commands::lab::watch::fingerprint::Fingerprint;
 use crate::commands::lab::watch::marks::{Digest, of_files};
 
-/// Version 1 had only `sent` and `withdrawn`. The hashes of peaks in version 4 have no use now.
+/// Version 1 had only `sent` and `withdrawn`.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct State {
@@ -16,6 +17,7 @@ pub struct State {
     /// From a deposit, or the bytes of a file that was left, to its files.
     sources: BTreeMap<Digest, Vec<Source>>,
     side_by_side: BTreeMap<Digest, BTreeSet<Digest>>,
+    fingerprints: BTreeMap<Digest, Fingerprint>,
     unanswered: BTreeMap<Digest, bool>,
     saved: BTreeMap<Digest, BTreeSet<Digest>>,
     withdrawn: BTreeSet<Digest>,
@@ -35,12 +37,17 @@ struct File {
 
 impl From<State> for Memory {
     fn from(old: State) -> Memory {
-        let State { sent, sources, side_by_side, unanswered, saved, withdrawn } = old;
+        let State { sent, sources, side_by_side, fingerprints, unanswered, saved, withdrawn } = old;
         // Their era is not known, and so is never the present one.
         let unanswered =
             unanswered.into_iter().map(|(it, is_open)| (it, is_open.then(String::new)));
-        let mut memory =
-            Memory { unanswered: unanswered.collect(), saved, withdrawn, ..Memory::default() };
+        let mut memory = Memory {
+            unanswered: unanswered.collect(),
+            fingerprints,
+            saved,
+            withdrawn,
+            ..Memory::default()
+        };
         for (one, others) in sent.iter().chain(&side_by_side) {
             others.iter().for_each(|other| _ = memory.link(one, other));
         }

@@ -12,6 +12,7 @@ use anyhow::{Context, bail};
 use api::DepositList;
 use serde::{Deserialize, Serialize};
 
+use super::fingerprint::Fingerprint;
 use super::folder::Stamp;
 use super::marks::{Digest, digest_of};
 
@@ -24,7 +25,10 @@ pub struct Memory {
     version: u64,
     /// Between files, their marks and the deposits made of them, both ways. None is ever removed.
     links: BTreeMap<Digest, BTreeSet<Digest>>,
-    /// For the digest of a lab's name, the deposits of these files that it is known to have saved.
+    /// By the content of each file that was to be sent.
+    #[serde(default)]
+    fingerprints: BTreeMap<Digest, Fingerprint>,
+    /// For the digest of a lab's name, the deposits that it is known to have saved.
     saved: BTreeMap<Digest, BTreeSet<Digest>>,
     /// For each upload, the directory's era when it began, until it has a receipt or a refusal.
     pub unanswered: BTreeMap<Digest, Option<String>>,
@@ -41,6 +45,15 @@ impl Memory {
     pub fn link(&mut self, one: &Digest, other: &Digest) -> bool {
         self.links.entry(other.clone()).or_default().insert(one.clone());
         self.links.entry(one.clone()).or_default().insert(other.clone())
+    }
+
+    /// Links the file to all that share its spectra.
+    pub fn note_peaks(&mut self, content: &Digest, peaks: Fingerprint) {
+        let alike = self.fingerprints.iter().filter(|(_, other)| other.overlaps(&peaks));
+        for other in Vec::from_iter(alike.map(|(other, _)| other.clone())) {
+            self.link(content, &other);
+        }
+        self.fingerprints.insert(content.clone(), peaks);
     }
 
     pub fn links_of(&self, digest: &Digest) -> impl Iterator<Item = &Digest> {
@@ -68,15 +81,19 @@ impl Memory {
     pub fn note_list(&mut self, list: &DepositList, now: i64) {
         let listed = BTreeSet::from_iter(list.deposits.iter().map(|record| &record.digest));
         let saved = self.saved.entry(digest_of(&list.lab)).or_default();
-        saved.extend(listed.iter().copied().filter(|it| self.links.contains_key(*it)).cloned());
+        saved.extend(listed.iter().copied().cloned());
         let removed = list.deposits.iter().filter(|record| record.withdrawn || record.retired);
         self.withdrawn.extend(removed.map(|it| &it.digest).chain(&list.withdrawn_files).cloned());
 
         // While an era lasts, nothing is forgotten.
-        let is_old = |era: &Option<String>| era.as_ref().is_some_and(|era| *era != list.era);
-        let old_uploads = self.unanswered.iter().filter(|(_, era)| is_old(era)).map(|(it, _)| it);
-        let forgotten = saved.iter().chain(old_uploads).filter(|it| !listed.contains(it));
+        let forgotten = saved.iter().filter(|it| !listed.contains(it));
         let mut gone = BTreeSet::from_iter(forgotten.chain(&self.withdrawn).cloned());
+        for (upload, era) in self.unanswered.iter().filter(|(it, _)| !listed.contains(it)) {
+            if let Some(era) = era.as_ref().filter(|&era| *era != list.era) {
+                // What was gone may have been sent again, so each era's upload is a loss of its own.
+                gone.extend([upload.clone(), digest_of(&format!("{upload} in {era}"))]);
+            }
+        }
         gone.extend(list.renumbered.then(|| digest_of("what had the lab's numbers before")));
         if !gone.is_subset(&self.gone) {
             self.gone_at = now.max(self.gone_at + 1);
@@ -91,6 +108,7 @@ impl Memory {
         for (upload, era) in stored.unanswered {
             self.unanswered.entry(upload).or_insert(era);
         }
+        self.fingerprints.extend(stored.fingerprints);
         self.withdrawn.extend(stored.withdrawn);
         if stored.gone_at > self.gone_at {
             (self.gone, self.gone_at) = (stored.gone, stored.gone_at);
