@@ -156,6 +156,7 @@ These were checked later, by reading:
 | The probes of F360, F430, F496 and F497 | The same | They wait for "is held". F496's two runs have different names, and F497's makes its old state from the new one's links | Checked by reading: as strict. They pass with the check of ions |
 | `watch_revives_a_run_withdrawn_by_a_short_digest` | The same | It also demands that the command fails, and that the run is held | Checked by reading: as strict. They pass with the check of ions |
 | The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Checked by reading: as strict |
+| `a_library_that_has_grown_is_deposited_under_its_new_name` | The same name | The grown library repeats three live spectra, so it is held, and is saved whole once it is approved. It had passed unasked only because it has a single peptide; with six or more it was held already (F611) | Changed by the checker of the rows above. Not yet checked |
 | `watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off` | The same name | The changed file is held, where it was left. The question must name the deposit as withdrawn, which only the confirmed list shows, and the lab must get nothing | Changed by the checker of the rows above, who did not write the watcher. Not yet checked |
 
 ## Names, policies and `status`

@@ -82,3 +82,4 @@ A folder and a mesh of release 0.2.0, with two live runs, a withdrawn one and a 
 Tried by somebody who did not write it: F820, [F821](bugs/F821-approval-outlasts-a-second-restore.md) and [F822](bugs/F822-watch-overlooks-a-forgotten-deposit.md) were found.
 With a share that is mounted late, nothing was sent unasked and a refusal stood. But the watcher has noted the lab's old withdrawals as new by then, so an unused approval lapses and the day begins again.
 Taking the share's earlier time would mend that, but would also let an old copy of the state renew an approval, so it stays, and the guide says so.
+The watcher was killed at 14 moments of an approved replacement. Each time, the lab ended with the new reading alone. Where the receipt was lost, the watcher said that the deposit "was withdrawn", so it now names a replacement too.

@@ -416,7 +416,9 @@ async fn a_library_that_has_grown_is_deposited_under_its_new_name() {
     put(&operator, "v2.mgf", (1..5).map(entry).collect());
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    assert_eq!(deposits_through(&operator, "z.mgf").await, "v1.mgf:3 v2.mgf:4 z.mgf:1");
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "v1.mgf:3 z.mgf:1");
+    answer(&operator, "v2.mgf", "v2.mgf").await;
+    assert_eq!(deposits_through(&operator, "v2.mgf").await, "v1.mgf:3 z.mgf:1 v2.mgf:4");
 }
 
 #[tokio::test]

@@ -68,7 +68,9 @@ pub async fn deposit(
     };
     let is_declined = questions.answer_to(&doubt(Risk::MayBeGone)) == Some(Answer::Declined);
     let unsent = match judge(&offer, &state.memory, &list, now()) {
-        Verdict::Withdrawn => Some(Outcome::Left("its deposit was withdrawn or retired".into())),
+        Verdict::Withdrawn => {
+            Some(Outcome::Left("its deposit was withdrawn, replaced or retired".into()))
+        }
         Verdict::Saved(number) => Some(Outcome::Left(format!(
             "its run is deposit {number} already, which was made with other flags or by an earlier release"
         ))),
