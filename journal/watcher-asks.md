@@ -83,3 +83,4 @@ Tried by somebody who did not write it: F820, [F821](bugs/F821-approval-outlasts
 With a share that is mounted late, nothing was sent unasked and a refusal stood. But the watcher has noted the lab's old withdrawals as new by then, so an unused approval lapses and the day begins again.
 Taking the share's earlier time would mend that, but would also let an old copy of the state renew an approval, so it stays, and the guide says so.
 The watcher was killed at 14 moments of an approved replacement. Each time, the lab ended with the new reading alone. Where the receipt was lost, the watcher said that the deposit "was withdrawn", so it now names a replacement too.
+`an_approval_covers_neither_other_bytes_nor_a_later_withdrawal` once failed, and its output was not kept. Reading found no race in it. It then passed 80 times of 80, eight at once on four busy cores, so the cause is still unknown.
