@@ -243,7 +243,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | Test | Why it changed | Verdict |
 |---|---|---|
 | The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | Not yet checked |
-| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored | Not yet checked |
+| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | Not yet checked |
 | `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | Not yet checked |
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Not yet checked |
 | `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | Not yet checked |

@@ -41,7 +41,7 @@ era never wins by itself, and F639 needs an operator. The first rule is in the c
 
 ## How often an operator is needed
 
-| Schedules of the lab's simulation | Settling commands after a lost disk | With all disks kept |
+| Schedules of the lab's simulation, under the first rule | Settling commands after a lost disk | With all disks kept |
 |---|---|---|
 | 60,000 without tails | 8 | 0 |
 | 60,000 with tails | 40 | 1 |
@@ -54,4 +54,6 @@ None of these failed. The earlier release's tails used to fail in 119 of 6,000.
 - A deposit adds a line of about 35 bytes to the ledger. A read of the directory and a message to a peer carry up to 32 eras.
 - A ledger of an earlier release names no era. If it meets a tail before the lab has been confirmed once, the operator is asked where the ledger used to win.
 - A lab that is not confirmed can now have its own published records dropped. Retirements go by digest and hold, and the lab is marked as renumbered.
+- In seed 12220413 the lab reported its dispute, and the simulated operator chose the wrong side. Both files had had a receipt for number 1, and only a later receipt told the histories apart.
+  A real operator is shown only the first number that differs, and could err in the same way.
 - Two histories that never meet are not found. If one is only shorter than the other, nothing differs.

@@ -15,19 +15,17 @@ impl World {
             assert!(status.health == Health::Damaged && status.through == 0, "a dispute is hidden");
             assert!(self.directory.restores > 0, "there is a dispute without a restore");
             let promises = &self.promises[lab];
-            // Each receipt stands for all the numbers before its own.
-            let has_receipt = |digest| {
+            // The choice holds for the later numbers too, so it goes by all the receipts.
+            let receipts_kept = |digest| {
                 let all = self.directory.histories[lab].iter();
-                let mut its = all.filter(|it| it.get(number as usize - 1) == Some(&digest));
-                its.any(|history| {
-                    let mut later = promises.receipts.iter().filter(|it| it.0 >= number);
-                    later.any(|it| history.get(it.0 as usize - 1) == Some(&it.1))
-                })
+                let its = all.filter(|it| it.get(number as usize - 1) == Some(&digest));
+                let kept = its.map(|history| {
+                    let receipts = promises.receipts.iter();
+                    receipts.filter(|it| history.get(it.0 as usize - 1) == Some(&it.1)).count()
+                });
+                kept.max()
             };
-            let is_its =
-                |digest| promises.receipts.iter().any(|it| (it.0, it.1) == (number, digest));
-            let is_directorys = is_its(in_directory)
-                || !is_its(in_ledger) && has_receipt(in_directory) && !has_receipt(in_ledger);
+            let is_directorys = receipts_kept(in_directory) > receipts_kept(in_ledger);
             let keep = if is_directorys { in_directory } else { in_ledger };
             trace!(self, "operator: deposit {number} is {}", crate::files::name(&keep));
             self.count(match promises.has_lost_a_disk {
