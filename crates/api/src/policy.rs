@@ -65,12 +65,12 @@ impl PolicyChange {
     }
 
     /// Whether it could allow anybody more than `policy` does. Any entry but a block may do so when
-    /// it is made, and any entry when it is removed, since another then decides.
+    /// it is made, and any entry but trust when it is removed, since another then decides.
     pub fn loosens(&self, policy: &LabPolicy) -> bool {
         let lists = [(&self.groups, &policy.groups), (&self.researchers, &policy.researchers)];
         let loosens_entry = |asked: Option<Permission>, held: Option<&Permission>| match asked {
             Some(asked) => asked > *held.unwrap_or(&Permission::Blocked),
-            None => held.is_some(),
+            None => held.is_some_and(|held| *held != Permission::Trusted),
         };
         self.daily_budget > Some(policy.daily_budget)
             || self.everyone > Some(policy.everyone)
@@ -114,12 +114,13 @@ mod tests {
             json!({"researchers": {"ada": null}}),
             json!({"researchers": {"bo": "trusted"}}),
             json!({"researchers": {"cy": "standard"}}),
-            json!({"groups": {"core": null}}),
+            json!({"researchers": {"bo": null}}),
         ] {
             assert!(loosens(change.clone()), "{change}");
         }
         for change in [
             json!({}),
+            json!({"groups": {"core": null}}),
             json!({"everyone": "standard", "daily_budget": 10}),
             json!({"everyone": "blocked", "daily_budget": 9}),
             json!({"groups": {"core": "standard", "rivals": "blocked"}}),
