@@ -148,6 +148,8 @@ class History:
         for change in self.policies.get((lab, researcher), ()):
             if change["began"] > end:
                 break
+            if change["status"] == 412:
+                continue  # It has changed nothing.
             if change["status"] == 200 and change["got"] < start:
                 possible = set()
             elif change["status"] == 202 and change["permission"] == "blocked" and change["got"] + RECOVERY < start and not any(

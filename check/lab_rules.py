@@ -4,6 +4,7 @@ from history import NEVER, RECOVERY, STOPS
 
 DIRECTORY_RECOVERY = 10  # "Recovery takes seconds." This and the next are our reading of the documents' words.
 DEPOSIT_WAIT = 10  # "Deposits may wait a few seconds for a new leader."
+STRICTEST_FIRST = ["blocked", None, "standard", "trusted"]  # None removes the entry.
 
 
 def is_problem(reply):
@@ -43,6 +44,14 @@ def receipts(h):
                                                                        f"sent {each['began'] - h.removed[lab][each['body']['deposit']]:.2f} s after its removal was confirmed")
 
 
+def may_be_overtaken(h, change):
+    """Whether a stricter change that was not confirmed could still be on its way, and so arrive after the version was read."""
+    lab, start = change["lab"], change["began"] - RECOVERY
+    is_held_up = any(h.labs[lab] & set(fault["nodes"]) for fault in h.faults(start, change["got"]))
+    return any(other["began"] < change["began"] and other["status"] in (None, 202, 408, 503) and (is_held_up or start < other["got"])
+               and STRICTEST_FIRST.index(other["asked"]) < STRICTEST_FIRST.index(change["asked"]) for other in h.policies[lab, change["researcher"]])
+
+
 def replies(h):
     number_of = {name: number for (_, number), name in h.names.items()}
     for each in h.of("deposit") + h.of("withdrawal") + h.of("policy") + h.of("listing"):
@@ -50,8 +59,8 @@ def replies(h):
         allowed = {"deposit": [200, 201], "withdrawal": [200, 204], "policy": [200, 202], "listing": [200]}[kind]
         if kind == "deposit":
             allowed = [400] if data.flaw(each["name"]) == "refuse" else allowed + [409] * (h.removal_sent[lab].get(number_of.get(each["name"]), NEVER) < at)
-        if kind == "policy" and each["permission"] != "blocked":  # An earlier change that was not confirmed may arrive after the version was read.
-            allowed += [412] * any(other["began"] < each["began"] and other["status"] != 200 for other in h.policies[lab, each["researcher"]])
+        if kind == "policy":
+            allowed += [412] * may_be_overtaken(h, each)
         allowed = [412] if each.get("why") == "wrong digest" else allowed
         what = f"{kind} {each.get('name', '')} {each.get('number', '')} ({each.get('why')}) at {each['node']} took {at - each['began']:.1f} s: {status} {str(each['body'] or each.get('error'))[:300]}"
         if status not in allowed + [None, 503] and not (status == 408 and any(each["node"] in fault["nodes"] for fault in h.faults(each["began"], at))):
