@@ -15,7 +15,7 @@ A restore can make the directory forget a name that labs still trust. So "this n
 which also outlasts a directory on empty disks. The folder used to be written before the directory. It is now written after, or a command that failed would take the name.
 
 Old commands in a log must do what they did, so revoking is a new command too. A record that 0.2.0 revoked still lists its groups. They are hidden, and are ended when the name is given again.
-The price: after a restore, a token that was merely replaced looks revoked, and its owner needs `--group` again. The directory cannot tell the two apart, and we chose the side that gives less.
+After a restore, a token that was merely replaced looks revoked. We first let its owner lose their groups, as the side that gives less. That was wrong, since labs block groups too, so a replacement is now recorded ([F811](bugs/F811-restore-ends-a-blocked-group.md)).
 
 A token's end is a revocation too, by the token's hash. That needed no new field in snapshots, and an old backup cannot make a token last longer. Each gateway compares it with its own clock, so it holds without a directory.
 

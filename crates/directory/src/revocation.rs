@@ -39,6 +39,8 @@ pub enum Revocation {
     TakenName(String),
     /// The token of this hash works until this time, in seconds since 1970.
     Expiry([u8; 32], u64),
+    /// The token of this hash ended only because its owner got another, so they keep their groups.
+    Replaced([u8; 32]),
 }
 
 /// A removal that the administrator can undo.

@@ -41,6 +41,23 @@ fn a_new_token_for_the_same_person_keeps_their_groups() {
 }
 
 #[test]
+fn a_restore_ends_the_groups_of_a_replaced_token_only_if_its_owner_was_revoked() {
+    let (replace, revoke) =
+        (admit("ada", "second", true), Command::DismissResearcher("ada".into()));
+    for (lost, groups) in [
+        (vec![replace.clone()], vec!["core"]),
+        (vec![replace.clone(), revoke.clone()], vec![]),
+        (vec![revoke, replace], vec![]),
+    ] {
+        let mut restored = backup();
+        let lost = after(&restored, lost);
+        give_back(&mut restored, heard(&lost));
+        assert!(restored.researchers().is_empty(), "the first token works again");
+        assert_eq!(groups_of_ada(&after(&restored, [admit("ada", "third", true)])), groups);
+    }
+}
+
+#[test]
 fn of_two_administrators_who_give_one_name_only_the_first_succeeds() {
     let mut state = backup();
     let read = state.cursor();

@@ -29,9 +29,14 @@ impl State {
             return Err(DirectoryError::TakenName(name.clone()));
         }
         self.note(taken);
-        // A token that an earlier release revoked, or that was given back, has left its groups behind.
-        if holder.is_some_and(|(_, is_revoked)| is_revoked) {
-            self.leave_all_groups(name);
+        match holder {
+            Some((held, false)) => _ = self.note(Revocation::Replaced(held)),
+            // A revocation by an earlier release, or one that was given back, has left groups behind.
+            // Those of a replaced token must stay, since a lab may block one of them.
+            Some((held, true)) if !self.holds(&Revocation::Replaced(held)) => {
+                self.leave_all_groups(name)
+            }
+            _ => {}
         }
         // Before the token, so that no gateway has that without its end.
         if let Some(time) = expires {

@@ -145,7 +145,7 @@ impl State {
         match revocation {
             Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Invitation(..) => {}
             Revocation::Renumbered(_) => {}
-            Revocation::TakenName(_) | Revocation::Expiry(..) => {}
+            Revocation::TakenName(_) | Revocation::Expiry(..) | Revocation::Replaced(_) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {
                 let owner = self.researchers.iter().find(|(_, one)| one.token_hash == hash);
