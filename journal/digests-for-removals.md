@@ -9,7 +9,7 @@ Labs that never lost a number must go on working without a digest, so the mesh h
 ## Who can know
 
 The restored lab and the restored directory agree with each other, and look just as they do after a restart. Only a node that outlived the restore knows more.
-These options were worked through, and only the last was built.
+These options were worked through, and only the last two were built.
 
 | Option | Why not |
 |---|---|
@@ -19,12 +19,13 @@ These options were worked through, and only the last was built.
 | The lab notes when it cuts its ledger short | It does so for records that never had a receipt, and not at all when its own disk went back |
 | Keep the lab's count beside its key | It costs a synced write outside `data_dir` for each deposit, and a backup of the whole machine takes it back too |
 | A gateway compares counts by itself | The lab may take new deposits before the gateway's next read, and the counts are equal again |
-| **A gateway gives the directory its old counts** | Chosen |
+| A gateway gives the directory its old counts | Built first, in "Require the digest to remove a deposit of a renumbered lab". The directory had to know the lab's count at its confirmation, and forgot that after eight changes ([F810](bugs/F810-bare-number-after-a-restore.md)) |
+| **A gateway gives the directory the hashes that it has seen** | Chosen. They can be judged at any time, so they are worth saving |
 
 ## The design
 
-A gateway that finds the directory rewound keeps each lab's last count. When the lab has confirmed the new era, the gateway sends that count
-(`gateway/lost_numbers.rs`). The directory compares it with what the lab had published at its confirmation. If that is less, it records
+A gateway keeps the hash of each lab's deposits, in memory and on its disk (`directory/src/seen_histories.rs`). When it starts, or finds the directory rewound, it sends those
+as soon as each lab has confirmed the era. If the lab's records do not begin with them, the directory records
 `Revocation::Renumbered`. As a revocation it needs no new field in a snapshot, and gateways give it back after another restore.
 
 The lab reads the directory before every withdrawal, so it has the mark in time, and answers 428. The directory itself refuses `admin retire` without `--digest`,
@@ -32,9 +33,10 @@ and compares the digest inside the log's entry. `withdraw NUMBER` used to look t
 
 ## Limits
 
-- If every gateway was stopped during the restore, nobody knows, and a number alone still works.
-- The mark comes one read of the directory after the lab's confirmation.
-- The directory keeps a lab's last eight changes. A gateway that reports later than that is compared with a later count, and may miss the loss.
-  Guessing low instead would mark every busy lab after an ordinary restore, as soon as one gateway came back late.
+- If every gateway's disk went back too, nobody knows, and a number alone still works.
+- The mark comes one read of the directory after the lab's confirmation, and only once a gateway runs.
+- A gateway saves once a second. If all of them crash, the deposits of their last second or two leave no trace.
 
-Both tests are in `custody/renumbering.rs`.
+The tests are in `custody/renumbering.rs`.
+
+Tried by somebody who did not write it: four restores after which a bare number still withdrew the wrong deposit, all mended as F810. `deposit --replace=NUMBER` was read and not run. It takes only a number that the files may be.

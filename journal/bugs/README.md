@@ -346,6 +346,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
 | F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
 | F563 | [Another run's match is deposited if its table shows no sign of that run](F563-a-few-foreign-rows-pass.md) |
+| F810 | [After a restore, a bare number still withdrew the wrong deposit](F810-bare-number-after-a-restore.md) |
+| F811 | [After a restore, a new token took its owner out of a blocked group](F811-restore-ends-a-blocked-group.md) |
+| F812 | [Taking trust away needed `based_on`](F812-trust-cannot-be-taken-away.md) |
 | F761 | [`status` called all well while answers lacked labs](F761-status-gives-a-false-all-clear.md) |
 | F762 | [`admin retire` and a lab's first block reported plain success across a total cut](F762-commands-hide-a-total-cut.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |

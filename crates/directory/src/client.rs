@@ -175,13 +175,13 @@ impl DirectoryClient {
         self.call(Request::ReportLoss).await.map(drop)
     }
 
-    /// Says how many deposits the labs had before the directory went back, once they are confirmed.
-    pub async fn report_counts(
+    /// Says which deposits the labs once had. It fails if one of them has not confirmed its records.
+    pub(crate) async fn report_histories(
         &self,
-        counts: &[(spectra::LabId, u32)],
+        seen: &[(spectra::LabId, spectra::History)],
     ) -> Result<(), DirectoryError> {
-        for some in counts.chunks(crate::state::MAX_MEMBERS_AT_ONCE) {
-            self.call(Request::ReportCounts(some.to_vec())).await?;
+        for some in seen.chunks(crate::state::MAX_MEMBERS_AT_ONCE) {
+            self.call(Request::ReportHistories(some.to_vec())).await?;
         }
         Ok(())
     }

@@ -25,6 +25,7 @@ mod records;
 mod replica;
 mod restoration;
 mod revocation;
+mod seen_histories;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -47,4 +48,5 @@ pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
+pub use seen_histories::SeenHistories;
 pub use state::{Amendment, Command, LabChange, RecordBasis, State, VOLUME, check_name};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use net::Revoked;
 use serde::{Deserialize, Serialize};
-use spectra::LabId;
+use spectra::{History, LabId};
 
 use crate::glance::{Agreement, Census, Glance};
 use crate::state::{Amendment, Command, LabChange};
@@ -50,7 +50,7 @@ pub enum Request {
     Amend { read: Cursor, amendment: Amendment },
     HasNoLabsOrRemovalsBeyond(Census),
     RetireByDigest { lab: String, number: u32, digits: String },
-    ReportCounts(Vec<(LabId, u32)>),
+    ReportHistories(Vec<(LabId, History)>),
     Researchers,
     CallRoll(u64),
     TierCheckIns,

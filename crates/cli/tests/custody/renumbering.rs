@@ -57,6 +57,28 @@ async fn a_number_that_was_given_anew_removes_nothing_without_its_digest() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_was_stopped_finds_the_loss_though_the_lab_has_grown_since() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());
+    curator.deposit(1).await;
+    lab.await_covered(&[1]).await;
+    // It saves what it has seen once a second.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    for node in [GATEWAY, "gateway-0-1", LAB] {
+        lab.mesh.kill(node);
+    }
+    lab.restore_directory(backup);
+    lab.reboot(LAB, wipe);
+    for seed in 2..14 {
+        assert_eq!(curator.deposit(seed).await, seed - 1);
+    }
+    lab.mesh.restart(GATEWAY).unwrap();
+    let is_known = async || curator.client().confirmed_deposits().await.unwrap().renumbered;
+    eventually(async || is_known().await.then_some(()).ok_or("it is not known".into())).await;
+    assert_eq!(curator.delete("deposits/1").await, 428);
+}
+
+#[tokio::test]
 async fn a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest() {
     let mut lab = Lab::of_nodes(1).await;
     let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());

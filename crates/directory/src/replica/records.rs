@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use spectra::LabId;
+use spectra::{History, LabId};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::Core;
 use crate::protocol::TIMEOUT;
-use crate::state::{Command, LabChange, Lookup, Outcome, RecordsChange, VOLUME, Volume, VolumeId};
+use crate::state::{
+    Command, Comparison, LabChange, Lookup, Outcome, RecordsChange, VOLUME, Volume, VolumeId,
+};
 use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
 impl Core {
@@ -112,12 +114,32 @@ impl Core {
         self.change_records(lab, change).await
     }
 
-    /// Takes the `counts` that a gateway had before the directory went back.
-    pub async fn compare_counts(self: &Arc<Core>, counts: &[(LabId, u32)]) -> Outcome {
+    /// Marks the labs whose records no longer begin with what a gateway has `seen`.
+    pub async fn compare_histories(
+        self: &Arc<Core>,
+        seen: &[(LabId, History)],
+    ) -> Result<(), DirectoryError> {
         self.ensure_seal_key().await?;
         self.catch_up().await?;
-        let renumbered = self.machine.read().state.renumbered_among(counts);
-        self.revoke_again(renumbered).await
+        // One lab that cannot be judged yet does not hold up the others.
+        let (mut renumbered, mut outcome) = (Vec::new(), Ok(()));
+        for &(lab, seen) in seen {
+            match self.has_lost(lab, seen).await {
+                Ok(has_lost) => renumbered.extend(has_lost.then_some(Revocation::Renumbered(lab))),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        self.revoke_again(renumbered).await.and(outcome)
+    }
+
+    async fn has_lost(&self, lab: LabId, seen: History) -> Result<bool, DirectoryError> {
+        let comparison = self.machine.read().state.compare_history(lab, seen)?;
+        match comparison {
+            Comparison::Known { has_lost } => Ok(has_lost),
+            Comparison::InVolume(id, bounds) => {
+                Ok(bounds.history_within(&self.volume(id).await?, seen.deposits) != seen)
+            }
+        }
     }
 
     pub async fn revoke_again(self: &Arc<Core>, all: Vec<Revocation>) -> Outcome {

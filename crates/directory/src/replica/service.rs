@@ -101,9 +101,9 @@ impl Core {
                 tracing::info!(by = %caller.name, "done: retire {number} of {lab}");
                 Ok(Reply::Done)
             }
-            Request::ReportCounts(counts) => {
+            Request::ReportHistories(seen) => {
                 require_reader(caller)?;
-                self.compare_counts(&counts).await.map(|_| Reply::Done)
+                self.compare_histories(&seen).await.map(|()| Reply::Done)
             }
             Request::Roster => {
                 require_admin(caller, "list the members")?;

@@ -56,6 +56,12 @@ impl Bounds {
     pub fn fit(&self, records: &[RecordedDeposit]) -> bool {
         running_hash(self.before, records) == self.after
     }
+
+    /// That of the lab's first so many `deposits`, of which the last is among the volume's `records`.
+    pub fn history_within(&self, records: &[RecordedDeposit], deposits: u32) -> History {
+        let first = &records[..records.partition_point(|record| record.number <= deposits)];
+        History { deposits, hash: History::shorten(&running_hash(self.before, first)) }
+    }
 }
 
 fn running_hash(before: [u8; 32], records: &[RecordedDeposit]) -> [u8; 32] {

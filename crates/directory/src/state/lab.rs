@@ -168,12 +168,6 @@ impl Lab {
         Some(oldest.revision)
     }
 
-    /// It may be too high once the lab has changed many times since.
-    pub fn published_when_confirmed(&self) -> Option<u32> {
-        let confirmed_at = self.confirmed_at?;
-        self.steps.iter().find(|step| step.revision >= confirmed_at).map(|step| step.deposits)
-    }
-
     /// The counts are the step's and not the latest, whose bins may belong to a later page.
     pub fn update_at(&self, id: LabId, step: &Step) -> LabUpdate {
         LabUpdate {

@@ -41,6 +41,7 @@ pub use self::deposits::{Bounds, VOLUME, Volume, volume_of};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 pub use self::lookup::{Lookup, RecordsChange};
+pub use self::renumbering::Comparison;
 use self::revocation_list::RevocationList;
 pub use self::volumes::{Erased, SealedParts, VolumeId};
 use crate::era::{Eras, ON_THE_WORD_OF};

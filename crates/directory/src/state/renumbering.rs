@@ -1,20 +1,37 @@
 //! Labs whose numbers have been given anew, so that a number alone may name the wrong deposit.
 //!
-//! If a lab and the directory both go back to a backup, neither knows it. A gateway that ran meanwhile
-//! does: it has counted more deposits than the lab had when it confirmed the restored directory.
+//! If a lab and the directory both go back to a backup, neither knows it. A gateway does: the lab's
+//! records no longer begin with those that it has seen.
 
-use spectra::LabId;
+use spectra::{History, LabId};
 
-use super::State;
 use super::command::require;
+use super::deposits::{Bounds, volume_of};
+use super::{State, VolumeId};
 use crate::{DirectoryError, Revocation};
 
+pub enum Comparison {
+    Known {
+        has_lost: bool,
+    },
+    /// The history ends inside this sealed volume, so only that can tell.
+    InVolume(VolumeId, Bounds),
+}
+
 impl State {
-    /// The news in the `counts` that a gateway had before the directory went back.
-    pub fn renumbered_among(&self, counts: &[(LabId, u32)]) -> Vec<Revocation> {
-        let kept = |id: &LabId| self.labs.get(id)?.published_when_confirmed();
-        let lost = counts.iter().filter(|(id, count)| kept(id).is_some_and(|kept| kept < *count));
-        lost.map(|(id, _)| Revocation::Renumbered(*id)).filter(|it| !self.holds(it)).collect()
+    /// Whether the lab's records begin with what a gateway has `seen`, however long ago.
+    pub fn compare_history(&self, id: LabId, seen: History) -> Result<Comparison, DirectoryError> {
+        let lab = self.labs.get(&id).filter(|lab| lab.confirmed_at.is_some()).ok_or_else(|| {
+            DirectoryError::unavailable("a lab may still give some of its records back")
+        })?;
+        if lab.count() < seen.deposits {
+            return Ok(Comparison::Known { has_lost: true });
+        }
+        let (own, index) = (lab.deposits.history_with(seen.deposits), volume_of(seen.deposits));
+        Ok(match lab.deposits.bounds(index).filter(|_| own.deposits != seen.deposits) {
+            Some(bounds) => Comparison::InVolume(VolumeId { lab: id, index }, bounds),
+            None => Comparison::Known { has_lost: own != seen },
+        })
     }
 
     pub fn is_renumbered(&self, id: LabId) -> bool {

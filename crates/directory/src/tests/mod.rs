@@ -20,6 +20,7 @@ mod random_faults;
 mod random_restores;
 mod recovering;
 mod relay;
+mod renumbering;
 mod revoked_keys;
 mod running_copies;
 mod sealed_records;

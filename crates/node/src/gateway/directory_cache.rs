@@ -14,7 +14,6 @@ use tokio::sync::mpsc;
 
 use super::Gateway;
 use super::directory_reads::Reader;
-use super::lost_numbers::LostNumbers;
 
 #[derive(Default)]
 pub struct DirectoryCache {
@@ -123,6 +122,7 @@ pub(super) async fn follow(
     endpoint: Endpoint,
     replicas: Vec<String>,
     held: Arc<HeldRevocations>,
+    seen: directory::SeenHistories,
 ) {
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
@@ -130,7 +130,6 @@ pub(super) async fn follow(
     let directory = connect();
     let mut reader = Reader::new(ChangeFeed::new(directory.clone(), held.clone()), connect);
     let (mut starts_over, mut has_warned) = (false, false);
-    let mut lost_numbers = LostNumbers::default();
     loop {
         let (read, delta) = match reader.next_page(&gateway).await {
             Ok(page) => page,
@@ -141,7 +140,7 @@ pub(super) async fn follow(
                 let mut directory_cache = gateway.directory_cache.write();
                 directory_cache.unlisted = directory_cache.tokens_by_name.keys().cloned().collect();
                 directory_cache.rewinds += 1;
-                lost_numbers.on_rewind();
+                seen.on_rewind();
                 starts_over = true;
                 continue;
             }
@@ -154,7 +153,7 @@ pub(super) async fn follow(
             }
         };
         has_warned = false;
-        lost_numbers.on_page(&delta.labs, &directory);
+        seen.on_page(&delta.labs);
         let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
         gateway.latest_era.send_if_modified(note_era);
 

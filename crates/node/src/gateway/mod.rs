@@ -12,7 +12,6 @@ mod freshness;
 mod identify_endpoints;
 mod lease_refresh;
 mod lookup_endpoints;
-mod lost_numbers;
 mod pacing;
 mod peaks_endpoint;
 mod renumbering;
@@ -34,7 +33,9 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, Era, HeldRevocations, News, NodeStatus, NoticeBoard, check_in};
+use directory::{
+    DirectoryClient, Era, HeldRevocations, News, NodeStatus, NoticeBoard, SeenHistories, check_in,
+};
 use net::http::HttpListener;
 use net::http::Monitored;
 use net::{Endpoint, Metrics, redial, striped};
@@ -108,6 +109,10 @@ pub async fn run(
         endpoint.clone(),
         node.directory.clone(),
         revocations.clone(),
+        SeenHistories::start(
+            &node.data_dir,
+            DirectoryClient::new(endpoint.clone(), node.directory.clone()),
+        ),
     ));
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
     tokio::spawn(freshness::count_ticks(gateway.clone()));
