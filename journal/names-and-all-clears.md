@@ -50,7 +50,7 @@ As first planned it asked labs to vouch, since only that made a leaf pass an emp
 `status` knows no gateway's address, so the request travels in the replies to their check-ins. A replica drops any result that began before it was asked, so an old all-clear is never repeated.
 
 With 100 labs and 8 gateways on the `global` WAN, as a debug build on four cores, `status` took 0.67 to 0.87 s in 13 runs, 8 of them beside eight clients that searched without a pause. All 13 exited with 0.
-With one lab stopped it took 1.0 s, and named that lab alone. It has not been timed at 2,000 labs, where one run sends 16,000 small requests.
+With one lab stopped it took 1.0 s, and named that lab alone.
 
 It does not show overload, since a batch without spectra is never shed. `/metrics` has that.
 
@@ -73,4 +73,16 @@ It is a request of its own, after the change. Had it been part of `PATCH`, every
 A first block now waits for the next check-ins, which took 2.1 s on that mesh of 100 labs. The node remembers that all have heard, so the second took 0.01 s, and needs no directory.
 
 **What neither can know.** Replicas forget a node after an hour of silence, and when they restart. `admin retire` adds the nodes that its folder has certified. A lab has no such list, so it cannot name a gateway that every replica has forgotten.
-`status` still shows that gateway as silent.
+`status` still shows that gateway as silent, and it rules no lab out once its view has expired. A forgotten aggregator does, so the nodes above it name it ([F813](bugs/F813-block-misses-a-forgotten-leaf.md)).
+
+## Tried by somebody who did not write it
+
+The commands of 0.2.0's guides on access, withdrawal and operating were run on a new mesh. They worked, but for the steps in the changelog. That and the scenes below found F811, F812 and F813.
+
+`status` was right with a gateway that was frozen or killed, and with a lab that was frozen, suspended, emptied, without budget, closed to everybody, newly joined or gone. So were 24 runs, six at a time.
+A lab that declines researchers counts as well, and a suspended one does too.
+
+On a machine with a load of 100 on 32 cores, as a debug build, it took 0.12 to 0.21 s with 500 empty labs and 2 gateways. With 2,000 and 8 gateways on the `global` WAN it took 0.98 to 1.12 s. All 16 runs exited with 0.
+With one lab frozen it took up to 1.23 s, and named that lab alone.
+
+A name that the folder, the directory and every gateway have all lost can be given again, though labs still trust it. Only the labs then hold a trace of it, and they tell nobody their policies.

@@ -349,6 +349,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F810 | [After a restore, a bare number still withdrew the wrong deposit](F810-bare-number-after-a-restore.md) |
 | F811 | [After a restore, a new token took its owner out of a blocked group](F811-restore-ends-a-blocked-group.md) |
 | F812 | [Taking trust away needed `based_on`](F812-trust-cannot-be-taken-away.md) |
+| F813 | [A first block reported success while a forgotten leaf still ruled the lab out](F813-block-misses-a-forgotten-leaf.md) |
 | F761 | [`status` called all well while answers lacked labs](F761-status-gives-a-false-all-clear.md) |
 | F762 | [`admin retire` and a lab's first block reported plain success across a total cut](F762-commands-hide-a-total-cut.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |

@@ -182,6 +182,8 @@ pub struct NodeStatus {
     /// The labs that a gateway or an aggregator may rule out without asking them, since they last
     /// said that they block no researcher.
     pub labs_blocking_nobody: Vec<LabId>,
+    /// Those that it has links to, by name. The replicas may have forgotten one that still serves.
+    pub aggregators_below: Vec<String>,
     /// An aggregator with none above it.
     pub is_top_tier: bool,
     /// At a gateway: how many queries' first hits each lab has had lately.

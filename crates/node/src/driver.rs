@@ -106,6 +106,13 @@ impl<M: Machine> Driver<M> {
             .collect()
     }
 
+    /// The names of the aggregators that this node has links down to.
+    pub fn aggregators_below(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let links = state.children.values().filter(|link| link.kind == ChildKind::Aggregator);
+        links.map(|link| link.node.clone()).collect()
+    }
+
     pub fn has_parent(&self) -> bool {
         !self.state.lock().parents.is_empty()
     }

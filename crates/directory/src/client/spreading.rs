@@ -61,7 +61,11 @@ impl DirectoryClient {
             !seen.report.labs_blocking_nobody.is_empty() || has_a_part && seen.age > so_long
         };
         let unaware = all.iter().filter(is_unaware).map(|seen| seen.node.name.clone());
-        all.iter().any(is_gateway).then(|| unaware.collect())
+        // A gateway that every replica has forgotten rules no lab out, since its view has expired.
+        // A forgotten aggregator does, but only for a node above that reports it.
+        let below = all.iter().flat_map(|seen| &seen.report.aggregators_below);
+        let forgotten = below.filter(|name| all.iter().all(|seen| seen.node.name != **name));
+        all.iter().any(is_gateway).then(|| unaware.chain(forgotten.cloned()).collect())
     }
 
     pub(super) async fn cursor(&self) -> Result<Cursor, DirectoryError> {

@@ -79,7 +79,10 @@ impl CheckIns {
         let about_lab = tiers.map(|(node, all, _, at)| {
             let (labs_up, labs_blocking_nobody) =
                 (own(&all.labs_up), own(&all.labs_blocking_nobody));
-            let report = NodeStatus { labs_up, labs_blocking_nobody, ..NodeStatus::default() };
+            let mut report = NodeStatus { labs_up, labs_blocking_nobody, ..NodeStatus::default() };
+            if !report.labs_up.is_empty() {
+                report.aggregators_below.clone_from(&all.aggregators_below);
+            }
             LastCheckIn { node: node.clone(), report, age: at.elapsed(), heard: Cursor::default() }
         });
         about_lab.collect()

@@ -38,6 +38,7 @@ pub async fn run(
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
         labs_blocking_nobody: own.driver.labs_blocking_nobody(),
+        aggregators_below: own.driver.aggregators_below(),
         is_top_tier: own.is_top_tier,
         offences: own.driver.recent_offences(),
         ..NodeStatus::default()

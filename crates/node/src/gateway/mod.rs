@@ -168,6 +168,7 @@ impl Gateway {
             problem: self.problem(),
             labs_up: self.driver.labs_up(),
             labs_blocking_nobody: self.driver.labs_blocking_nobody(),
+            aggregators_below: self.driver.aggregators_below(),
             first_hits: self.top_hit_counts.recent(std::time::Instant::now()),
             heard_roll_call: self.roll_calls.heard(),
             roll_call: self.roll_calls.report(),
