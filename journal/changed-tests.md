@@ -247,6 +247,23 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | As strict. Each demands one exit code, and the hits are judged as before |
 | `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | As strict. The same retirements are held to the promise as before |
 | `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | Stricter |
+| The tests of a table's syntax in `identifications.rs`, `engines.rs`, `table_rows.rs`, `merged_runs.rs`, `run_names.rs`, `dated_titles.rs` and `doubtful_readings.rs`, and two of Comet's in `real_files.rs` | The same | Their peaks are made up, or they count matches that are not filtered, so they skip the check of ions | As strict for syntax, which is all that they test |
+| `foreign_tables.rs` (nine tests) | `checks.rs`: `another_runs_table_is_refused_whatever_names_its_spectra`, `no_row_of_a_run_that_a_table_mixes_in_is_saved`, `the_further_matches_of_a_spectrum_are_listed_…`, `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`, `peptides_of_unknown_mass_do_not_vouch_…` | They demanded the deleted rules. A table that is mostly the run's own is no longer refused, so the new tests demand that none of its foreign rows is saved | As strict with the check of ions, once mended: the mixed table had lost its form without precursors. With `--skip-ion-check` and `--skip-invalid`, a few foreign rows no longer refuse a table |
+| `titles_whose_numbers_mostly_differ_are_no_scans`, `a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan`, `a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack`, `the_early_cycles_of_a_sciex_run_are_found_by_their_places` | `a_time_of_day_or_a_place_does_not_put_a_peptide_on_another_spectrum`, `merged_scans_do_not_hide_the_single_ones` | The same titles, on spectra of isomers with true ions. Times of day are no longer caught with `--skip-ion-check` | As strict with the check of ions, once mended: times of day in the table's own titles had been dropped. Looser with `--skip-ion-check`, as it says |
+| `a_remark_on_a_complete_sequence_is_no_fault`, `a_deamidation_that_only_a_list_has_is_not_passed_over`, one line of `further_lists_of_modifications_are_read_or_named`, and two cases of `a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped` | The first name, `a_modification_that_only_an_unread_cell_has_is_not_passed_over`, `a_list_adds_what_the_sequence_lacks`, `msfraggers_list_of_modifications_is_read` | The mass now decides, so they have true precursors. A list in a known notation is applied, where it was an error | As strict |
+| Three cases of `the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is` | `a_column_of_other_marks_is_an_error_until_the_curator_leaves_it_to_the_proteins` | `light` and `REV` are errors, and give the old result with the flag | As strict |
+| `a_targets_accession_may_have_small_letters_or_follow_a_blank`, `a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is`, and two cases each of `a_remark_on_a_decoy_is_no_second_protein` and `a_target_after_a_remark_still_shares_the_peptide` | `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named` | These lists are errors (F642), and give the old result with the flag | As strict: every old list is still tried, as an error and with the flag |
+| `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values`, `another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipped` | The same | The errors have other words | As strict |
+| `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | As strict |
+| `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | As strict: only the flag is new |
+| `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | As strict |
+| `probes/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | As strict |
+| `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | As strict |
+| `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | As strict |
+| `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | not yet checked |
+| The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | not yet checked |
+| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | not yet checked |
+| `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | not yet checked |
 ## The safety net
 
 | Test | Why it changed | Verdict |

@@ -356,3 +356,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
+| F830 | [A column of q-values with an unusual name was passed over](F830-q-values-of-another-name-are-passed-over.md) |
+| F831 | [Decoys of PEAKS, and those of a column that was not read, were saved as targets](F831-decoys-of-peaks-and-of-unread-columns-are-saved.md) |
+| F832 | [MaxQuant's heavy peptide was saved as the light one](F832-heavy-peptide-is-saved-as-the-light-one.md) |
+| F833 | [A title with a column's name was taken for the header](F833-title-is-taken-for-the-header.md) |
+| F834 | [A library's entry changed between decoy and target in silence](F834-library-entry-changes-sides-in-silence.md) |

@@ -27,9 +27,10 @@ impl Proteins {
     pub fn in_library(list: &[u8]) -> Self {
         let list = String::from_utf8_lossy(list);
         // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
-        let is_count = |piece: &&str| piece.trim_end_matches('/').trim().parse::<u32>().is_ok();
-        let names = String::from_iter(list.split_inclusive('/').filter(|piece| !is_count(piece)));
-        Self::in_list(&names, &[',', ';', '/'], has_decoy_prefix)
+        let separators = [',', ';', '/'];
+        let is_count = |it: &&str| it.trim_end_matches(separators).trim().parse::<u64>().is_ok();
+        let names = String::from_iter(list.split_inclusive(separators).filter(|it| !is_count(it)));
+        Self::in_list(&names, &separators, has_decoy_prefix)
     }
 
     /// A separator may also stand in a protein's description, or in brackets. A tab does not.
@@ -47,7 +48,9 @@ impl Proteins {
                 || (!word.is_empty() && !is_described && open_brackets == 0)
             {
                 return Self::Target;
-            } else if open_brackets == 0 && !follows_slash && may_be_accession(word) {
+            } else if word.contains('_')
+                || (open_brackets == 0 && !follows_slash && may_be_accession(word))
+            {
                 verdict = Some(Self::InDoubt);
             }
             follows_slash = piece.ends_with('/');
@@ -63,8 +66,7 @@ impl Proteins {
 }
 
 fn may_be_accession(word: &str) -> bool {
-    word.starts_with(char::is_alphabetic)
-        && word.contains(|it: char| it.is_ascii_digit() || it == '_')
+    word.starts_with(char::is_alphabetic) && word.contains(|it: char| it.is_ascii_digit())
 }
 
 /// Databases mark their decoys in more ways than spectral libraries do.
@@ -72,7 +74,7 @@ pub(crate) fn is_decoy_protein(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
     let accession = accession_of(&lower);
     has_decoy_prefix(name)
-        || ["decoy", "random_", "reversed_", "shuffled_", "##"]
+        || ["decoy", "#decoy#", "random_", "reversed_", "shuffled_", "##"]
             .iter()
             .any(|it| lower.starts_with(it))
         || ["_reversed", ":reversed", "_decoy", "_rev"].iter().any(|it| accession.ends_with(it))

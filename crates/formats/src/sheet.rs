@@ -64,7 +64,7 @@ impl<'a> Sheet<'a> {
     /// The header is the first line that `is_header` knows, and its delimiter is the table's.
     pub fn open(
         mut lines: Lines<'a>,
-        is_header: impl Fn(&Header) -> bool,
+        mut is_header: impl FnMut(&Header) -> bool,
     ) -> Result<Opened<'a>, Finding> {
         let (mut title, mut widest) = (String::new(), (0, String::new()));
         for _ in 0..MAX_LINES_ABOVE_HEADER {

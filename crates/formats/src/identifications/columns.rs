@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::str::FromStr;
 
-use super::confidence::ScoreKind;
+use super::confidence::{ScoreKind, is_match_q_value};
 use super::dialects::{Dialect, OURS, is_dia_nns_report};
 use super::reference::Numbers;
 use crate::peptide::Notation;
 use crate::sheet::{Header, fold};
+use crate::text::excerpt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Role {
@@ -28,6 +29,8 @@ pub(super) enum Role {
     CalculatedMass,
     CalculatedMh,
     CalculatedMz,
+    /// MaxQuant's. Above 0, the peptide has a label that its sequence and its m/z may both lack.
+    LabelState,
     QValue,
     /// PeptideProphet's.
     Probability,
@@ -110,6 +113,9 @@ impl Columns {
     ) -> Result<Self, String> {
         let dialect = Dialect::of(header);
         let mut places = places_in(header, dialect);
+        if let Some(place) = header.folded.iter().position(|name| is_match_q_value(name)) {
+            places.entry(Role::QValue).or_insert(place);
+        }
         places.extend(q_value.and_then(|name| Some((Role::QValue, header.column(name)?))));
         places.retain(|role, _| choices.iter().all(|choice| !choice.roles.contains(role)));
         for (role, name) in choices.iter().filter_map(|it| Some((it.roles[0], it.name.as_ref()?))) {
@@ -134,6 +140,17 @@ impl Columns {
         place(Role::Peptide)
             .or(place(Role::PlainPeptide))
             .ok_or("no column has the peptide; name it with --column peptide=NAME")?;
+        let has_marks = [Role::Decoy, Role::Label].iter().any(|role| {
+            places.contains_key(role) || choices.iter().any(|it| it.roles.contains(role))
+        });
+        if let Some(name) =
+            possible_marks(header).filter(|_| !has_marks && !dialect.is_an_engines())
+        {
+            return Err(format!(
+                "the column \"{name}\" may mark decoys; name it with --column decoy=NAME, or with \
+                 --column label=NAME if it is true for targets, or pass --column decoy=none"
+            ));
+        }
         let scores = header.folded.iter().enumerate().filter_map(|(column, name)| {
             let name = match Some(column) {
                 it if it == place(Role::Probability) => "peptideprophetprobability",
@@ -155,6 +172,13 @@ impl Columns {
     pub fn of(&self, role: Role) -> Option<usize> {
         self.places.get(&role).copied()
     }
+}
+
+/// The name of a column that speaks of decoys.
+fn possible_marks(header: &Header) -> Option<String> {
+    let speaks_of_them = |name: &String| name.contains("decoy") || name.contains("reverse");
+    let place = header.folded.iter().position(speaks_of_them).or(header.column("istarget target"));
+    Some(excerpt(&header.written[place?]))
 }
 
 /// A role for which the dialect has no name at all is one that its tables lack.

@@ -30,7 +30,11 @@ pub(super) const OURS: Dialect = Dialect {
         (CalculatedMass, "calculatedmass"),
         (QValue, "qvalue spectrumq psmqvalue percolatorqvalue mokapotqvalue q fdr"),
         (Rank, "rank hitrank num"),
-        (Decoy, "isdecoy decoy reverse targetdecoy decoycontaminanttarget"),
+        (
+            Decoy,
+            "optglobalcvms1002217decoypeptide isdecoy decoy reverse targetdecoy \
+             decoycontaminanttarget",
+        ),
         (Label, "label"),
         (Proteins, "proteins protein proteinids proteinid accession"),
         (Run, "run filename specfile spectrumfile rawfile file"),
@@ -46,14 +50,17 @@ const MZTAB: Dialect = Dialect {
         (CalculatedMz, "calcmasstocharge"),
         (QValue, "optglobalqvalue optglobalcvms1002354psmlevelqvalue"),
         (Rank, "optglobalrank"),
-        (Decoy, "optglobalcvms1002217decoypeptide"),
     ],
     notation: Notation::Ours,
 };
 
 const MAXQUANT: Dialect = Dialect {
     required: &["rawfile", "modifiedsequence", "scannumber msmsscannumber"],
-    columns: &[(Scan, "scannumber msmsscannumber"), (CalculatedMass, "mass")],
+    columns: &[
+        (Scan, "scannumber msmsscannumber"),
+        (CalculatedMass, "mass"),
+        (LabelState, "labelingstate"),
+    ],
     notation: Notation::MaxQuant,
 };
 
@@ -153,6 +160,10 @@ const ENGINES: [&Dialect; 13] = [
 impl Dialect {
     pub fn of(header: &Header) -> &'static Self {
         ENGINES.into_iter().find(|engine| has_all(header, engine.required)).unwrap_or(&OURS)
+    }
+
+    pub fn is_an_engines(&self) -> bool {
+        !self.required.is_empty()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reading the rows of a table, be it mzTab's or Percolator's.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use super::columns::{Columns, Role};
@@ -13,7 +14,7 @@ use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::peptide::{Notation, PROTON, Peptide, names_no_modification};
 use crate::proteins::{Proteins, is_decoy_protein};
-use crate::sheet::{Opened, Row, Sheet, fold};
+use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
 
 const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
@@ -25,14 +26,25 @@ pub(super) fn read(
     table: &mut Table,
 ) -> Result<(), Stop> {
     let mut metadata = Metadata::read(&mut lines, table)?;
-    let mut sheet = match Sheet::open(lines, |it| Columns::are_named_in(it, &rules.columns))? {
+    let find = |it: &Header| Columns::find(it, &rules.columns, metadata.q_value.as_deref());
+    // A title may have a column's name too. If no line is a whole header, the widest says why.
+    let mut refusals = Vec::new();
+    let opened = Sheet::open(lines, |header| {
+        let width = header.folded.iter().filter(|name| !name.is_empty()).count();
+        Columns::are_named_in(header, &rules.columns)
+            && find(header).map_err(|why| refusals.push((Reverse(width), why))).is_ok()
+    });
+    let mut sheet = match opened? {
         Opened::Sheet(sheet) => sheet,
+        Opened::NoHeader(_) if let Some((_, why)) = refusals.into_iter().min_by_key(|it| it.0) => {
+            return Err(why.into());
+        }
         Opened::NoHeader(line) if line.is_empty() => return Err(NO_TABLE.to_owned().into()),
         Opened::NoHeader(line) => {
             return Err(format!("{NO_TABLE}. If \"{line}\" is the header, use --column").into());
         }
     };
-    let columns = Columns::find(&sheet.header, &rules.columns, metadata.q_value.as_deref())?;
+    let columns = find(&sheet.header)?;
     if rules.max_q.is_some() && columns.of(Role::QValue).is_none() && columns.score.is_none() {
         return Err("no column has q-values; name it with --column q_value=NAME, or pass \
                     --prefiltered if the table holds only accepted matches"
@@ -254,6 +266,9 @@ impl Cells<'_> {
         let neutral = mass(Role::Mass, "precursor_mz")?.zip(charge);
         found.precursor_mz =
             mass(Role::Mz, "precursor_mz")?.or(neutral.map(|(mass, z)| mass / z + PROTON));
+        if self.row.number(self.columns.of(Role::LabelState))?.is_some_and(|state| state > 0.0) {
+            found.precursor_mz = None;
+        }
         let calculated = |role| mass(role, "calculated_mass");
         found.calculated_mass = calculated(Role::CalculatedMass)?
             .or(calculated(Role::CalculatedMh)?.map(|mh| mh - PROTON))
@@ -277,8 +292,12 @@ impl Cells<'_> {
                 format!("{}; {}", self.row.complaint(self.columns.of(role), &what), leave_out(flag))
             })
         };
-        let by_mark =
-            read(Role::Decoy, "decoy", "1 true yes y + decoy d", "0 false no n target t c")?;
+        let by_mark = read(
+            Role::Decoy,
+            "decoy",
+            "1 true yes y + decoy d",
+            "0 false no n - target t c target+decoy",
+        )?;
         Ok(by_mark.max(read(Role::Label, "label", "-1 false decoy", "1 +1 true target")?))
     }
 
@@ -287,7 +306,8 @@ impl Cells<'_> {
         let column = self.columns.of(Role::Proteins);
         let runs_on = self.row.overflow().filter(|_| column == Some(self.columns.count - 1));
         let list = Vec::from_iter(self.row.text(column).into_iter().chain(runs_on)).join("\t");
-        let proteins = match self.rules.protein_separator {
+        let of_engine = (self.columns.notation == Notation::Peaks).then_some(':');
+        let proteins = match self.rules.protein_separator.or(of_engine) {
             Some(separator) => Proteins::of(list.split([separator, '\t']), is_decoy_protein),
             None => Proteins::in_list(&list, &[',', ';', '\t'], is_decoy_protein),
         };

@@ -75,7 +75,8 @@ fn no_row_of_a_run_that_a_table_mixes_in_is_saved() {
     let repeated = run.clone() + &spectrum("SCANS=1", "WWWWWWWWWWWWWWWWWWWWWWK");
     for (run, others) in [(&run, 0), (&run, 2), (&run, 10), (&repeated, 10)] {
         let others = rows(2, &peptides(100..100 + others)) + &rows(21, &[ISOMER.to_owned()]);
-        let outcome = &both_ways(&(rows(1, &own) + &others), run)[0];
+        let [outcome, unstated] = both_ways(&(rows(1, &own) + &others), run);
+        assert!(unstated.peptides.iter().all(|it| own.contains(it)), "{unstated:?}");
         assert_eq!(outcome.peptides, own);
         assert!(
             outcome.left_out.last().unwrap().contains("AFETLENVLK on \"21\" is left out: only")
@@ -172,6 +173,9 @@ fn a_time_of_day_or_a_place_does_not_put_a_peptide_on_another_spectrum() {
         let title = |minute: u32| format!("TITLE={}", form.replace('M', &minute.to_string()));
         let run = String::from_iter((13..60).map(|minute| spectrum(&title(minute), ISOMER)));
         deposit(&format!("scan~peptide\n30~{OWN}\n"), &run).fails("is left out");
+        let rows = (13..60).map(|minute| format!("{}~{OWN}\n", &title(minute)["TITLE=".len()..]));
+        let table = format!("title~peptide\n{}", String::from_iter(rows));
+        assert!(deposit(&table, &spectrum("SCANS=30", ISOMER)).peptides.is_empty(), "{form}");
     }
     let table = r#"<msms_pipeline_analysis><spectrum_query spectrum="a_1.00002.00002.2" start_scan="2"
         assumed_charge="2" precursor_neutral_mass="1162.6234"><search_hit peptide="LVNELTEFAK"/>

@@ -148,3 +148,16 @@ fn what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_se
         }
     }
 }
+
+/// Release 0.2.0 saved the first two and left the others out, and a restore must not differ unasked.
+#[test]
+fn a_librarys_entry_does_not_change_sides_in_silence() {
+    for proteins in ["DECOY_P1 kinase/ALBU_BOVIN", "DECOY_P1 kinase (cut of;ALBU_BOVIN"] {
+        for item in in_libraries(proteins) {
+            crate::assert_problem(&item, "list only the accessions");
+        }
+    }
+    for proteins in ["2,DECOY_P1,DECOY_P2", "2/DECOY_P1,45/DECOY_P2,7"] {
+        assert!(is_decoy_in_libraries(proteins), "{proteins}");
+    }
+}

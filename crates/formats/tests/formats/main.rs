@@ -33,6 +33,7 @@ mod scenes;
 mod sheets;
 mod table_rows;
 mod transitions;
+mod unread_columns;
 
 use spectra::{Entry, Spectrum};
 use spectramesh_formats::{
