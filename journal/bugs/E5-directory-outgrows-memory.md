@@ -54,3 +54,17 @@ each of a lab's limits, and take it over. The error names the limit, and a repea
 
 With small volumes, `a_long_ledger_arrives_whole` no longer met the bound on a page of open records, which `a_lab_that_reached_the_old_limit_goes_on` now checks.
 It also records most of its deposits in bulk now, since each single one was looked for in every volume.
+
+## When records grew
+
+A record's provenance took it from 72 to 120 bytes in memory, and the probe failed. It allows 121 bytes more at the peak for each record between half a million and 1.5 million.
+What grows there is bounded (the log, its spare entries, and the last snapshot beside the next), so the probe mostly sees those fill. The probe was left as it is, and the peak was lowered. All runs were on a busy machine.
+
+| Build | Bytes a record at the peak | Peak at 1.5 million |
+|---|---|---|
+| 0.2.0 | 75, 91, 118 | |
+| With the provenance | 155, 180, 213 | |
+| Recent volumes stay encoded | 144 | 435 MB |
+| **Also: a snapshot is encoded in place, and the log is rewritten one record at a time** (a debug build; the two were not measured apart) | 37, 57 | 323 and 340 MB |
+
+Boxing the new fields would have passed only because the probe's records have no digests. Keeping spare entries encoded would save about 25 MB more, by estimate, but would encode them under the log's lock. Neither was built.

@@ -1,7 +1,7 @@
 //! The shape of the files: a header with a version, then checksummed records.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use serde::Serialize;
@@ -41,13 +41,21 @@ pub fn body(bytes: &[u8]) -> io::Result<(u32, &[u8])> {
 }
 
 pub fn push_record(out: &mut Vec<u8>, record: &impl Serialize) {
-    push_encoded(out, &postcard::to_stdvec(record).expect("records hold only plain data"));
+    push_with(out, |out| _ = postcard::to_io(record, out).expect("records hold only plain data"));
 }
 
 pub fn push_encoded(out: &mut Vec<u8>, encoded: &[u8]) {
-    out.extend_from_slice(&(encoded.len() as u64).to_le_bytes());
-    out.extend_from_slice(&checksum(encoded));
-    out.extend_from_slice(encoded);
+    push_with(out, |out| out.extend_from_slice(encoded));
+}
+
+/// The record is encoded in place, since a snapshot's is too large to be held twice.
+fn push_with(out: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+    let (start, body) = (out.len(), out.len() + 8 + CHECKSUM_BYTES);
+    out.resize(body, 0);
+    encode(out);
+    let (head, encoded) = out[start..].split_at_mut(body - start);
+    head[..8].copy_from_slice(&(encoded.len() as u64).to_le_bytes());
+    head[8..].copy_from_slice(&checksum(encoded));
 }
 
 /// Takes the next record off `bytes`, unless it is cut short or damaged.
@@ -108,9 +116,31 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
     replace_through(&path.with_extension("draft"), path, bytes)
 }
 
+/// Likewise with a header and these records, of which only one is ever in memory.
+pub fn replace_with_records(path: &Path, records: &[impl Serialize]) -> io::Result<File> {
+    write_through(&path.with_extension("draft"), path, |file| {
+        let (mut out, mut bytes) = (BufWriter::with_capacity(1 << 18, file), header());
+        for record in records {
+            out.write_all(&bytes)?;
+            bytes.clear();
+            push_record(&mut bytes, record);
+        }
+        out.write_all(&bytes)?;
+        out.flush()
+    })
+}
+
 pub fn replace_through(draft: &Path, path: &Path, bytes: &[u8]) -> io::Result<File> {
+    write_through(draft, path, |file| file.write_all(bytes))
+}
+
+fn write_through(
+    draft: &Path,
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<File> {
     let mut file = File::create(draft)?;
-    file.write_all(bytes)?;
+    fill(&mut file)?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_parent(path)?;

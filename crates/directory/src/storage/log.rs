@@ -140,7 +140,7 @@ impl Log {
             contents.vote = Some(Vote { leader_id, committed: false });
         }
 
-        let file = file::replace(path, &encode(file::header(), &contents.records()))?;
+        let file = file::replace_with_records(path, &contents.records())?;
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let writer = Writer { path: path.to_owned(), file, _lock: lock };
         std::thread::Builder::new().name("directory-log".into()).spawn(|| writer.run(queue))?;
@@ -281,7 +281,8 @@ fn writer_stopped() -> io::Error {
     io::Error::other("an earlier write to the directory's log failed")
 }
 
-fn encode(mut out: Vec<u8>, records: &[Record]) -> Vec<u8> {
+fn encode(records: &[Record]) -> Vec<u8> {
+    let mut out = Vec::new();
     records.iter().for_each(|record| file::push_record(&mut out, record));
     out
 }
@@ -312,9 +313,9 @@ impl Writer {
     fn write(&mut self, jobs: &[Job]) -> io::Result<()> {
         for job in jobs {
             if job.rewrite {
-                self.file = file::replace(&self.path, &encode(file::header(), &job.records))?;
+                self.file = file::replace_with_records(&self.path, &job.records)?;
             } else {
-                self.file.write_all(&encode(Vec::new(), &job.records))?;
+                self.file.write_all(&encode(&job.records))?;
             }
         }
         self.file.sync_data()
