@@ -283,7 +283,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Not yet checked |
 | `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | Not yet checked |
 | Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | Not yet checked |
-| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | Not yet checked |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/one_lab_says_that_it_differs.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | Not yet checked |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | Not yet checked |
 | The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | Not yet checked |
 ## Look-ups of sequences, and the wider standard search

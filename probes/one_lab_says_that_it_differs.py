@@ -10,7 +10,7 @@ from long_service import AsLab, leader_of, record, together
 from member_wire import OwnLab, credentials, keys_of, leaves_of, number, take_number
 from scene import noise, staged, until
 
-RETIRED, SEARCHES, BEHIND, AHEAD = 150_000, 400, b"\x02\x04", b"\x02\x07" + number(1)
+RETIRED, SEARCHES, BEHIND, AHEAD = 150_000, 400, b"\x02\x04", b"\x02\x07" + number(1) + bytes(8)
 
 
 class RefusingLab(OwnLab):
