@@ -4,6 +4,7 @@
 //! no decoy models that. No lab has to hold it: it is made here, and only the ions that tell the
 //! two apart are counted.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use api::PeptideMatch;
@@ -17,7 +18,7 @@ const METHYLENE: f64 = 14.015_65;
 const PHOSPHO: u32 = 21;
 /// Masses that are as close as this have the same formula.
 const SAME_MASS: f64 = 0.001;
-/// The work grows with the cube of the length, and labs choose the labels.
+/// The work grows with the square of the length, and labs choose the labels.
 const MAX_RESIDUES: usize = 50;
 
 /// By how many ions a variant must lead. One is enough if it spares the assumption that the
@@ -33,11 +34,12 @@ static RESIDUE_MASSES: LazyLock<Vec<f64>> = LazyLock::new(|| {
     all.residue_masses().into_iter().flatten().collect()
 });
 
-/// The match, with `mass` added to one residue and perhaps taken from another.
-struct Variant {
+/// The match, with `mass` added to any one of the `takers`, and perhaps taken from one of the
+/// `givers`. Such variants shift the same ions alike, so each ion is weighed once for them all.
+struct Variants {
     mass: f64,
-    taker: usize,
-    giver: Option<usize>,
+    takers: Vec<usize>,
+    givers: Option<Vec<usize>>,
     /// The isotope peak that the precursor would then be.
     isotope: i8,
     lead: i32,
@@ -57,6 +59,7 @@ struct Comparison<'a> {
     peaks: &'a [u32],
     tolerance: FragmentTolerance,
     ions: Vec<Ion>,
+    residues: usize,
     /// What calculated m/z values are multiplied by. A 13C is only 0.019 Da from a deamidation.
     calibration: f64,
     isotope: i8,
@@ -79,7 +82,7 @@ pub(crate) fn fits_better(
     let most_error = precursor::most_error(precursor_mz, charge, tolerance) * charge;
     (substitutions(&residues, excess, most_error).into_iter())
         .chain(rearrangements(&peptide, &residues, found.isotope_error))
-        .any(|variant| comparison.lead_of(&variant) >= variant.lead)
+        .any(|variants| comparison.best_lead_of(&variants) >= Some(variants.lead))
 }
 
 /// The masses of the residues with their own modifications. A terminus's stays where it is.
@@ -92,15 +95,18 @@ fn without_termini(peptide: &Composition) -> Vec<(usize, f64)> {
 
 /// Each change of one residue that some isotope peak would hide, such as N to D, V to T or Q to K.
 /// `excess` is by how much the precursor is heavier than the match.
-fn substitutions(residues: &[(usize, f64)], excess: f64, most_error: f64) -> Vec<Variant> {
+fn substitutions(residues: &[(usize, f64)], excess: f64, most_error: f64) -> Vec<Variants> {
     let mut variants = Vec::new();
-    for &(taker, old) in residues {
-        for mass in RESIDUE_MASSES.iter().map(|new| new - old) {
+    let mut by_mass = residues.to_vec();
+    by_mass.sort_by(|a, b| a.1.total_cmp(&b.1));
+    for alike in by_mass.chunk_by(|a, b| a.1 == b.1) {
+        for mass in RESIDUE_MASSES.iter().map(|new| new - alike[0].1) {
             let isotope = (excess - mass).round().clamp(0.0, 2.0);
             if (excess - mass - isotope * ISOTOPE_STEP).abs() <= most_error {
                 let lead =
                     if isotope < excess.round() { LEAD_IN_PLACE_OF_ISOTOPE } else { USUAL_LEAD };
-                variants.push(Variant { mass, taker, giver: None, isotope: isotope as i8, lead });
+                let (takers, isotope) = (alike.iter().map(|it| it.0).collect(), isotope as i8);
+                variants.push(Variants { mass, takers, givers: None, isotope, lead });
             }
         }
     }
@@ -109,12 +115,12 @@ fn substitutions(residues: &[(usize, f64)], excess: f64, most_error: f64) -> Vec
 
 /// Isomers: neighbours in the other order, a modification on another residue, and two
 /// substitutions that move a methylene, as from E..S to D..T.
-fn rearrangements(peptide: &Composition, residues: &[(usize, f64)], isotope: i8) -> Vec<Variant> {
+fn rearrangements(peptide: &Composition, residues: &[(usize, f64)], isotope: i8) -> Vec<Variants> {
     let moved =
-        |mass, giver, taker, lead| Variant { mass, taker, giver: Some(giver), isotope, lead };
+        |mass, givers, takers, lead| Variants { mass, takers, givers: Some(givers), isotope, lead };
     let mut variants = Vec::new();
     for (&(first, light), &(second, heavy)) in residues.iter().zip(residues.iter().skip(1)) {
-        variants.push(moved(heavy - light, second, first, USUAL_LEAD));
+        variants.push(moved(heavy - light, vec![second], vec![first], USUAL_LEAD));
     }
 
     let letters = peptide.sequence.as_bytes();
@@ -128,18 +134,15 @@ fn rearrangements(peptide: &Composition, residues: &[(usize, f64)], isotope: i8)
             letters[at] == letters[giver] || is_phosphate && b"STY".contains(&letters[at])
         };
         let takers = (0..letters.len()).filter(|&at| suits(at) && is_free(at));
-        variants.extend(takers.map(|taker| moved(mass, giver, taker, USUAL_LEAD)));
+        variants.push(moved(mass, vec![giver], takers.collect(), USUAL_LEAD));
     }
 
     let that_can_take = |change: f64| {
         let is_residue = |mass: f64| RESIDUE_MASSES.iter().any(|it| (it - mass).abs() < SAME_MASS);
         Vec::from_iter(residues.iter().filter(|it| is_residue(it.1 + change)).map(|it| it.0))
     };
-    let takers = that_can_take(METHYLENE);
-    for giver in that_can_take(-METHYLENE) {
-        let lead = LEAD_OF_TWO_SUBSTITUTIONS;
-        variants.extend(takers.iter().map(|&taker| moved(METHYLENE, giver, taker, lead)));
-    }
+    let (givers, takers) = (that_can_take(-METHYLENE), that_can_take(METHYLENE));
+    variants.push(moved(METHYLENE, givers, takers, LEAD_OF_TWO_SUBSTITUTIONS));
     variants
 }
 
@@ -155,8 +158,8 @@ impl<'a> Comparison<'a> {
             ions.push(Ion { bond, is_b, charge, mz });
         });
         ions.sort_by(|a, b| a.mz.total_cmp(&b.mz));
-        let isotope = found.isotope_error;
-        let mut comparison = Self { peaks, tolerance, ions, calibration: 1.0, isotope };
+        let (residues, isotope) = (peptide.sequence.len(), found.isotope_error);
+        let mut comparison = Self { peaks, tolerance, ions, residues, calibration: 1.0, isotope };
         let ratio = |ion: &Ion| Some(comparison.peak_at(ion.mz)? / ion.mz);
         let mut ratios = Vec::from_iter(comparison.ions.iter().filter_map(ratio));
         ratios.sort_by(f64::total_cmp);
@@ -164,31 +167,54 @@ impl<'a> Comparison<'a> {
         comparison
     }
 
-    /// The ions that only the variant explains, less those that the match does.
-    fn lead_of(&self, variant: &Variant) -> i32 {
-        let vote = |ion: &Ion| {
-            let holds = |place: usize| i8::from((place <= ion.bond) == ion.is_b);
-            let times = holds(variant.taker) - variant.giver.map_or(0, holds);
-            let other = ion.mz + f64::from(times) * variant.mass / ion.charge;
-            if times == 0 || self.are_alike(ion.mz, other) {
-                return 0;
-            }
-            // The fragments of a heavy precursor may keep its 13C, whichever peptide it is of.
-            let step = ISOTOPE_STEP / ion.charge;
-            let to_heavy =
-                if self.isotope > 0 { self.distance(ion.mz + step) } else { f64::INFINITY };
-            let is_others_heavy = variant.isotope > self.isotope
-                && self.are_alike(ion.mz, other + step)
-                && self.peak_at(other).is_some();
-            if self.peak_at(ion.mz).is_some() && !is_others_heavy {
-                -1
-            } else if self.distance(other) < to_heavy && !self.is_ion(other) {
-                1
-            } else {
-                -i32::from(to_heavy.is_finite())
-            }
+    /// A variant's lead is the ions that only it explains, less those that the match does.
+    fn best_lead_of(&self, variants: &Variants) -> Option<i32> {
+        let takers = variants.takers.iter().copied();
+        let Some(givers) = &variants.givers else {
+            let [b, y] = [(1, 0), (0, 1)].map(|it| self.votes(variants, it, 0..self.residues));
+            return takers.map(|taker| y[taker] + b[self.residues] - b[taker]).max();
         };
-        self.ions.iter().map(vote).sum()
+        // Only the bonds between the giver and the taker tell.
+        let places = takers.clone().chain(givers.iter().copied());
+        let bonds = places.clone().min()?..places.max()?;
+        let [left, right] = [(1, -1), (-1, 1)].map(|it| self.votes(variants, it, bonds.clone()));
+        let lead = |(taker, giver): (usize, usize)| match taker < giver {
+            true => left[giver] - left[taker],
+            false => right[taker] - right[giver],
+        };
+        takers.flat_map(|taker| givers.iter().map(move |&giver| (taker, giver))).map(lead).max()
+    }
+
+    /// For each place, the sum of the votes of those `bonds` that lie before it, if the b and the y
+    /// ions gain the mass so many times.
+    fn votes(&self, variants: &Variants, (b, y): (i8, i8), bonds: Range<usize>) -> Vec<i32> {
+        let mut sums = vec![0; self.residues + 1];
+        for ion in self.ions.iter().filter(|ion| bonds.contains(&ion.bond)) {
+            sums[ion.bond + 1] += self.vote(ion, if ion.is_b { b } else { y }, variants);
+        }
+        (1..sums.len()).for_each(|place| sums[place] += sums[place - 1]);
+        sums
+    }
+
+    /// 1 for the variant, and -1 for the match.
+    fn vote(&self, ion: &Ion, times: i8, variants: &Variants) -> i32 {
+        let other = ion.mz + f64::from(times) * variants.mass / ion.charge;
+        if times == 0 || self.are_alike(ion.mz, other) {
+            return 0;
+        }
+        // The fragments of a heavy precursor may keep its 13C, whichever peptide it is of.
+        let step = ISOTOPE_STEP / ion.charge;
+        let to_heavy = if self.isotope > 0 { self.distance(ion.mz + step) } else { f64::INFINITY };
+        let is_others_heavy = variants.isotope > self.isotope
+            && self.are_alike(ion.mz, other + step)
+            && self.peak_at(other).is_some();
+        if self.peak_at(ion.mz).is_some() && !is_others_heavy {
+            -1
+        } else if self.distance(other) < to_heavy && !self.is_ion(other) {
+            1
+        } else {
+            -i32::from(to_heavy.is_finite())
+        }
     }
 
     fn are_alike(&self, mz: f64, other: f64) -> bool {

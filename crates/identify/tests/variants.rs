@@ -1,5 +1,7 @@
 //! Spectra of one peptide, against a library that holds only a close variant of it.
 
+use std::time::Instant;
+
 use api::{Hit, QuerySpectrum, SearchRequest, Verdict};
 use formats::Composition;
 use spectramesh_identify::{assess, decoy_of, search_options};
@@ -78,4 +80,21 @@ fn no_substitution_makes_a_relative_into_a_decoy() {
     for change in masses.iter().flat_map(|old| masses.iter().map(move |new| new - old)) {
         assert!((change - shift).abs() > 0.03, "{change}");
     }
+}
+
+/// A gateway has about a millisecond for each spectrum of a batch that waited for a slow lab.
+#[test]
+fn the_variants_of_a_long_peptide_take_little_longer_than_those_of_a_short_one() {
+    let least_time = |repeats| {
+        let peptide = "ASDNVTEQGL".repeat(repeats);
+        let query = spectrum_of(&peptide, 0);
+        let time = |_| {
+            let began = Instant::now();
+            assert_eq!(verdict(&query, &peptide), Verdict::Confident);
+            began.elapsed()
+        };
+        (0..200).map(time).min().unwrap()
+    };
+    let (short, long) = (least_time(1), least_time(5));
+    assert!(long < 15 * short, "{long:?} against {short:?}");
 }
