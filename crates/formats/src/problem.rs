@@ -164,6 +164,11 @@ pub(crate) enum Fault {
          that were joined one by one"
     )]
     RowsApart(String),
+    #[error(
+        "from here on the table has other columns than its header; deposit the libraries that were \
+         joined one by one"
+    )]
+    OtherColumns,
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]
@@ -211,6 +216,7 @@ impl Fault {
             self,
             Self::ZeroBytes
                 | Self::RowsApart(_)
+                | Self::OtherColumns
                 | Self::Xml(_)
                 | Self::Excess(_)
                 | Self::Io(_)

@@ -12,7 +12,7 @@ use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::proteins::Proteins;
 use crate::record::{Parser, Record};
-use crate::sheet::{Header, Opened, Row, Sheet};
+use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::text::excerpt;
 
 const PRECURSOR: &str = "precursormz";
@@ -36,6 +36,7 @@ pub(crate) fn is_header(header: &Header) -> bool {
 }
 
 struct Columns {
+    count: usize,
     precursor: Option<usize>,
     fragment: Option<usize>,
     intensity: Option<usize>,
@@ -52,6 +53,8 @@ struct Isomers {
     precursor: Vec<u8>,
     records: Vec<Record>,
     places: HashMap<u64, usize>,
+    /// By an entry's place and a fragment's m/z, the place of its peak.
+    peaks: HashMap<(usize, u64), usize>,
     rows: usize,
 }
 
@@ -78,6 +81,7 @@ impl<'a> Transitions<'a> {
         let header = &sheet.header;
         let required = |names, called| header.column(names).map(Some).ok_or_else(|| lacks(called));
         let columns = Columns {
+            count: header.folded.len(),
             precursor: header.column(PRECURSOR),
             fragment: header.column(FRAGMENT),
             intensity: required(INTENSITY, "column LibraryIntensity or RelativeIntensity")?,
@@ -110,6 +114,9 @@ impl<'a> Transitions<'a> {
         let (columns, open) = (&self.columns, &mut self.open);
         let precursor = row.bytes(columns.precursor).unwrap_or_default();
         if precursor != open.precursor {
+            if is_of_another_table(&row, columns) {
+                return Err(stop(Fault::OtherColumns));
+            }
             let next = Isomers { precursor: precursor.to_vec(), ..Isomers::default() };
             self.ready.extend(std::mem::replace(open, next).records);
         }
@@ -130,10 +137,28 @@ impl<'a> Transitions<'a> {
             return Err(stop(Fault::Excess("too many rows have one precursor m/z".into())));
         }
         let record = &mut open.records[place];
-        let outcome = columns.add_peak(&row, record);
+        let outcome = columns.peak_of(&row).map(|(mz, intensity)| {
+            // Joined libraries repeat a fragment, and so do two ions of one mass. A second peak
+            // there would lower every score.
+            let peaks = &mut record.peaks;
+            let at = *open.peaks.entry((place, mz.to_bits())).or_insert(peaks.mz.len());
+            if at == peaks.mz.len() {
+                peaks.mz.push(mz);
+                peaks.intensity.push(intensity);
+            }
+            peaks.intensity[at] = peaks.intensity[at].max(intensity);
+        });
         record.note(outcome, Some(row.line));
         Ok(true)
     }
+}
+
+/// Whether it is wider than the header, or is a header that differs. To leave out just that row
+/// would leave the rest to be read by the wrong columns.
+fn is_of_another_table(row: &Row<'_>, columns: &Columns) -> bool {
+    let mut cells = (0..columns.count).filter_map(|column| row.text(Some(column)));
+    row.overflow().any(|cell| !cell.trim().is_empty())
+        || row.number(columns.precursor).is_err() && cells.any(|cell| fold(&cell) == PRECURSOR)
 }
 
 impl Parser for Transitions<'_> {
@@ -187,14 +212,11 @@ impl Columns {
         Ok(())
     }
 
-    fn add_peak(&self, row: &Row<'_>, record: &mut Record) -> Result<(), Fault> {
+    fn peak_of(&self, row: &Row<'_>) -> Result<(f64, f64), Fault> {
         let number = |column| match row.number(column) {
             Ok(Some(number)) if number.is_finite() => Ok(number),
             _ => Err(Fault::Cell(row.complaint(column, "is not a finite number"))),
         };
-        let (mz, intensity) = (number(self.fragment)?, number(self.intensity)?);
-        record.peaks.mz.push(mz);
-        record.peaks.intensity.push(intensity);
-        Ok(())
+        Ok((number(self.fragment)?, number(self.intensity)?))
     }
 }

@@ -93,3 +93,27 @@ fn a_table_that_is_cut_inside_a_row_has_a_problem() {
         assert!(library(&text[..end]).iter().any(Result::is_err), "{}", &text[..end]);
     }
 }
+
+#[test]
+fn a_joined_table_with_other_columns_ends_the_reading() {
+    let swapped = HEAD.replace("LibraryIntensity\tdecoy", "decoy\tLibraryIntensity");
+    let swapped = diann() + &swapped + "461.7\t200.5\t1\t0\tAEFVEVTK\t2\n";
+    let head = "PrecursorMz\tProductMz\tLibraryIntensity\tModifiedPeptide\tPrecursorCharge";
+    let longer = format!(
+        "{head}\n582.31897\t213.2\t1\tLVNELTEFAK\t2\n{head}\tdecoy\n461.7\t200.5\t1\tAEFVEVTK\t2\t1\n"
+    );
+    for joined in [swapped, longer] {
+        let last = library(joined).pop().unwrap();
+        assert_problem(&last, "other columns");
+        assert!(last.unwrap_err().fatal);
+    }
+    assert_eq!(library(diann() + HEAD + &row(461.7, 200.5, "0", "AEFVEVTK")).len(), 5);
+}
+
+#[test]
+fn a_fragment_that_is_listed_twice_is_one_peak() {
+    let rows = [213.1598, 218.1499, 213.1598].map(|mz| row(582.31897, mz, "0", "LVNELTEFAK"));
+    let table = HEAD.to_owned() + &rows[..2].concat() + &rows[2].replace("0.5", "0.75");
+    let found = entries(table).remove(0).spectrum;
+    assert_eq!((found.mz, found.intensity), (vec![213.1598, 218.1499], vec![0.75, 0.5]));
+}
