@@ -52,6 +52,9 @@ struct Ion {
     is_b: bool,
     charge: f64,
     mz: f64,
+    has_peak: bool,
+    /// How far from its m/z with a 13C a peak is, if the precursor has one. Else infinite.
+    to_heavy: f64,
 }
 
 struct Comparison<'a> {
@@ -155,7 +158,7 @@ impl<'a> Comparison<'a> {
     ) -> Self {
         let mut ions = Vec::new();
         ions::for_each_ion(peptide, found.charge, |bond, is_b, charge, mz| {
-            ions.push(Ion { bond, is_b, charge, mz });
+            ions.push(Ion { bond, is_b, charge, mz, has_peak: false, to_heavy: f64::INFINITY });
         });
         ions.sort_by(|a, b| a.mz.total_cmp(&b.mz));
         let (residues, isotope) = (peptide.sequence.len(), found.isotope_error);
@@ -164,6 +167,14 @@ impl<'a> Comparison<'a> {
         let mut ratios = Vec::from_iter(comparison.ions.iter().filter_map(ratio));
         ratios.sort_by(f64::total_cmp);
         comparison.calibration = ratios.get(ratios.len() / 2).copied().unwrap_or(1.0);
+        for at in 0..comparison.ions.len() {
+            let Ion { mz, charge, .. } = comparison.ions[at];
+            comparison.ions[at].has_peak = comparison.peak_at(mz).is_some();
+            // The fragments of a heavy precursor may keep its 13C, whichever peptide it is of.
+            if isotope > 0 {
+                comparison.ions[at].to_heavy = comparison.distance(mz + ISOTOPE_STEP / charge);
+            }
+        }
         comparison
     }
 
@@ -171,7 +182,8 @@ impl<'a> Comparison<'a> {
     fn best_lead_of(&self, variants: &Variants) -> Option<i32> {
         let takers = variants.takers.iter().copied();
         let Some(givers) = &variants.givers else {
-            let [b, y] = [(1, 0), (0, 1)].map(|it| self.votes(variants, it, 0..self.residues));
+            let b = self.votes(variants, (1, 0), takers.clone().min()?..self.residues);
+            let y = self.votes(variants, (0, 1), 0..takers.clone().max()?);
             return takers.map(|taker| y[taker] + b[self.residues] - b[taker]).max();
         };
         // Only the bonds between the giver and the taker tell.
@@ -190,7 +202,10 @@ impl<'a> Comparison<'a> {
     fn votes(&self, variants: &Variants, (b, y): (i8, i8), bonds: Range<usize>) -> Vec<i32> {
         let mut sums = vec![0; self.residues + 1];
         for ion in self.ions.iter().filter(|ion| bonds.contains(&ion.bond)) {
-            sums[ion.bond + 1] += self.vote(ion, if ion.is_b { b } else { y }, variants);
+            let times = if ion.is_b { b } else { y };
+            if times != 0 {
+                sums[ion.bond + 1] += self.vote(ion, times, variants);
+            }
         }
         (1..sums.len()).for_each(|place| sums[place] += sums[place - 1]);
         sums
@@ -199,16 +214,14 @@ impl<'a> Comparison<'a> {
     /// 1 for the variant, and -1 for the match.
     fn vote(&self, ion: &Ion, times: i8, variants: &Variants) -> i32 {
         let other = ion.mz + f64::from(times) * variants.mass / ion.charge;
-        if times == 0 || self.are_alike(ion.mz, other) {
+        if self.are_alike(ion.mz, other) {
             return 0;
         }
-        // The fragments of a heavy precursor may keep its 13C, whichever peptide it is of.
-        let step = ISOTOPE_STEP / ion.charge;
-        let to_heavy = if self.isotope > 0 { self.distance(ion.mz + step) } else { f64::INFINITY };
+        let (step, to_heavy) = (ISOTOPE_STEP / ion.charge, ion.to_heavy);
         let is_others_heavy = variants.isotope > self.isotope
             && self.are_alike(ion.mz, other + step)
             && self.peak_at(other).is_some();
-        if self.peak_at(ion.mz).is_some() && !is_others_heavy {
+        if ion.has_peak && !is_others_heavy {
             -1
         } else if self.distance(other) < to_heavy && !self.is_ion(other) {
             1
