@@ -8,8 +8,8 @@ import { piecesOf, textElseLatin1, textOf } from "./text.js";
 
 const MAX_PRECURSOR_MZ = 40000;
 const MAX_ID_BYTES = 1024;
-/** Between entries prose is harmless, but these mean that an entry has lost its first line. */
-const DEBRIS = /^(\d|BEGIN IONS|END IONS)/i;
+/** Between entries prose is harmless, but these mean that an entry has lost its first line, or that XML was joined on. */
+const DEBRIS = /^(\d|BEGIN IONS|END IONS|<\/spectrum>|<\/scan>)/i;
 /** Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak. */
 const FIELD = /^([^\d=][^=]*|\d\/[^=]*)=(.*)$/;
 const COMMENT = /[#;!]|(?<!\S)\//;

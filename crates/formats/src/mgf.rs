@@ -167,12 +167,14 @@ fn first_time(value: &[u8]) -> Option<f64> {
     measure(text).or_else(|| measure(text.split(['-', ',']).next()?))
 }
 
-/// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost.
+/// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost,
+/// and so does a spectrum of an XML file that was joined on.
 fn is_debris(line: &[u8]) -> bool {
     line[0].is_ascii_digit()
         || line.contains(&0)
         || starts_with(line, END)
         || starts_with(line, BEGIN)
+        || ["</spectrum>", "</scan>"].iter().any(|tag| starts_with(line, tag))
 }
 
 /// The fields whose meaning depends on others, which may come in any order.

@@ -18,8 +18,8 @@ _BEGIN = re.compile(r"BEGIN IONS($|[ \t\x1a])", re.IGNORECASE)
 _END = re.compile(r"END IONS($|[ \t\x1a])", re.IGNORECASE)
 #: Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak.
 _FIELD = re.compile(r"((?:[0-9]/|(?![0-9]))[^=]*)=(.*)")
-#: Between entries prose is harmless, but these mean that an entry has lost its first line.
-_DEBRIS = re.compile(r"[0-9]|BEGIN IONS|END IONS", re.IGNORECASE)
+#: Between entries prose is harmless, but these mean that an entry has lost its first line, or that XML was joined on.
+_DEBRIS = re.compile(r"[0-9]|BEGIN IONS|END IONS|</spectrum>|</scan>", re.IGNORECASE)
 _COMMENT = re.compile(r"[#;!]|(?<!\S)/")
 _NO_CHARGE = {"", "+", "and", "or", "mr", "none", "null", "na", "unknown"}
 
