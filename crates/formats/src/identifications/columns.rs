@@ -39,6 +39,8 @@ pub(super) enum Role {
     Rank,
     /// `Rejected`, or another word.
     Verdict,
+    /// That of `spectramesh identify`: `confident`, or another word.
+    OurVerdict,
     Decoy,
     /// Percolator's: 1 for a target, -1 for a decoy.
     Label,

@@ -151,10 +151,17 @@ const OUR_PIN: Dialect = Dialect {
     notation: Notation::Percolator,
 };
 
+/// Its `psms.tsv`, in which a weak match can have a low q-value too.
+const OUR_PSMS: Dialect = Dialect {
+    required: &["qvalue", "identified", "confident", "verdict"],
+    columns: &[(OurVerdict, "verdict")],
+    notation: Notation::Ours,
+};
+
 #[rustfmt::skip]
-const ENGINES: [&Dialect; 13] = [
+const ENGINES: [&Dialect; 14] = [
     &MZTAB, &MAXQUANT, &FRAGPIPE, &MSFRAGGER, &SAGE, &COMET, &CRUX, &METAMORPHEUS, &DISCOVERER, &PEAKS,
-    &MSGF, &OUR_PIN, &PERCOLATOR,
+    &MSGF, &OUR_PIN, &OUR_PSMS, &PERCOLATOR,
 ];
 
 impl Dialect {

@@ -182,7 +182,8 @@ impl Cells<'_> {
             found.score = self.row.number(Some(column))?.and_then(|value| kind.of(value));
         }
         found.rejected = found.score.is_some_and(Score::is_too_weak)
-            || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected");
+            || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected")
+            || self.text(Role::OurVerdict).is_some_and(|verdict| verdict != "confident");
         match self.marked_as_decoy()?.max(our_id.map(|id| id.decoy)) {
             Some(decoy) => found.decoy = decoy,
             None => self.judge_by_proteins(&mut found),

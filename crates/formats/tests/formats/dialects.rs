@@ -222,3 +222,14 @@ fn an_mgf_may_call_its_scans_scan_id() {
     let run = spectrum("TITLE=Spectrum 1\nSCAN ID=1201", OXIDISED);
     deposit(&format!("scan~peptide\n1201~{OXIDISED}\n"), &run).saves(&[OXIDISED]);
 }
+
+#[test]
+fn our_own_table_of_matches_gives_only_the_confident_ones() {
+    let table = format!(
+        "scan~peptide~q_value~identified~confident~verdict
+1~{ALKYLATED}~0.004~true~true~confident
+2~{DEAMIDATED}~0.008~false~false~weak
+"
+    );
+    deposit(&table, &run_of(&[ALKYLATED, DEAMIDATED])).saves(&[ALKYLATED]);
+}
