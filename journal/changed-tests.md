@@ -121,21 +121,21 @@ These were checked later, by reading:
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `a_decoy_keeps_complementary_ions_complementary` (F730) | The decoy's precursor is 609.3424 with the new shift | Not yet checked |
-| `a_rival_in_an_old_deposit_counts_until_it_is_withdrawn` (F731) | It demanded a match of LVNELETFAK for a spectrum with every ion of LVNELTEFAK, which is now a `variant`. Its query lacks the two ions that tell them apart. The steps and assertions are the same | Not yet checked |
-| `probes/omitted_lists_keep_clients_right.py` (F731) | It needs a false entry that `follow` believes. The ions now contradict LVNELTFEAK, so the entry is LVGGELTEFAK, which has the same mass and all the same ions. Nothing else changed | Not yet checked |
-| `no_modification_is_lost` (F733) | It demanded `MOD:00000`, which the standard forbids. `each_modification_is_written_once_and_by_a_term_that_names_it` has its other cases, and ten more | Not yet checked |
-| `test_mztab_and_the_report_hold_the_same_counts` (F733) | The mzTab has as many rows as are identified, and no longer as many as are confident | Not yet checked |
-| `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `probes/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | Not yet checked |
+| `a_decoy_keeps_complementary_ions_complementary` (F730) | The decoy's precursor is 609.3424 with the new shift | As strict. Only the constant changed, by the new shift at charge 2 |
+| `a_rival_in_an_old_deposit_counts_until_it_is_withdrawn` (F731) | It demanded a match of LVNELETFAK for a spectrum with every ion of LVNELTEFAK, which is now a `variant`. Its query lacks the two ions that tell them apart. The steps and assertions are the same | As strict. The rival still blocks the match, and its withdrawal still frees it |
+| `probes/omitted_lists_keep_clients_right.py` (F731) | It needs a false entry that `follow` believes. The ions now contradict LVNELTFEAK, so the entry is LVGGELTEFAK, which has the same mass and all the same ions. Nothing else changed | As strict. Only the false label changed |
+| `no_modification_is_lost` (F733) | It demanded `MOD:00000`, which the standard forbids. `each_modification_is_written_once_and_by_a_term_that_names_it` has its other cases, and ten more | As strict. Its one dropped case is now asserted to be `null` |
+| `test_mztab_and_the_report_hold_the_same_counts` (F733) | The mzTab has as many rows as are identified, and no longer as many as are confident | As strict: still an exact count. A new test has a run in which the two counts differ |
+| `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `probes/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | As strict. The same references must be in both files |
 
 ## Names that only 0.1 had
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not` | Those settings are gone. `a_setting_loads_and_an_unknown_one_is_named` replaces it | Not yet checked |
-| `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | Not yet checked |
-| `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | Not yet checked |
-| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | Not yet checked |
+| `every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not` | Those settings are gone. `a_setting_loads_and_an_unknown_one_is_named` replaces it | Obsolete in its old names. The rest is as strict: a known key loads, and an unknown one is named |
+| `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | As strict for the three settings that exist |
+| `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | The same steps and assertions |
+| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | As strict. No assertion changed, and the mark has two tests of its own |
 ## The watcher asks, and removals by digest
 
 | Old | New | Why | Verdict |
@@ -190,17 +190,17 @@ These were checked later, by reading:
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `test_a_wrong_token_and_a_truncated_file_are_explained` | A cut file is now an error and is not searched, so a whole file follows to show the token's error | Not yet checked |
-| `test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same` | `isUneven` became a field of `RunCoverage`. The same answers and verdicts | Not yet checked |
-| `test_the_page_reads_past_a_long_index_to_the_checksum` | Its long tail is a comment, since other text after the root is now an error, as in the command | Not yet checked |
-| `test_the_page_reads_every_mzml_of_a_concatenated_file` | It keeps its cases, and adds indexed files and 12 more cuts | Not yet checked |
-| `test_the_page_and_its_table_show_partial_and_uneven_coverage` | The same columns are now behind the second download | Not yet checked |
-| `test_the_page_draws_only_confident_matches_and_downloads_the_same_table` | It clicks for the isotope errors of `identify`. The download ignores the filter, so it compares every row and column as text, and checks the order in the list | Not yet checked |
+| `test_a_wrong_token_and_a_truncated_file_are_explained` | A cut file is now an error and is not searched, so a whole file follows to show the token's error | As strict. Both messages are still required |
+| `test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same` | `isUneven` became a field of `RunCoverage`. The same answers and verdicts | As strict |
+| `test_the_page_reads_past_a_long_index_to_the_checksum` | Its long tail is a comment, since other text after the root is now an error, as in the command | As strict. The tail is as long, and the wrong checksum must still be found |
+| `test_the_page_reads_every_mzml_of_a_concatenated_file` | It keeps its cases, and adds indexed files and 12 more cuts | Stricter |
+| `test_the_page_and_its_table_show_partial_and_uneven_coverage` | The same columns are now behind the second download | As strict. Only the button changed |
+| `test_the_page_draws_only_confident_matches_and_downloads_the_same_table` | It clicks for the isotope errors of `identify`. The download ignores the filter, so it compares every row and column as text, and checks the order in the list | Stricter for the table. **It was looser for the list,** whose first 50 items would be the same without the filter. It now compares the whole list |
 ## Wire versions
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `another_wire_version_is_named`, `any_greeting_is_parsed_or_refused` | The parser is given the rule for versions | Not yet checked |
+| `another_wire_version_is_named`, `any_greeting_is_parsed_or_refused` | The parser is given the rule for versions | As strict. The same bytes give the same error |
 
 ## Corrected readers
 

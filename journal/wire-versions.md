@@ -27,3 +27,5 @@ This release speaks one version, so nothing reads `Connection::version` yet, and
 - The search protocol and the link between a lab's nodes have version bytes of their own, which must be equal. They should follow the link's version.
 - Nodes report their range when they check in, `status` shows it, and a level in the directory gates new commands and written formats.
 - `outdated` for a lab that cannot obey an option, and an upgrade under load in CI between two builds that differ.
+
+Tried by somebody who did not write it: a node of 0.2.0 and one of this release refuse each other whichever dials, and the dialer's log names both versions. A replica whose log ended in zeros, was torn, or had a flipped bit still started.

@@ -20,3 +20,6 @@ These changes come within 20 ppm of an isotope step, and the spectrum keeps half
 ## Cost
 
 A few right matches are refused, and a few variants still pass where no ion tells. [The evaluation](../../docs/evaluation/error-rates.md) has the counts.
+
+Tried by somebody who did not write it: of 300 made-up TMT spectra with D for N, all were variants, and all 300 unedited ones were confident. NIST's ion-trap library of albumin, searched against itself at 0.5 Da, had 16 variants among 725.
+No real TMT run was tried. The check was too slow for long peptides, which is [F800](F800-long-peptides-miss-the-deadline.md).

@@ -18,3 +18,5 @@ Those in `modifications.rs`, and `test_a_decoy_in_the_pin_has_its_spectrums_mass
 ## Cost
 
 A run that is too small for its rate has an mzTab without rows. A mass that comes from the library's precursor is as wrong as that precursor.
+
+Tried by somebody who did not write it: a real run's PIN and mzTab each deposit 189 matches, as many as were identified. Its `psms.tsv` did not, which is [F804](F804-our-table-deposits-weak-matches.md).

@@ -25,3 +25,6 @@ The page had no notion of a run. It had a list of the results that had come, and
 ## Tests
 
 `python/tests/test_web_runs.py` has a test for each row. Each was seen to fail with the binary of 08a89b51.
+
+Tried by somebody who did not write it: in Chromium, the downloads of 6,497 and of 2,506 real spectra equalled the commands' tables in every cell but the file's path and the batches.
+With a lab paused and the network cut for a second, the run went on, and said for how many spectra that lab was missing.

@@ -361,3 +361,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F832 | [MaxQuant's heavy peptide was saved as the light one](F832-heavy-peptide-is-saved-as-the-light-one.md) |
 | F833 | [A title with a column's name was taken for the header](F833-title-is-taken-for-the-header.md) |
 | F834 | [A library's entry changed between decoy and target in silence](F834-library-entry-changes-sides-in-silence.md) |
+| F800 | [A batch of long peptides was refused when one lab was slow](F800-long-peptides-miss-the-deadline.md) |
+| F801 | [Joined tables of fragments were read by the first header](F801-joined-libraries-are-read-by-the-first-header.md) |
+| F802 | [A fragment that a table listed twice lowered every score](F802-repeated-fragment-lowers-scores.md) |
+| F803 | [An mzML that was joined to an MGF was passed over in silence](F803-mzml-after-an-mgf-is-passed-over.md) |
+| F804 | [`psms.tsv` deposited matches that it says are not identified](F804-our-table-deposits-weak-matches.md) |

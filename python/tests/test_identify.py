@@ -152,7 +152,9 @@ def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(stud
     page.check("#list-controls [name=confident]")
     page.select_option("#list-controls [name=order]", "confidence")
     expected = psms[psms.confident].sort_values("margin", ascending=False, kind="stable")
-    assert [item.get_attribute("title") for item in page.locator("#spectra button").all()[:50]] == list(expected.id[:50])
+    page.locator("#spectra").evaluate("list => list.scrollTop = list.scrollHeight")
+    expect(page.locator("#spectra button")).to_have_count(len(expected))
+    assert [item.get_attribute("title") for item in page.locator("#spectra button").all()] == list(expected.id)
     with page.expect_download() as table:
         page.click("#download-matches")
     saved, written = (pandas.read_csv(path, sep="\t", dtype=str) for path in [table.value.path(), folder / "psms.tsv"])
