@@ -121,6 +121,10 @@ impl Core {
                 self.catch_up().await?;
                 Ok(Reply::Cursor(self.machine.read().cursor()))
             }
+            // It may have missed the caller's revocation. An administrator must still see why it waits.
+            Request::Status if caller.role != Role::Admin && !self.is_admitted() => {
+                Err(DirectoryError::unavailable("the replica has not caught up yet"))
+            }
             Request::Status => Ok(Reply::Status(self.status())),
             Request::Revoked => Ok(self.list_revoked()),
             Request::ForceRecovery { lost_slots } => {

@@ -45,6 +45,22 @@ async fn a_replica_that_starts_alone_keeps_to_the_revocations_in_its_log() {
 }
 
 #[tokio::test]
+async fn a_replica_that_may_have_missed_a_revocation_tells_only_administrators_its_status() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let status_for = async |client: DirectoryClient| client.status().await.remove(2);
+    cluster.healed().await;
+    status_for(cluster.lab(1)).await.unwrap();
+    cluster.kill(2).await;
+    revoke(&cluster, 0, &[&lab_identity(0)]).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.boot(2).await;
+    persist(|| status_for(cluster.admin())).await;
+    let status = status_for(cluster.lab(0)).await;
+    assert!(status.is_err(), "{status:?}");
+}
+
+#[tokio::test]
 async fn a_replica_on_an_empty_disk_hears_of_revocations_though_there_is_no_majority() {
     let mut cluster = Cluster::start(3, 1000).await;
     let replica = Identity::node(Role::Directory, "stolen");
