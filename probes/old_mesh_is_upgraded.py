@@ -28,6 +28,14 @@ def library(numbers):
     return "".join(mgf(peptide(number), SEQ=peptide(number)) for number in numbers)
 
 
+def without_added_fields(after, before):
+    """A later release may say more of each listed deposit. Every row, and every field that the earlier one had, is still compared."""
+    def cut(key, rows):
+        fields = {field for row in before.get(key) or [] for field in row}
+        return [{field: row[field] for field in fields & row.keys()} for row in rows]
+    return {key: cut(key, value) if key[0] == "deposits" and value else value for key, value in after.items()}
+
+
 def differences(before, after):
     return {f"{key} was {before.get(key)!s:.400} and is {after.get(key)!s:.400}" for key in before | after if before.get(key) != after.get(key)}
 
@@ -225,7 +233,7 @@ class History:
                 unwell = lambda: {f"{node['name']} is not healthy" for node in needed if call(node["status_url"] + "/healthz")[0] != 200}
                 within(60, lambda: not unwell())
                 faults |= unwell()
-                within(15, lambda: after.update(self.observe()) or after == before)
+                within(15, lambda: after.update(without_added_fields(self.observe(), before)) or after == before)
             finally:
                 is_done.set()
             watching.result()
