@@ -41,8 +41,27 @@ pub enum LibraryItem {
 pub struct PeptideRules {
     /// Added to every site of theirs on which the file has nothing.
     pub fixed: Vec<FixedModification>,
-    /// Takes a peptide whatever its precursor. Only the tests of syntax do, whose precursors are made up.
+    /// Takes a peptide whatever its precursor.
+    #[cfg(feature = "any-mass")]
     pub any_mass: bool,
+}
+
+impl PeptideRules {
+    pub fn with_fixed(fixed: Vec<FixedModification>) -> PeptideRules {
+        PeptideRules {
+            fixed,
+            #[cfg(feature = "any-mass")]
+            any_mass: false,
+        }
+    }
+
+    pub(crate) fn checks_masses(&self) -> bool {
+        #[cfg(feature = "any-mass")]
+        if self.any_mass {
+            return false;
+        }
+        true
+    }
 }
 
 /// One format's parser. An `Err` is a fault outside any whole entry.
@@ -196,7 +215,7 @@ impl Record {
         }
         if peptide.has_hidden_mass() {
             warn(self.finding(Fault::HiddenMass(excerpt(peptide.proforma()))));
-        } else if !rules.any_mass
+        } else if rules.checks_masses()
             && let Some(mismatch) = peptide.mismatch(spectrum.precursor_mz, charge)
         {
             return Err(

@@ -52,7 +52,7 @@ pub struct FixedModifications {
 impl FixedModifications {
     pub fn rules(&self) -> PeptideRules {
         let fixed = self.fixed_modification.iter().map(|it| it.modification.clone()).collect();
-        PeptideRules { fixed, ..PeptideRules::default() }
+        PeptideRules::with_fixed(fixed)
     }
 }
 

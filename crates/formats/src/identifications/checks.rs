@@ -30,7 +30,7 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
     let outcome = weigh(row, record, charge, rules);
     let mut checked = Checked { outcome, charge, is_second_peptide, is_inexact: false, ions: None };
     match (&checked.outcome, charge.known(), record.precursor_mz) {
-        (Ok((peptide, mz)), Some(charge), Some(chosen)) if !rules.peptides.any_mass => {
+        (Ok((peptide, mz)), Some(charge), Some(chosen)) if rules.peptides.checks_masses() => {
             let steps = (chosen - mz) * f64::from(charge) / ISOTOPE_STEP;
             checked.is_inexact = (steps - steps.round()).abs() > 0.05 || steps.abs() > 4.0;
             let mass = (mz - PROTON) * f64::from(charge);
@@ -61,7 +61,7 @@ fn weigh(
     let measured = [row.precursor_mz.unwrap_or(chosen), chosen];
     let mz_of = |mass: f64| mass / f64::from(charge) + PROTON;
     let name = excerpt(peptide.proforma());
-    if rules.peptides.any_mass {
+    if !rules.peptides.checks_masses() {
         return Ok((peptide, chosen));
     }
     if peptide.has_hidden_mass() {

@@ -158,7 +158,9 @@ impl Identifications {
         })?
         .map_err(refuse)?;
         let mut records = Records::open(run, run_name)?;
-        records.set_rules(PeptideRules { fixed: Vec::new(), ..rules.peptides });
+        let mut of_rows = rules.peptides.clone();
+        of_rows.fixed.clear();
+        records.set_rules(of_rows);
         Ok(AnnotatedRun::new(records, file, rows.matches.into_iter().zip(locations)))
     }
 }
