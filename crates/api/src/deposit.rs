@@ -105,6 +105,9 @@ pub struct DepositRecord {
     /// That is not the lab's current revision. Depositing its files again says whether they are now read otherwise.
     #[serde(default)]
     pub earlier_revision: bool,
+    /// The number of the deposit that `replace` has made in place of this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_by: Option<u32>,
     /// Present if the node has lost this deposit, and says how. Depositing the file again mends it, if it is still read alike.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,

@@ -1,5 +1,6 @@
 //! `spectramesh withdraw`: taking deposits back.
 
+use std::iter::successors;
 use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::Duration;
@@ -107,12 +108,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
     let list =
         runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
-    let (mut may_appear, mut forgotten) = (false, Vec::new());
+    let (mut may_appear, mut forgotten, mut left) = (false, Vec::new(), Vec::new());
     let (lab_name, chosen) = match (list, unasked) {
         (Ok(list), _) => {
             let chosen;
             (chosen, forgotten) = confirm(&arguments, &list)?;
             may_appear = list.unsettled && chosen.len() < arguments.deposits.len();
+            left = searched_replacements(&list, &chosen);
             (list.lab, chosen)
         }
         // A node that is looking for deposits gives no list, and can withdraw all the same.
@@ -128,7 +130,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let lab_name = runtime.block_on(withdraw_all(&lab, &chosen))?.unwrap_or(lab_name);
     let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
-    if !numbers.is_empty() {
+    if !numbers.is_empty() && left.is_empty() {
         println!(
             "Hits stop within 10 s. Your own copies and backups of the lab are yours to delete."
         );
@@ -138,6 +140,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .with_context(|| format!("the file {digest} is not confirmed as withdrawn"))?;
         eprintln!("{} refuses the file {digest} from now on.", printable(&lab_name));
     }
+    ensure!(left.is_empty(), "{}", left.join("\n"));
     ensure!(
         !may_appear,
         "not every digest is in the lab's list yet. A deposit that got no receipt may still appear, \
@@ -148,6 +151,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", serde_json::json!({ "lab": lab_name, "withdrawn": numbers }));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Names each deposit that has taken a chosen one's place. It is not withdrawn unasked, because a
+/// curator who repeats an old withdrawal may have published it on purpose.
+fn searched_replacements(list: &DepositList, chosen: &[Chosen]) -> Vec<String> {
+    let row = |number: u32| list.deposits.iter().find(|row| row.deposit == number);
+    let is_left =
+        |row: &&DepositRecord| !row.retired && chosen.iter().all(|it| it.0 != row.deposit);
+    let describe = |(number, _): &Chosen| {
+        let line = successors(row(*number), |old| row(old.replaced_by?));
+        let DepositRecord { deposit, digest, .. } = line.take(list.deposits.len()).find(is_left)?;
+        Some(format!(
+            "deposit {deposit} has replaced deposit {number}, and is still searched. To take it \
+             back too, run `spectramesh withdraw {}`",
+            printable(digest)
+        ))
+    };
+    chosen.iter().filter_map(describe).collect()
 }
 
 /// Returns the lab's name, if anything was withdrawn.

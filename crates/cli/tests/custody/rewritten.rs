@@ -109,6 +109,40 @@ async fn shared_spectra_or_a_shared_name_alone_replace_nothing() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "F840")]
+async fn a_renamed_run_is_known_although_its_first_entries_are_now_left_out() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+    let all = [2, 3, 1].into_iter().flat_map(|seed| read_otherwise(seed).0);
+    let all = all.zip(0..).map(|(entry, index)| Entry { index, ..entry });
+    lab.reboot(LAB, |data| save_as_read_by(Revision::SECOND, data, b"old", all.collect()));
+    let curator = lab.curator(LAB);
+    curator.await_holding(1).await;
+    let said = deposit(&curator, &folder, 1, "").await;
+    assert!(!said.contains("as deposit 2,"), "F840: the run is doubled");
+    says(&said, "have spectra of deposit 1,");
+}
+
+#[tokio::test]
+async fn withdrawing_a_replaced_deposit_fails_while_its_replacement_is_searched() {
+    let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1]));
+    says(&deposit(&curator, &folder, 1, "--replace").await, "as deposit 2,");
+    let [old, new] = <[_; 2]>::try_from(curator.list().await.deposits).unwrap().map(|it| it.digest);
+    let withdraw = async |names: &str| {
+        curator.command(&format!("withdraw {names} --yes")).output().await.unwrap()
+    };
+    for name in ["1", &old] {
+        let output = withdraw(name).await;
+        assert!(!output.status.success(), "{output:?}");
+        says(&String::from_utf8_lossy(&output.stderr), &format!("spectramesh withdraw {new}"));
+    }
+    assert_eq!(live(&curator).await, [2]);
+    for names in [&format!("{old} {new}"), &old] {
+        assert!(withdraw(names).await.status.success());
+    }
+    assert!(live(&curator).await.is_empty());
+}
+
+#[tokio::test]
 async fn a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number() {
     let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1, 2, 3]));
     curator.client().withdraw(1, None).await.unwrap();
@@ -133,7 +167,9 @@ async fn a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replac
     let ((mut lab, curator), folder) = (upgraded_lab(&[1, 2]).await, runs(&[1]));
     lab.reboot(LAB, wipe);
     assert_eq!(curator.to_restore().await, [1, 2]);
-    says(&deposit(&curator, &folder, 1, "").await, "may be deposit 1 (lost), 2 (lost)");
+    let said = deposit(&curator, &folder, 1, "").await;
+    says(&said, "may be deposit 1 (lost), 2 (lost)");
+    says(&said, "--replace=NUMBER");
     assert_eq!(curator.list().await.deposits.len(), 2);
 
     says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 3,");

@@ -1,5 +1,6 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use api::{
@@ -15,7 +16,7 @@ use axum::response::IntoResponse;
 use directory::MAX_DEPOSIT_NAME;
 use library::Digest;
 use serde::Deserialize;
-use spectra::Revision;
+use spectra::{Revision, ShortDigest};
 
 use super::context::{CuratorApi, parameters};
 use super::parse::{Conversion, DepositRequest};
@@ -200,6 +201,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             withdrawn: is_withdrawn,
             revision: revision.0,
             earlier_revision: revision < Revision::CURRENT,
+            replaced_by: None,
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
         }
     };
@@ -209,13 +211,22 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let (era, renumbered) = api.driver.query(|machine| machine.numbering());
     let (lab, era) = (api.lab.clone(), format!("{:x}", era.number()));
     let mut list = DepositList { lab, era, renumbered, withdrawn_files, ..DepositList::default() };
+    let mut replacements = HashMap::new();
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {
-            return Ok(list);
+            break;
+        }
+        for ListedDeposit { record, .. } in &page {
+            let replaced = record.reading.provenance.replaces;
+            replacements.extend(replaced.map(|old| (library::hex(&old), record.number)));
         }
         let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
         list.unchecked += page.iter().filter(is_unchecked).count() as u32;
         list.deposits.extend(page.into_iter().map(describe));
     }
+    for row in &mut list.deposits {
+        row.replaced_by = replacements.get(&row.digest[..2 * size_of::<ShortDigest>()]).copied();
+    }
+    Ok(list)
 }

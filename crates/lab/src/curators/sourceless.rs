@@ -153,11 +153,11 @@ impl<'a> Doubts<'a> {
              was deposited. They may be {}. If they were never deposited, add --new",
             all.join(", or ")
         );
-        if let Some(first) = self.possible.first() {
-            words += &format!(
-                ". If they are deposit {0}, and are to be published in its place, add --replace={0}",
-                first.record.number
-            );
+        // It offers no number, since one that is copied blindly would withdraw another run.
+        if !self.possible.is_empty() {
+            words += ". If they are such a deposit, make sure of its number in `spectramesh lab \
+                      deposits`. To withdraw it for good and publish them in its place, add \
+                      --replace=NUMBER";
         }
         words
     }
