@@ -208,24 +208,26 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Old | New, and why | Verdict |
 |---|---|---|
-| `formats/original_rules.rs`, all 15 tests | `doubtful_readings.rs`. The same files, and the same expected values for today's readers. The original readers' column is gone, and the names say what is right | Not yet checked |
-| `formats/decoys.rs`, `run_names.rs`, `table_rows.rs`, `blib.rs` | The same, less what they asserted of the original readers | Not yet checked |
-| `the_corrected_rules_read_a_library_as_they_first_did` (F607, expected to fail) | `formats/revision.rs`, and the two tests that F607's page names | Not yet checked |
-| `a_misspelt_residue_is_forgiven_where_its_place_and_the_precursor_agree` | It loses its last line, which asked for the refusal of 0.1 | Not yet checked |
-| `listed_modifications_find_their_sites` | The three faulty lists are read with the check of masses, as users' files are, and each must name its own misfit | Not yet checked |
-| `each_deposit_is_restored_by_its_own_rules_even_after_the_directory_was` (F69) | `a_number_keeps_its_entries_even_after_the_directory_was_restored`. The same scene. The old file is refused and then replaced, and the new one is restored | Not yet checked |
-| `a_damaged_file_that_was_once_taken_can_still_be_restored`, `a_deposit_that_would_now_be_refused_can_still_be_restored` | `a_deposit_whose_file_is_now_refused_is_kept_and_is_restored_from_a_backup`. The same three faults. The file confirms its deposit, does not restore it, and a backup does | Not yet checked |
-| `the_same_command_adds_nothing_and_restores_what_is_lost` (F196) | `a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_asked_for`, `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` and `a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit` | Not yet checked |
-| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | `a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number` | Not yet checked |
-| `a_file_that_was_deposited_in_both_readings_restores_both` | The lost run's test above, in which each deposit is mended by itself. No command makes two readings any more | Not yet checked |
-| `lab/tests/two_readings.rs` (F145, F195) | The two readings differ only in their entries' digest, which is the harder case. The assertions are the same | Not yet checked |
-| `a_number_is_not_given_to_a_second_reading_of_its_file`, `a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`, the tests of old formats and of the ledger's file | They name a `Provenance` in place of the rules | Not yet checked |
-| `no_change_of_a_lab_is_larger_than_its_weight`, `another_format_is_named_and_left_alone`, `only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit` | The largest record, the next format and the longest name are now larger | Not yet checked |
-| The simulation's curator | It calls `recognise` for `check_deposit`, with the same refusals | Not yet checked |
-| `probes/restore_changes_an_old_deposits_peptides.py` (F69) | The file must get 409, a backup must bring the old peptide back, and a replacement the new one under number 2 | Not yet checked |
-| `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Not yet checked |
-| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Not yet checked |
-| `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Not yet checked |
+| `formats/original_rules.rs`, all 15 tests | `doubtful_readings.rs`. The same files, and the same expected values for today's readers. The original readers' column is gone, and the names say what is right | Checked against the difference: every file and every expected value of today's readers is kept. Its tables now go without the checks of ions and masses, which their made-up peaks need |
+| `formats/decoys.rs`, `run_names.rs`, `table_rows.rs`, `blib.rs` | The same, less what they asserted of the original readers | Checked for this change: only the original readers' values are gone |
+| `the_corrected_rules_read_a_library_as_they_first_did` (F607, expected to fail) | `formats/revision.rs`, and the two tests that F607's page names | Checked by reading: it demanded the old design. A file with another count or other entries must now get 409 |
+| `a_misspelt_residue_is_forgiven_where_its_place_and_the_precursor_agree` | It loses its last line, which asked for the refusal of 0.1 | Checked by reading: that line pinned only the original reader |
+| `listed_modifications_find_their_sites` | The three faulty lists are read with the check of masses, as users' files are, and each must name its own misfit | Checked by reading: stricter |
+| `each_deposit_is_restored_by_its_own_rules_even_after_the_directory_was` (F69) | `a_number_keeps_its_entries_even_after_the_directory_was_restored`. The same scene. The old file is refused and then replaced, and the new one is restored | Checked and run: as strict. It adds a misreading with the same count |
+| `a_damaged_file_that_was_once_taken_can_still_be_restored`, `a_deposit_that_would_now_be_refused_can_still_be_restored` | `a_deposit_whose_file_is_now_refused_is_kept_and_is_restored_from_a_backup`. The same three faults. The file confirms its deposit, does not restore it, and a backup does | Checked and run: as strict. Raw zero bytes in its source are now escapes |
+| `the_same_command_adds_nothing_and_restores_what_is_lost` (F196) | `a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_asked_for`, `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` and `a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit` | Checked and run: as strict. Nothing is doubled, and each run is saved once the question is answered |
+| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | `a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number` | Checked and run: stricter, since the replacement cannot be revived either |
+| `a_file_that_was_deposited_in_both_readings_restores_both` | The lost run's test above, in which each deposit is mended by itself. No command makes two readings any more | Checked by reading: nearly as strict. No test has one run in two lost readings, but each is known by its own digest |
+| `lab/tests/two_readings.rs` (F145, F195) | The two readings differ only in their entries' digest, which is the harder case. The assertions are the same | Checked by reading: stricter |
+| `a_number_is_not_given_to_a_second_reading_of_its_file`, `a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`, the tests of old formats and of the ledger's file | They name a `Provenance` in place of the rules | Checked by reading: as strict |
+| `no_change_of_a_lab_is_larger_than_its_weight`, `another_format_is_named_and_left_alone`, `only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit` | The largest record, the next format and the longest name are now larger | Checked by reading: as strict. `a_later_format_is_told_from_corruption` and the client's `failover.rs` also follow new signatures |
+| The simulation's curator | It calls `recognise` for `check_deposit`, with the same refusals | Checked by reading: as strict |
+| `probes/restore_changes_an_old_deposits_peptides.py` (F69) | The file must get 409, a backup must bring the old peptide back, and a replacement the new one under number 2 | Checked by reading: stricter |
+| `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Checked by reading: stricter, but it needs 0.2.0, so `.ci/rest` runs it |
+| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Checked by reading: stricter. It needs 0.2.0 too, and `an_old_upload_on_a_node_that_is_down_is_not_doubled` has the scene in CI |
+| `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Checked by reading: as strict, since it demands the exact list |
+| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Not yet checked |
+| `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Not yet checked |
 ## Dialects of tables
 
 | Old | New | Why | Verdict |
@@ -268,11 +270,11 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `names_go_and_all_else_stays` (`mesh/old_logs.rs`) | It went with the scrubbing of release 0.1's logs | Not yet checked |
-| `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | The version byte of the peers' link is 10 | Not yet checked |
-| `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Not yet checked |
-| `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Not yet checked |
-| `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Not yet checked |
+| `names_go_and_all_else_stays` (`mesh/old_logs.rs`) | It went with the scrubbing of release 0.1's logs | Checked: its code is gone, and the changelog gives the step that replaces it |
+| `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | The version byte of the peers' link is 10 | Checked by reading: as strict. Its message has one more empty list, as `SyncMessage` has |
+| `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Checked: the file is unchanged |
+| `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Checked by reading: without `--short`, both kinds still fail a run. Two rules did change with `based_on` and `admin retire`: a loosening may get 412 after an unconfirmed change, and exit status 3 counts as retired |
+| `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Checked by reading: `.ci/run` and `.ci/rest` together run all that it ran |
 ## Histories that disagree
 
 | Test | Why it changed | Verdict |

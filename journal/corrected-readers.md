@@ -46,6 +46,10 @@ were restored from their files. The two identified runs now have other precursor
 
 In `probes/replacement_is_interrupted.py`, two curators replaced the same 60 runs of 0.2.0 at once, while a lab's three nodes were killed 11 times. The lab ended with 120 numbers and 60 live deposits.
 
+Tried by somebody who did not write it: folders of 0.2.0 with labs of one and two nodes, `--replace` before and after the directory went back to a backup that 0.2.0 wrote, old and empty lab disks,
+wrong numbers, retired and withdrawn deposits, and the client of 0.2.0. No number changed its entries, and nothing was revived. That found [F840](bugs/F840-renamed-old-run-is-doubled.md),
+[F841](bugs/F841-withdrawal-overlooks-a-replacement.md) and [F842](bugs/F842-question-offers-another-runs-number.md).
+
 ## What it costs
 
 A record takes 120 bytes of memory, where it took 72. We had not thought of that, and `probes/directory_outgrows_any_machine.py` failed. It allows 121 bytes for a record at the leader's peak.
@@ -60,7 +64,7 @@ Boxing the provenance would probably pass, but only because the probe's records 
 
 ## Wrong guesses, and what is left
 
-- We meant to delete `any_mass`. The product no longer sets it, but the tests of syntax have made-up precursors, and still do.
+- We meant to delete `any_mass`, but the tests of syntax have made-up precursors. It is now behind a Cargo feature that only those tests turn on.
 - A first `Reading::of` named the second revision, while the simulation's peers answered with the third. Every schedule failed, which showed that the comparison of provenances is in force.
 - A client of 0.2.0 sends no sources. What it converts for an upgraded lab counts as a plain file, and a later client can double that run.
 - A replacement that a crash interrupts is finished only when its files are sent again.

@@ -32,7 +32,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
-| F740 | [A replica that starts can tell a revoked key its status](F740-starting-replica-answers-a-revoked-key.md) |
+| F840 | [A renamed run of 0.2.0 is doubled if its first 64 entries are all left out now](F840-renamed-old-run-is-doubled.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
@@ -351,6 +351,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F812 | [Taking trust away needed `based_on`](F812-trust-cannot-be-taken-away.md) |
 | F813 | [A first block reported success while a forgotten leaf still ruled the lab out](F813-block-misses-a-forgotten-leaf.md) |
 | F761 | [`status` called all well while answers lacked labs](F761-status-gives-a-false-all-clear.md) |
+| F740 | [A replica that starts can tell a revoked key its status](F740-starting-replica-answers-a-revoked-key.md) |
+| F841 | [`withdraw` reported success while the deposit's replacement was searched](F841-withdrawal-overlooks-a-replacement.md) |
+| F842 | [The lab's question offered the number of another run to replace](F842-question-offers-another-runs-number.md) |
 | F762 | [`admin retire` and a lab's first block reported plain success across a total cut](F762-commands-hide-a-total-cut.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
