@@ -16,7 +16,7 @@ Every call that reads or changes the directory's state then waits for the replic
 
 Until its admission, a replica tells its status only to administrators. They need it just then, to see why there is no majority. Other nodes use the call only as a sign of life, and a refusal is one too.
 
-A replica that hears from nobody cannot know that an administrator's key was revoked while it was down. Such a key is served as an administrator's, but for calls that need a majority, until one other replica answers.
+A replica that hears from nobody cannot know that an administrator's key was revoked while it was down. Such a key is served as an administrator's, except for calls that need a majority, until one other replica answers.
 The list of revoked keys is also given to any caller that is not on it, since starting nodes need that list.
 
 ## Tests
