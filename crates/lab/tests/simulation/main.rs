@@ -92,9 +92,17 @@ fn run_all(run: fn(u64) -> Tally) -> Tally {
     total
 }
 
+/// A lab that always asked its operator would keep every promise too.
+fn expect_few_settlements(total: &Tally) {
+    let count = |what| total.get(what).copied().filter(|_| seeds() == USUAL_SEEDS).unwrap_or(0);
+    let all = count("settlements after a lost disk") + count("settlements with all disks kept");
+    assert!(all < 10, "labs asked their operators {all} times");
+}
+
 #[test]
 fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
     let total = run_all(run);
+    expect_few_settlements(&total);
     if seeds() == USUAL_SEEDS {
         // Schedules in which nothing succeeds would keep every promise too.
         for what in [
@@ -113,6 +121,7 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
 #[test]
 fn they_do_so_too_if_backups_have_uncommitted_tails() {
     let total = run_all(|seed| run_with(seed, World::plan_tails).tally);
+    expect_few_settlements(&total);
     assert!(seeds() != USUAL_SEEDS || total.get("drops of unpublished records") > Some(&100));
 }
 

@@ -15,6 +15,10 @@ impl World {
             assert!(status.health == Health::Damaged && status.through == 0, "a dispute is hidden");
             assert!(self.directory.restores > 0, "there is a dispute without a restore");
             let promises = &self.promises[lab];
+            assert!(
+                promises.has_lost_a_disk || self.directory.tails.was_any_restored(),
+                "an ordinary restore needs an operator"
+            );
             // The choice holds for the later numbers too, so it goes by all the receipts.
             let receipts_kept = |digest| {
                 let all = self.directory.histories[lab].iter();
