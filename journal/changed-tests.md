@@ -279,15 +279,23 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | Not yet checked |
-| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | Not yet checked |
-| `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | Not yet checked |
-| `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Not yet checked |
-| `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | Not yet checked |
-| Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | Not yet checked |
-| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/one_lab_says_that_it_differs.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | Not yet checked |
-| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | Not yet checked |
-| The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | Not yet checked |
+| The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | As strict. `checker.rs` is the same as in 0.2.0. A batch that a waking gateway refuses is only counted, as the real one refuses it too |
+| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | It was looser: any restore excused a dispute, so ledgers that forgot their eras passed with 72 settlements in place of 2. Now a dispute needs a lost disk or a restored tail, and the usual seeds allow fewer than ten. The operator knows both histories, which a real one does not. One who follows the guide passed 9,000 schedules too |
+| `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | As strict, and no longer tied to a seed. The first fails in the checker with the hash switched off. The second demands the dispute, and that neither side changes before it is settled |
+| `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
+| `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
+| Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | As strict. The node's own waiting for a read, which two of them ran, is now left to the probes |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/one_lab_says_that_it_differs.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
+| `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | As strict |
+| The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | As strict. The simulation catches the new one |
+
+## The fence against a node's former self
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | As strict. Only patterns and one field changed |
+| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | As strict. The copy is still compared whole, and the new test covers the one field that it is given |
+
 ## Look-ups of sequences, and the wider standard search
 
 | Test | Why it changed | Verdict |
@@ -296,5 +304,3 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Not yet checked |
 | `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Not yet checked |
 | `lying_lab.rs` | Its helper is split, so that a new test can send forms | Not yet checked |
-| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | Not yet checked |
-| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | Not yet checked |

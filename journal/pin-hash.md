@@ -38,3 +38,8 @@ The first run failed at once, in the model: its nodes did not say when they had 
 
 Still not simulated: the question to a majority about new members, waking from a pause, a change feed's unplaced retirements, and the trial of glances after two failures.
 The last two are decided beside the directory's client, in `ChangeFeed` and the gateway's `Reader`.
+
+## Tried by somebody who did not write it
+
+The three state machines were compared line by line with 0.2.0's `freshness.rs`, `directory_reads.rs` and `waking.rs`. No rule or constant is lost. One thing differs, and is sound: a read that is in the view
+counts even where the gateway had decided not to wait for it. With the hash switched off, F638's scene fails in the checker. On processes, a gateway that ran through two restores and a settlement never mixed the two histories.

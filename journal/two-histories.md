@@ -57,3 +57,16 @@ None of these failed. The earlier release's tails used to fail in 119 of 6,000.
 - In seed 12220413 the lab reported its dispute, and the simulated operator chose the wrong side. Both files had had a receipt for number 1, and only a later receipt told the histories apart.
   A real operator is shown only the first number that differs, and could err in the same way.
 - Two histories that never meet are not found. If one is only shorter than the other, nothing differs.
+
+## Tried by somebody who did not write it
+
+- **Ordinary restores.** Labs of one, two and three nodes went from 0.2.0 to this release while curators deposited and a researcher searched. The directory was restored four times, also from 0.2.0's backup and from an
+  abandoned era. Nodes were killed five times, and one disk went back to 0.2.0's. None of 214 receipts moved, no answer of 534 had a wrong number or lacked a covered deposit, and there was no dispute.
+- **Disputes on processes.** A lab of two disputed number 2, with three deposits in one history and five in the other, a withdrawal in each, and a retirement. It was settled each way after another restart of the directory.
+  No answer covered the lab meanwhile, and all three removals held. With one disk of each history, no operator was needed.
+- **The simulation with the fence,** on seeds from 85,000,000: 20,000 schedules of each of the three kinds passed. Their settling commands were 2, 16 and 660. So did 30,000 in which each start wipes the ledger's eras,
+  as if it were an upgrade. None of those needed an operator with all disks kept.
+- **The simulation no longer noticed a lab that asks too often.** It does now ([changed-tests.md](changed-tests.md#histories-that-disagree)).
+- **The guide assumed a receipt.** In 35 of 261 simulated settlements, no receipt that still held had the number. Keeping the lab's file was never the worse choice there, so the guide now says that. Those schedules had tails of the earlier release.
+- **Left as it is.** `lab deposits` repeats its 503 for 30 s. The losing history's files get their new numbers only after about 10 s, and no list shows them until then. If the lab's file is kept, nothing lists the directory's dropped records.
+  By reading: where the directory wins without an operator, the lab knows that it gave up a number, but only a gateway that ran throughout marks it as renumbered.
