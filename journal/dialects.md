@@ -61,7 +61,7 @@ So the whole is larger than it was, and reads more.
 We deposited 182 small made-up tables with both releases, and searched each peptide at its own m/z. They had other two-letter codes, other spellings of five engines, other marks for decoys, titles, isotopes, and runs that mix two analysers.
 That showed F830 to F833, and reading the code showed F834. These remain:
 
-- FragPipe's open search can leave a deamidation in `Delta Mass` alone. The row passes for an isotope peak, and is saved unmodified, as in 0.2.0. A `K[170]` that only the sequence shows is acetyl, even if the calculated mass is trimethyl's, 0.036 Da more.
+- FragPipe's open search can leave a deamidation in `Delta Mass` alone. The row passes for an isotope peak, and is saved unmodified, as in 0.2.0 (F835). A `K[170]` that only the sequence shows is acetyl, even if the calculated mass is trimethyl's, 0.036 Da more.
 - MetaMorpheus's `T|D` is now a decoy, and was a target.
 - Two tables that 0.2.0 read are refused, and no flag helps: one with a cell that opens a quote and does not close it, and one whose first row alone has a cell beyond the header. The second passes for R's row names, and its error does not say so.
 - R's row names are not seen if they are words, if the first row ends in a blank, or if an unquoted header ends in `proteins`. Such tables are refused for a cell in the wrong column.

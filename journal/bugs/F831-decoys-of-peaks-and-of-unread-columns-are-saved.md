@@ -12,7 +12,7 @@ PEAKS's mark was not declared, and a column that no role names was ignored, what
 ## Fix
 
 `#DECOY#` marks a decoy, and a colon parts PEAKS's proteins. A table that is no engine's and has no marks is refused if a column speaks of decoys, until `--column` says what that is. It is not guessed, since `is_target` means the opposite.
-A lone `T` under `is_decoy`, beside blanks, still means a target. Beside `F` it is an error.
+`Protein Accessions` and `Leading razor protein` name proteins in any table. A lone `T` under `is_decoy`, beside blanks, still means a target. Beside `F` it is an error.
 
 ## Tests
 

@@ -36,7 +36,10 @@ pub(super) const OURS: Dialect = Dialect {
              decoycontaminanttarget",
         ),
         (Label, "label"),
-        (Proteins, "proteins protein proteinids proteinid accession"),
+        (
+            Proteins,
+            "proteins protein proteinids proteinid accession proteinaccessions leadingrazorprotein",
+        ),
         (Run, "run filename specfile spectrumfile rawfile file"),
         (RunNumber, "fileidx"),
     ],

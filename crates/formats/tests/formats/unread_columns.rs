@@ -28,6 +28,8 @@ fn the_marks_of_decoys_that_tools_write_are_read() {
         ("opt_global_cv_MS:1002217_decoy_peptide", "0", "1"),
         ("target_decoy", "target+decoy", "decoy"),
         ("decoy", "-", "+"),
+        ("Protein Accessions", "P1", "rev_P1"),
+        ("Leading razor protein", "P1", "REV__P1"),
     ] {
         deposit(&with_column(name, target, decoy), &run).saves(&[FIRST, "decoy"]);
     }
