@@ -304,3 +304,9 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Not yet checked |
 | `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Not yet checked |
 | `lying_lab.rs` | Its helper is split, so that a new test can send forms | Not yet checked |
+| `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Checked: as strict. Only the tolerances that the contract now allows moved, and values beside them are declined |
+| The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Checked: as strict, with the same scopes. All its peptides are forms of one sequence, so it says little about many sequences in one table |
+| `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Checked: the same seeds, draws and assertions |
+| `lying_lab.rs` | Its helper is split, so that a new test can send forms | Checked: the same request, replies and assertions |
+| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | Not yet checked |
+| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | Not yet checked |

@@ -82,6 +82,10 @@ The 19 real libraries hold 16 sequences of bovine albumin, by a plain search of 
 We had guessed that the tryptic digest would lack only the ends of mature proteins. It also lacked one of five labs. It is the default all the same, because `follow` pays for the whole list at each new deposit, and
 the semi-tryptic list of a coronavirus would use a day's budget in about 16 deposits. The command names `--semi-tryptic` under every table. Finding any part of a protein, whatever its ends, would need another index.
 
+Tried by somebody who did not write it: six guarded labs were given real libraries, and deposits were added and withdrawn, while labs and aggregators were killed or paused 21 times in 55 s.
+The 1,337 answers, 384 of them partial, had 891,345 sequences, and each equalled a brute-force count of the files at its coverage. The budget was charged to the sequence, and a blocking lab told nothing.
+Costly digests and odd FASTA files showed F860 to F862. A header with U+FFFF still makes a picture that is not well-formed XML.
+
 ## `follow`
 
 Judging only the hits of new deposits would be wrong: a near-isomer looks confident when its better rival lies in an old deposit.

@@ -361,6 +361,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F830 | [A column of q-values with an unusual name was passed over](F830-q-values-of-another-name-are-passed-over.md) |
 | F831 | [Decoys of PEAKS, and those of a column that was not read, were saved as targets](F831-decoys-of-peaks-and-of-unread-columns-are-saved.md) |
 | F832 | [MaxQuant's heavy peptide was saved as the light one](F832-heavy-peptide-is-saved-as-the-light-one.md) |
+| F860 | [One researcher's digest held up the large searches of all others](F860-digest-holds-up-large-searches.md) |
+| F861 | [A genome passed for a background](F861-genome-passes-for-a-background.md) |
+| F862 | [Peptides ran through a stop codon](F862-peptides-run-through-a-stop-codon.md) |
 | F833 | [A title with a column's name was taken for the header](F833-title-is-taken-for-the-header.md) |
 | F834 | [A library's entry changed between decoy and target in silence](F834-library-entry-changes-sides-in-silence.md) |
 | F800 | [A batch of long peptides was refused when one lab was slow](F800-long-peptides-miss-the-deadline.md) |

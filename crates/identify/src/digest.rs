@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use aho_corasick::AhoCorasick;
 use api::{Digest, DigestedPeptide, DigestedProtein};
 
-use crate::proteins::read_fasta;
+use crate::proteins::{STOP, read_fasta};
 
 const LENGTHS: RangeInclusive<usize> = 6..=50;
 const MISSED_CLEAVAGES: usize = 2;
@@ -27,7 +27,8 @@ pub fn digest(fasta: impl BufRead, is_semi_tryptic: bool) -> io::Result<Digest> 
             return;
         }
         let (accession, description) = names_of(header);
-        if residues.len() > LENGTHS.end() * 2 && residues.iter().all(|it| b"ACGTUN".contains(it)) {
+        let residues = residues.strip_suffix(&[STOP]).unwrap_or(residues);
+        if is_nucleic(base_count(residues), residues.len()) {
             fault = Some(format!("{accession} is DNA or RNA; give the file of its proteins"));
             return;
         }
@@ -36,7 +37,12 @@ pub fn digest(fasta: impl BufRead, is_semi_tryptic: bool) -> io::Result<Digest> 
                 Some(format!("{accession} has over {MAX_RESIDUES} residues, so it is no protein"));
             return;
         }
-        let spans = spans_of(residues, is_semi_tryptic);
+        let (mut spans, mut offset) = (Vec::new(), 0);
+        for chain in residues.split(|&it| it == STOP) {
+            let in_chain = spans_of(chain, is_semi_tryptic).into_iter();
+            spans.extend(in_chain.map(|span| offset + span.start..offset + span.end));
+            offset += chain.len() + 1;
+        }
         peptide_count += spans.len();
         if peptide_count > MAX_PEPTIDES || proteins.len() == MAX_PROTEINS {
             fault = Some(format!(
@@ -73,17 +79,32 @@ pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Res
     let sequences = Vec::from_iter(distinct);
     let finder = AhoCorasick::new(&sequences).map_err(io::Error::other)?;
     let mut holders = vec![None; sequences.len()];
+    let (mut bases, mut letters) = (0, 0);
     read_fasta(background, |header, residues| {
+        (bases, letters) = (bases + base_count(residues), letters + residues.len());
         for found in finder.find_overlapping_iter(&plain(residues)) {
             holders[found.pattern().as_usize()]
                 .get_or_insert_with(|| names_of(header).0.to_owned());
         }
     })?;
+    // As a whole, because a large database has a few such entries among its proteins.
+    if is_nucleic(bases, letters) {
+        return Err(io::Error::other("it is DNA or RNA; give the file of its proteins"));
+    }
     let holders: HashMap<_, _> = sequences.into_iter().zip(holders).collect();
     for peptide in digest.proteins.iter_mut().flat_map(|protein| &mut protein.peptides) {
         peptide.background.clone_from(&holders[&plain(peptide.sequence.as_bytes())]);
     }
     Ok(())
+}
+
+fn base_count(residues: &[u8]) -> usize {
+    residues.iter().filter(|it| b"ACGTUN".contains(it)).count()
+}
+
+/// A genome may have a few letters for uncertain bases, such as R and Y.
+fn is_nucleic(bases: usize, letters: usize) -> bool {
+    letters > LENGTHS.end() * 2 && letters - bases <= letters / 50
 }
 
 /// The accession and the description.
@@ -153,6 +174,18 @@ mod tests {
         let marks =
             found.proteins[0].peptides.iter().map(|it| (&*it.sequence, it.background.as_deref()));
         assert!(marks.eq([("DEFGHIK", Some("H2")), ("DEFGHIKWYVDEFR", None), ("WYVDEFR", None)]));
+    }
+
+    #[test]
+    fn a_genome_with_uncertain_bases_is_refused_as_proteins_and_as_a_background() {
+        let genome = format!(">G\nACGTACGTR{}\n", "ACGT".repeat(100));
+        let error = digest(genome.as_bytes(), false).unwrap_err();
+        assert!(error.to_string().contains("DNA or RNA"));
+        let mut found = digest(&b">V1\nDEFGHIK"[..], false).unwrap();
+        let error = mark_background(&mut found, genome.as_bytes()).unwrap_err();
+        assert!(error.to_string().contains("DNA or RNA"));
+        mark_background(&mut found, format!("{genome}>H1\n{}", "DEFGHIK".repeat(9)).as_bytes())
+            .unwrap();
     }
 
     #[test]

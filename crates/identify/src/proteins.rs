@@ -57,6 +57,7 @@ impl Proteins {
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
         let mut found = Proteins::default();
         read_fasta(fasta, |header, residues| {
+            let residues = Vec::from_iter(residues.iter().copied().filter(|&it| it != STOP));
             let protein = found.proteins.len();
             let as_leucine = |&residue| if residue == b'I' { b'L' } else { residue };
             let plain: Vec<u8> = residues.iter().map(as_leucine).collect();
@@ -139,6 +140,10 @@ fn fewest_explaining<'a>(held: &[BTreeSet<&'a str>]) -> (Vec<usize>, BTreeMap<&'
     (chosen, holders)
 }
 
+/// How a translation marks a stop codon.
+pub(crate) const STOP: u8 = b'*';
+
+/// Gives each header, and the residues in capitals with their stops.
 pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
     let not_fasta = || io::Error::other("it is not a FASTA file, which starts with >");
     let (mut header, mut residues) = (None::<String>, Vec::new());
@@ -162,7 +167,7 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
                 letters => residues.extend(
                     letters
                         .iter()
-                        .filter(|each| each.is_ascii_alphabetic())
+                        .filter(|each| each.is_ascii_alphabetic() || **each == STOP)
                         .map(u8::to_ascii_uppercase),
                 ),
             }

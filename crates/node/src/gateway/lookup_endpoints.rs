@@ -114,11 +114,7 @@ pub(super) async fn digest(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let request = caller.read(gateway, body, read_digest_request).await?;
-        // A short text can have many peptides, so it counts as the largest of bodies.
-        let json = gateway
-            .shares
-            .parse(&caller.researcher, usize::MAX, || digest_to_json(&request))
-            .await?;
+        let json = gateway.shares.digest(&caller.researcher, || digest_to_json(&request)).await?;
         caller.reply(json)
     });
     answering.await

@@ -36,6 +36,9 @@ pub struct ResourceShares {
     parsing: Mutex<HashMap<Arc<str>, Arc<Semaphore>>>,
     parsing_threads_for_one: usize,
     parsing_huge: Semaphore,
+    /// An entry for each researcher who has ever asked for a digest.
+    digest_turns: Mutex<HashMap<Arc<str>, Arc<tokio::sync::Mutex<()>>>>,
+    digesting: Semaphore,
 }
 
 impl ResourceShares {
@@ -48,6 +51,8 @@ impl ResourceShares {
             parsing: Mutex::default(),
             parsing_threads_for_one: threads.div_ceil(2),
             parsing_huge: Semaphore::new(1),
+            digest_turns: Mutex::default(),
+            digesting: Semaphore::new(1),
         }
     }
 
@@ -114,6 +119,15 @@ impl ResourceShares {
         let _alone =
             if bytes > HUGE_BODY_BYTES { self.parsing_huge.acquire().await.ok() } else { None };
         tokio::task::block_in_place(parse)
+    }
+
+    /// Digests proteins, one request at a time and researchers by turns. That can take seconds, so
+    /// it holds no turn that a search or a look-up needs.
+    pub async fn digest<T>(&self, researcher: &Arc<str>, digest: impl FnOnce() -> T) -> T {
+        let turn = self.digest_turns.lock().entry(researcher.clone()).or_default().clone();
+        let _turn = turn.lock().await;
+        let _alone = self.digesting.acquire().await.ok();
+        tokio::task::block_in_place(digest)
     }
 }
 
