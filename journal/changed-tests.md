@@ -156,25 +156,18 @@ These were checked later, by reading:
 | The probes of F360, F430, F496 and F497 | The same | They wait for "is held". F496's two runs have different names, and F497's makes its old state from the new one's links | Checked by reading: as strict. They pass with the check of ions |
 | `watch_revives_a_run_withdrawn_by_a_short_digest` | The same | It also demands that the command fails, and that the run is held | Checked by reading: as strict. They pass with the check of ions |
 | The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Checked by reading: as strict |
-| `a_library_that_has_grown_is_deposited_under_its_new_name` | The same name | The grown library repeats three live spectra, so it is held, and is saved whole once it is approved. It had passed unasked only because it has a single peptide; with six or more it was held already (F611) | Changed by the checker of the rows above. Not yet checked |
-| `watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off` | The same name | The changed file is held, where it was left. The question must name the deposit as withdrawn, which only the confirmed list shows, and the lab must get nothing | Changed by the checker of the rows above, who did not write the watcher. Not yet checked |
+| `a_library_that_has_grown_is_deposited_under_its_new_name` | The same name | The grown library repeats three live spectra, so it is held, and is saved whole once it is approved. It had passed unasked only because it has a single peptide; with six or more it was held already (F611) | Checked by reading: as strict for the data. The same files end as the same three deposits, and the exact list of held files is demanded. It no longer demands that nobody is asked, which is the new design |
+| `watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off` | The same name | The changed file is held, where it was left. The question must name the deposit as withdrawn, which only the confirmed list shows, and the lab must get nothing | Checked by reading: as strict. With the old list, the question would name deposit 1 without WITHDRAWN, and the test would fail |
 
+Four of those rows had a second check.
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
 | `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | As strict. The new deposit is still spared, and the failure is in the changelog |
 | `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | As strict. They tell the two failures apart by their words, and any success fails them |
 | `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | As strict. `chaos` and all 62 cases of `audit/removals` were run, with no violation. `chaos` and the check no longer remove by a bare number in these places |
-| In `operating/watched_folder.rs`: `a_copy_in_another_format_is_known_under_a_new_name`, `a_renamed_run_is_known_when_another_format_is_put_beside_it`, `a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it`, `a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it`; and `watch_never_brings_a_withdrawn_run_back` | The same names | After a withdrawal the new file is held too. Each now demands the exact list of held files, approves only the new one, and ends with the same deposits | Not yet checked |
-| `a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own`, `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name`, `a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone` | The same names | The run with the old name is held, and is saved once it is approved. The other files must pass unasked | Not yet checked |
-| `a_run_is_deposited_once_whichever_of_its_tables_remain`, `a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_revived` | The same names | The repeat is held, where it was left or got its old receipt. The deposits are the same | Not yet checked |
-| `a_copy_that_never_lay_beside_its_run_is_known_by_its_peaks` | `a_copy_that_never_lay_beside_its_run_is_held_after_a_withdrawal` | Peaks are no longer compared. The replicate is approved, and the deposits are the same | Not yet checked |
-| `a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdrawn` | `…_is_held_since_…` | Likewise | Not yet checked |
-| `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` | `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now` | Nothing is sent to a lab that is down, so the run gets its better table: 4 spectra, and not 2. Real unanswered uploads are in `rule/tests.rs` and the probes of F593 | Not yet checked |
-| The unit tests of `fingerprint.rs`, `precursors.rs`, `copies.rs`, `source.rs` and `state/tests.rs` | `rule/tests.rs`, `marks.rs` | They went with their code. The scenes of an older state file, of version 1 and of an unanswered upload are kept | Not yet checked |
-| `probes/watch_story.py` and its eight probes | The same | Each story has a lab of its own, or one story's withdrawal would hold the others' files and hide a double. Those of F461, F481 and F501 approve the new run, as do their controls where it has an old name or the same peptides. F500's has one more story, with a live run | Not yet checked |
-| The probes of F364, F431, F570, F571, F605, F610, F611 and B4 | The same | They approve the files that are new, and then demand what they did. The controls of F431 and F570 must pass unasked | Not yet checked |
-| The probes of F362, F612, F645, and `watch_revives_run_through_lagging_node` | The same | They approve the files that set the scene, and never the one under test | Not yet checked |
-| The probes of F360, F430, F496 and F497 | The same | They wait for "is held". F496's two runs have different names, and F497's makes its old state from the new one's links | Not yet checked |
-| `watch_revives_a_run_withdrawn_by_a_short_digest` | The same | It also demands that the command fails, and that the run is held | Not yet checked |
 | The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Stricter. It was run, and passes |
+
 ## Names, policies and `status`
 
 | Old | New | Why | Checked |
@@ -182,8 +175,8 @@ These were checked later, by reading:
 | `a_token_works_until_it_is_replaced_or_revoked`, `removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_restore`, `probes/backup_revives_a_token_revoked_on_empty_disks.py`, `check/intruders.py`, `audit/` | The same | A second token for a name needs `--replace` | As strict. Only the flag is new, and the first also demands the refusal without it |
 | `probes/old_names_forbid_a_new_block.py`, `check/curators.py`, `audit/control.py`, `audit/upkeep.py`, the testbed's `change_policy` | The same | They read the version first, and send it as `based_on`. Plain blocks of the last four go as before | As strict. A version that cannot be read counts as the change's own failure |
 | `replies` in `check/lab_rules.py` | The same | It allows 412 for a change that is no block, after an unconfirmed change of the same entry. That answer exists only with `based_on` | **It was looser:** any change without a 200 excused every later 412 of its entry. It is replaced, in the next row |
-| `replies` in `check/lab_rules.py`, and `permissions` in `check/history.py` | The same | 412 needs an earlier change that is stricter and unconfirmed, and that is at most 5 s old unless the lab has had a fault in those 5 s. A change that got 412 must have no effect | not yet checked |
-| `only_a_change_that_could_allow_somebody_more_loosens` | The same | Removing trust has moved to the changes that loosen nothing (F812). Removing a `standard` entry takes its place | not yet checked |
+| `replies` in `check/lab_rules.py`, and `permissions` in `check/history.py` | The same | 412 needs an earlier change that is stricter and unconfirmed, and that is at most 5 s old unless the lab has had a fault in those 5 s. A change that got 412 must have no effect | Checked by reading and with seven made-up records: sound, and `permissions` is stricter than it was. Its order of strictness is the lab's own, and no block may get 412. During a fault at the lab, an unconfirmed change of any age still excuses a 412 |
+| `only_a_change_that_could_allow_somebody_more_loosens` | The same | Removing trust has moved to the changes that loosen nothing (F812). Removing a `standard` entry takes its place | Checked: as strict. On a running mesh, a removal without a version got 200 for a trusted entry, and 428 for a standard or a blocked one. The test no longer removes a group's entry that is not trusted, but groups and researchers share the rule |
 | `a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` | The same | It keeps the version itself, since the node no longer finds one by its time | As strict. The same changes and refusals |
 
 ## The web page

@@ -84,3 +84,6 @@ With a share that is mounted late, nothing was sent unasked and a refusal stood.
 Taking the share's earlier time would mend that, but would also let an old copy of the state renew an approval, so it stays, and the guide says so.
 The watcher was killed at 14 moments of an approved replacement. Each time, the lab ended with the new reading alone. Where the receipt was lost, the watcher said that the deposit "was withdrawn", so it now names a replacement too.
 `an_approval_covers_neither_other_bytes_nor_a_later_withdrawal` once failed, and its output was not kept. Reading found no race in it. It then passed 80 times of 80, eight at once on four busy cores, so the cause is still unknown.
+
+With the fingerprints back, the watcher is not smaller than it began. Up to each file's test module, and without files of tests, it had 1,594 lines in 0.2.0 and has 1,602, of which `lab approve` has 124.
+Without comments and blank lines, those are 1,258 and 1,280.

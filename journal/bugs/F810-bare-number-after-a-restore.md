@@ -18,3 +18,11 @@ A gateway keeps the hash of each lab's deposits in `data_dir/histories`, and the
 ## Tests
 
 `a_gateway_that_was_stopped_finds_the_loss_though_the_lab_has_grown_since` plays one of the scenes that failed. `only_a_history_that_the_records_do_not_begin_with_marks_the_lab` has the rule, also inside a sealed volume.
+
+Tried by somebody who did not write it: no lab was marked, and a bare number still withdrew, after any of these. The gateways restarted with their own, an old, an empty or a full disk, or with a damaged or unreadable file.
+An old disk's hash lay inside a sealed volume. All nodes were killed amid deposits, four times. The mesh was upgraded from 0.2.0. The directory alone was restored, or one replica was emptied.
+No lab was marked either when all replicas or a lab's node were emptied. A true loss marked only its own lab.
+
+Searches alone write nothing. While the file's write hung for good, 100 of 100 searches amid deposits were answered, with the same median of 40 ms. All this was with two labs, and 2,000 were not tried.
+
+Two things were found by reading only. A gateway that cannot save the file says so only in its debug log. And a hash that is rounded up to a volume's end may cover records without a receipt, so a restore that drops those would mark the lab needlessly.

@@ -15,3 +15,5 @@ Replacing a token records that it was only replaced, and gateways give that back
 ## Tests
 
 `a_restore_ends_the_groups_of_a_replaced_token_only_if_its_owner_was_revoked`.
+
+Tried by somebody who did not write it: the scene above, with processes. The owner of the third token was still in the group, and the lab declined their search.

@@ -15,3 +15,5 @@ Removing a `trusted` entry needs no version. If such a request is held up until 
 ## Tests
 
 `only_a_change_that_could_allow_somebody_more_loosens`.
+
+Tried by somebody who did not write it: without a version, removing a trusted entry got 200, and removing a standard or a blocked one got 428.

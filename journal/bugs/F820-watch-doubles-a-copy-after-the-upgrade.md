@@ -26,3 +26,7 @@ In the real scene, the three copies and a copy of a library are now held, and th
 ## Cost
 
 Each file is read once more, and takes 1.4 KB more of the state. A library of which an eighth is in another file is held.
+
+Tried by somebody who did not write it: an MSP library and two packed MGF files passed unasked, and half of one of them under a new name was held.
+For a small file, one shared hash is already an eighth of those that can be compared. With random hashes and 1,000 earlier runs of 50,000 spectra, 1.2%, 3.0% and 3.6% of new files with 300, 1,000 and 3,000 spectra
+overlapped one by chance, and none with 10,000 or more (1,000 trials each). That costs a needless question. Release 0.2.0 had the same threshold.
