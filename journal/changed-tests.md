@@ -273,7 +273,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | Test | Why it changed | Verdict |
 |---|---|---|
 | The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | As strict. `checker.rs` is the same as in 0.2.0. A batch that a waking gateway refuses is only counted, as the real one refuses it too |
-| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | It was looser: any restore excused a dispute, so ledgers that forgot their eras passed with 72 settlements in place of 2. Now a dispute needs a lost disk or a restored tail, and the usual seeds allow fewer than ten. The operator knows both histories, which a real one does not. One who follows the guide passed 9,000 schedules too |
+| The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | It was looser: any restore excused a dispute, so ledgers that forgot their eras passed with 72 settlements in place of 2. Now a dispute needs a lost disk or a restored tail, and the usual seeds allow fewer than ten. The operator's change is right: the seed was run again, its first choice dropped the receipt of deposit 5, and no check was relaxed. But this operator knows both histories, which a real one does not |
 | `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | As strict, and no longer tied to a seed. The first fails in the checker with the hash switched off. The second demands the dispute, and that neither side changes before it is settled |
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
 | `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |

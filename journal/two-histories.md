@@ -67,6 +67,8 @@ None of these failed. The earlier release's tails used to fail in 119 of 6,000.
 - **The simulation with the fence,** on seeds from 85,000,000: 20,000 schedules of each of the three kinds passed. Their settling commands were 2, 16 and 660. So did 30,000 in which each start wipes the ledger's eras,
   as if it were an upgrade. None of those needed an operator with all disks kept.
 - **The simulation no longer noticed a lab that asks too often.** It does now ([changed-tests.md](changed-tests.md#histories-that-disagree)).
+- **Seed 12220413, run again.** The first history was abandoned, then restored, and got deposits 4 and 5. The latest receipt for number 1 was of the history in between, and keeping that file dropped deposit 5.
+  So the guide is right to go by the history that the lab used last. The lab's own message points only to that deposit's receipt, and shows nothing of the later records. Listing both sides' last records would let an operator check. That is not built.
 - **The guide assumed a receipt.** In 35 of 261 simulated settlements, no receipt that still held had the number. Keeping the lab's file was never the worse choice there, so the guide now says that. Those schedules had tails of the earlier release.
 - **Left as it is.** `lab deposits` repeats its 503 for 30 s. The losing history's files get their new numbers only after about 10 s, and no list shows them until then. If the lab's file is kept, nothing lists the directory's dropped records.
-  By reading: where the directory wins without an operator, the lab knows that it gave up a number, but only a gateway that ran throughout marks it as renumbered.
+  By reading: where the directory wins without an operator, the lab knows that it gave up a number, but only a gateway that saw the old numbers marks it as renumbered.
