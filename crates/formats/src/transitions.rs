@@ -15,6 +15,8 @@ use crate::record::{Parser, Record};
 use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::text::excerpt;
 
+const OTHER_MARK: &str =
+    "has another decimal mark than its m/z; save the table without separators of thousands";
 const PRECURSOR: &str = "precursormz";
 const FRAGMENT: &str = "productmz fragmentmz";
 /// Spectronaut leaves isotope labels out of `ModifiedPeptide`.
@@ -217,6 +219,13 @@ impl Columns {
             Ok(Some(number)) if number.is_finite() => Ok(number),
             _ => Err(Fault::Cell(row.complaint(column, "is not a finite number"))),
         };
+        let has_comma = |column| {
+            let cell = row.bytes(column)?;
+            cell.iter().find(|byte| b".,".contains(byte)).map(|mark| *mark == b',')
+        };
+        if has_comma(self.fragment).zip(has_comma(self.intensity)).is_some_and(|(a, b)| a != b) {
+            return Err(Fault::Cell(row.complaint(self.intensity, OTHER_MARK)));
+        }
         Ok((number(self.fragment)?, number(self.intensity)?))
     }
 }

@@ -117,3 +117,14 @@ fn a_fragment_that_is_listed_twice_is_one_peak() {
     let found = entries(table).remove(0).spectrum;
     assert_eq!((found.mz, found.intensity), (vec![213.1598, 218.1499], vec![0.75, 0.5]));
 }
+
+#[test]
+fn a_separator_of_thousands_is_not_taken_for_a_decimal_comma() {
+    let table = HEAD.to_owned() + &row(582.31897, 213.159, "0", "LVNELTEFAK");
+    let german = table.replace('.', ",");
+    for text in [table.replace("\t0.5\t", "\t10,000\t"), german.replace("\t0,5\t", "\t10.000\t")] {
+        assert_problem(&library(text).remove(0), "without separators of thousands");
+    }
+    let item = read_library(german.as_bytes(), "file").unwrap().next().unwrap();
+    assert_eq!(as_entry(item).spectrum.mz, [213.159]);
+}
