@@ -30,7 +30,7 @@ Only the chosen designs were built. The rulebooks are in 08a89b51.
 2. **If the disk was lost first,** only the revision and the count are left. The reader then says whether that revision would have read the file alike (`read_alike_since`).
    For 0.2.0, each correction of a library's reader marks the entries that it touches. `formats/tests/formats/revision.rs` holds the marks against what 0.2.0 read.
    For older releases, every entry must be taken, and be unmodified or have its canonical spelling in an MGF. An equal count then leaves no room for another choice of entries.
-3. **A run that 0.2.0 converted** has other bytes today. If its deposit is held, the lab looks for the peaks of its first 64 entries in the upload. That is one block for each old deposit, once for each start.
+3. **A run that 0.2.0 converted** has other bytes today. If its deposit is held, the lab looks for the peaks of a sample of its entries in the upload ([at first its first 64](bugs/F840-renamed-old-run-is-doubled.md)). That is up to four blocks for each old deposit, once for each start.
    Reading whole logs would take minutes at a large lab. A sample proves that a run is the same, but not that it is another, so an equal name raises the question too.
 4. **A withdrawn or lost deposit** leaves a digest of bytes that we can no longer make, and a count. Nothing can be proved, so the curator is asked about every unknown run, until that deposit is replaced.
 

@@ -1,6 +1,6 @@
 # F840: a renamed run of 0.2.0 is doubled if its first 64 entries are all left out now
 
-Found by upgrading folders that 0.2.0 wrote. It is open.
+Found by upgrading folders that 0.2.0 wrote.
 
 ## How it shows
 
@@ -9,13 +9,15 @@ Under their old name they are asked about, so it takes both a new name, or `--ne
 
 ## Cause
 
-The lab looks for a run's spectra among the first 64 entries of each old deposit. It takes a sample without a match as proof of another run, and that is no proof.
+The lab looked for a run's spectra among the first 64 entries of each old deposit. Entries that lack their ions come in stretches, as at the start of a gradient, so one stretch was a poor sample.
 
 ## Fix
 
-None has been tried. A larger sample only makes it rarer, and reading whole logs takes minutes at a large lab.
-The sound cure is for the command to send hashes of the spectra that it leaves out too, since the old entries are among those. Until then, withdraw the old deposit by hand.
+The sample now comes from all over the deposit: 32 evenly spaced entries from each of four evenly spaced blocks, with the first and the last among them. That is at most four blocks for each old deposit, once for each start.
+
+It is still a sample. A renamed run is doubled if today's readers leave out every entry of it, which in practice means nearly the whole old deposit. A run in which half of the rows lack their ions is refused anyway.
+The exact cure is for the command to send hashes of the spectra that it leaves out too. It needs a new part of the upload, and was not built. Reading whole logs takes minutes at a large lab.
 
 ## Tests
 
-`a_renamed_run_is_known_although_its_first_entries_are_now_left_out` in `cli/tests/custody/rewritten.rs` is expected to fail. A cure in the command needs a scene whose run has the spectra that are left out.
+`a_renamed_run_is_known_although_its_first_entries_are_now_left_out` in `cli/tests/custody/rewritten.rs` was its finder's expected failure, and passes unchanged.

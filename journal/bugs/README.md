@@ -14,23 +14,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
 | F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
-| F640 | [A chimeric spectrum's second match gets a table with probabilities refused](F640-chimeric-match-refuses-the-table.md) |
-| F641 | [A run's own table with a few faulty matches can be refused as another run's](F641-own-table-is-taken-for-another-runs.md) |
-| F642 | [After a decoy's description, a decoy can pass for a target, or a target be left out](F642-described-proteins-are-split-wrongly.md) |
-| F650 | [A row that is right can be refused for a deamidation that its list seems to name](F650-true-row-is-refused-for-a-deamidation.md) |
-| F651 | [A listed deamidation is still lost beside another one, or in some notations](F651-deamidation-is-lost-in-other-notations.md) |
-| F652 | [A site's probability in `PTM` is read as a mass](F652-site-probability-is-read-as-a-mass.md) |
-| F654 | [A merged file that is named after a run that it lacks takes that run's rows](F654-merged-file-named-after-a-run-that-it-lacks.md) |
-| F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
-| F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
-| F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
-| F610 | [`lab watch` leaves a library for its reference spectra, although a large live library has them too](F610-large-library-vouches-for-no-standards.md) |
-| F611 | [Withdrawing an old version of a library makes `lab watch` leave the later ones](F611-withdrawn-version-holds-back-later-ones.md) |
-| F653 | [Joined mzML files share their parameter groups, so spectra can be left out](F653-joined-mzml-inherits-parameter-groups.md) |
-| F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
-| F593 | [`lab watch` deposits a withdrawn run again after a restore, if its receipt was lost and the withdrawal is repeated with a short digest](F593-watch-revives-a-run-whose-receipt-was-lost.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
-| F840 | [A renamed run of 0.2.0 is doubled if its first 64 entries are all left out now](F840-renamed-old-run-is-doubled.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F835 | [An open search's deamidation passes for an isotope peak](F835-open-searchs-deamidation-passes-for-an-isotope.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
@@ -371,3 +355,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F802 | [A fragment that a table listed twice lowered every score](F802-repeated-fragment-lowers-scores.md) |
 | F803 | [An mzML that was joined to an MGF was passed over in silence](F803-mzml-after-an-mgf-is-passed-over.md) |
 | F804 | [`psms.tsv` deposited matches that it says are not identified](F804-our-table-deposits-weak-matches.md) |
+| F780 | [`10,000` in a table was read as 10](F780-thousands-read-as-decimals.md) |
+| F840 | [A renamed run of 0.2.0 is doubled if its first 64 entries are all left out now](F840-renamed-old-run-is-doubled.md) |

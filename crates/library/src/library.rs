@@ -178,9 +178,9 @@ impl Library {
         self.log.replay(digest, visit)
     }
 
-    /// At most `count` of a deposit's entries, without reading the rest of its file.
-    pub fn first_entries(&self, digest: &Digest, count: usize) -> Result<Vec<Entry>, Error> {
-        file::first_entries(self.export(digest)?, digest, count)
+    /// Up to 128 entries from all over a deposit. It reads at most four blocks of the file.
+    pub fn sample(&self, digest: &Digest) -> Result<Vec<Entry>, Error> {
+        file::sample(self.export(digest)?, digest, (4, 32))
     }
 
     /// Works the digest out from the log, for a deposit whose provenance has none.

@@ -109,7 +109,6 @@ async fn shared_spectra_or_a_shared_name_alone_replace_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "F840")]
 async fn a_renamed_run_is_known_although_its_first_entries_are_now_left_out() {
     let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
     let all = [2, 3, 1].into_iter().flat_map(|seed| read_otherwise(seed).0);

@@ -17,11 +17,10 @@ use super::parse::{self, DepositRequest};
 use crate::machine::{ListedDeposit, Sourceless};
 use crate::storage::Storage;
 
-/// Of each deposit. A corrected reader leaves out some spectra, but hardly so many in a row.
-const SAMPLED_ENTRIES: usize = 64;
 const MAX_NUMBERS_SHOWN: usize = 20;
 
-/// The peaks of each deposit's first entries, hashed. A file is read once for each start.
+/// The peaks of entries from all over each deposit, hashed. A file is read once for each start.
+/// A corrected reader may leave out a long stretch of a run, but not every part of it.
 #[derive(Default)]
 pub struct Samples(Mutex<HashMap<Digest, Vec<u64>>>);
 
@@ -35,7 +34,7 @@ impl Samples {
         if let Some(sample) = self.0.lock().unwrap().get(digest) {
             return Some(sample.clone());
         }
-        let entries = disk.library.first_entries(digest, SAMPLED_ENTRIES).ok()?;
+        let entries = disk.library.sample(digest).ok()?;
         let sample = Vec::from_iter(entries.iter().map(hash_of_peaks));
         self.0.lock().unwrap().insert(*digest, sample.clone());
         Some(sample)
