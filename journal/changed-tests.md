@@ -136,13 +136,14 @@ These were checked later, by reading:
 | `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | As strict for the three settings that exist |
 | `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | The same steps and assertions |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | As strict. No assertion changed, and the mark has two tests of its own |
+
 ## The watcher asks, and removals by digest
 
 | Old | New | Why | Verdict |
 |---|---|---|---|
-| `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Checked by reading: as strict |
-| `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | Checked by reading: as strict |
-| `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Checked by reading: as strict |
+| `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Checked twice. As strict. The new deposit is still spared, and the failure is in the changelog |
+| `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | Checked twice. As strict. They tell the two failures apart by their words, and any success fails them |
+| `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Checked twice. As strict. `chaos` and all 62 cases of `audit/removals` were run, with no violation. `chaos` and the check no longer remove by a bare number in these places |
 | In `operating/watched_folder.rs`: `a_copy_in_another_format_is_known_under_a_new_name`, `a_renamed_run_is_known_when_another_format_is_put_beside_it`, `a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it`, `a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it`; and `watch_never_brings_a_withdrawn_run_back` | The same names | After a withdrawal the new file is held too. Each now demands the exact list of held files, approves only the new one, and ends with the same deposits | Checked: looser, since after a withdrawal even an unknown copy is held. Those with a live and a withdrawn run now also demand that the questions name both deposits (F820) |
 | `a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own`, `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name`, `a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone` | The same names | The run with the old name is held, and is saved once it is approved. The other files must pass unasked | Checked by reading: as strict |
 | `a_run_is_deposited_once_whichever_of_its_tables_remain`, `a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_revived` | The same names | The repeat is held, where it was left or got its old receipt. The deposits are the same | Checked by reading: as strict |
@@ -151,22 +152,13 @@ These were checked later, by reading:
 | `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` | `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now` | Nothing is sent to a lab that is down, so the run gets its better table: 4 spectra, and not 2. Real unanswered uploads are in `rule/tests.rs` and the probes of F593 | Checked by reading: sound. An unanswered upload whose table has changed is now staged only in `rule/tests.rs` |
 | The unit tests of `fingerprint.rs`, `precursors.rs`, `copies.rs`, `source.rs` and `state/tests.rs` | `rule/tests.rs`, `marks.rs` | They went with their code. The scenes of an older state file, of version 1 and of an unanswered upload are kept | Checked: nothing took the place of the fingerprint, which was F820. It is back, with its tests |
 | `probes/watch_story.py` and its eight probes | The same | Each story has a lab of its own, or one story's withdrawal would hold the others' files and hide a double. Those of F461, F481 and F501 approve the new run, as do their controls where it has an old name or the same peptides. F500's has one more story, with a live run | Checked by reading: as strict. They pass with the check of ions |
-| The probes of F364, F431, F570, F571, F605, F610, F611 and B4 | The same | They approve the files that are new, and then demand what they did. The controls of F431 and F570 must pass unasked | Checked by reading: as strict. They pass with the check of ions |
+| The probes of F364, F431, F570, F571, F605, F610, F611 and B4 | The same | They approve the files that are new, and then demand what they did. The controls of F431 and F570 must pass unasked | **Looser, by the new design.** They demanded that the new file is deposited unasked, and now demand it only once it is approved. In those of F571, F605, F610 and F611 the controls are approved too, so a watcher that held every file would pass them. Nothing may be lost, as before. The first check had called them as strict. They pass with the check of ions |
 | The probes of F362, F612, F645, and `watch_revives_run_through_lagging_node` | The same | They approve the files that set the scene, and never the one under test | Checked by reading: as strict. They pass with the check of ions |
 | The probes of F360, F430, F496 and F497 | The same | They wait for "is held". F496's two runs have different names, and F497's makes its old state from the new one's links | Checked by reading: as strict. They pass with the check of ions |
 | `watch_revives_a_run_withdrawn_by_a_short_digest` | The same | It also demands that the command fails, and that the run is held | Checked by reading: as strict. They pass with the check of ions |
-| The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Checked by reading: as strict |
+| The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Checked twice. Stricter. It was run, and passes |
 | `a_library_that_has_grown_is_deposited_under_its_new_name` | The same name | The grown library repeats three live spectra, so it is held, and is saved whole once it is approved. It had passed unasked only because it has a single peptide; with six or more it was held already (F611) | Checked by reading: as strict for the data. The same files end as the same three deposits, and the exact list of held files is demanded. It no longer demands that nobody is asked, which is the new design |
 | `watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off` | The same name | The changed file is held, where it was left. The question must name the deposit as withdrawn, which only the confirmed list shows, and the lab must get nothing | Checked by reading: as strict. With the old list, the question would name deposit 1 without WITHDRAWN, and the test would fail |
-
-Four of those rows had a second check.
-
-| Old | New | Why | Verdict |
-|---|---|---|---|
-| `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | As strict. The new deposit is still spared, and the failure is in the changelog |
-| `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | As strict. They tell the two failures apart by their words, and any success fails them |
-| `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | As strict. `chaos` and all 62 cases of `audit/removals` were run, with no violation. `chaos` and the check no longer remove by a bare number in these places |
-| The audit's `withdrawal_that_names_a_forgotten_digest` | The same name | It also demands that a number alone neither withdraws nor retires | Stricter. It was run, and passes |
 
 ## Names, policies and `status`
 
@@ -178,6 +170,10 @@ Four of those rows had a second check.
 | `replies` in `check/lab_rules.py`, and `permissions` in `check/history.py` | The same | 412 needs an earlier change that is stricter and unconfirmed, and that is at most 5 s old unless the lab has had a fault in those 5 s. A change that got 412 must have no effect | Checked by reading and with seven made-up records: sound, and `permissions` is stricter than it was. Its order of strictness is the lab's own, and no block may get 412. During a fault at the lab, an unconfirmed change of any age still excuses a 412 |
 | `only_a_change_that_could_allow_somebody_more_loosens` | The same | Removing trust has moved to the changes that loosen nothing (F812). Removing a `standard` entry takes its place | Checked: as strict. On a running mesh, a removal without a version got 200 for a trusted entry, and 428 for a standard or a blocked one. The test no longer removes a group's entry that is not trusted, but groups and researchers share the rule |
 | `a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` | The same | It keeps the version itself, since the node no longer finds one by its time | As strict. The same changes and refusals |
+| `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | As strict. Each text is compared whole |
+| The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | As strict. Each demands one exit code, and the hits are judged as before |
+| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | As strict. The same retirements are held to the promise as before |
+| `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | Stricter |
 
 ## The web page
 
@@ -189,6 +185,8 @@ Four of those rows had a second check.
 | `test_the_page_reads_every_mzml_of_a_concatenated_file` | It keeps its cases, and adds indexed files and 12 more cuts | Stricter |
 | `test_the_page_and_its_table_show_partial_and_uneven_coverage` | The same columns are now behind the second download | As strict. Only the button changed |
 | `test_the_page_draws_only_confident_matches_and_downloads_the_same_table` | It clicks for the isotope errors of `identify`. The download ignores the filter, so it compares every row and column as text, and checks the order in the list | Stricter for the table. **It was looser for the list,** whose first 50 items would be the same without the filter. It now compares the whole list |
+| The same test's list | It scrolls to the end, and compares the count and every title, where it compared the first 50 | Checked by reading: stricter, and as strict as 0.2.0's download of the filtered list. A filter that let a weak match through now changes the count |
+
 ## Wire versions
 
 | Test | Why it changed | Verdict |
@@ -219,29 +217,13 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Checked by reading: stricter, but it needs 0.2.0, so `.ci/rest` runs it |
 | `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Checked by reading: stricter. It needs 0.2.0 too, and `an_old_upload_on_a_node_that_is_down_is_not_doubled` has the scene in CI |
 | `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Checked by reading: as strict, since it demands the exact list |
-| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Not yet checked |
-| `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Not yet checked |
+| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. A lost, added or changed row or old value still fails it. **It is looser in one respect:** it ignores every field that no old row had, and a sound row has no `restore` or `replaced_by`. So a row that gains one in the upgrade passes, and only the checks of health and hits are left to notice. Ignoring just `revision` and `earlier_revision` would be as strict |
+| `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Checked by reading: stricter. The old assertion is kept, and the advice must have `--replace=NUMBER` with no number filled in |
+
 ## Dialects of tables
 
 | Old | New | Why | Verdict |
 |---|---|---|---|
-| The tests of a table's syntax in `identifications.rs`, `engines.rs`, `table_rows.rs`, `merged_runs.rs`, `run_names.rs`, `dated_titles.rs` and `doubtful_readings.rs`, and two of Comet's in `real_files.rs` | The same | Their peaks are made up, or they count matches that are not filtered, so they skip the check of ions | Not yet checked |
-| `foreign_tables.rs` (nine tests) | `checks.rs`: `another_runs_table_is_refused_whatever_names_its_spectra`, `no_row_of_a_run_that_a_table_mixes_in_is_saved`, `the_further_matches_of_a_spectrum_are_listed_…`, `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`, `peptides_of_unknown_mass_do_not_vouch_…` | They demanded the deleted rules. A table that is mostly the run's own is no longer refused, so the new tests demand that none of its foreign rows is saved | Not yet checked |
-| `titles_whose_numbers_mostly_differ_are_no_scans`, `a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan`, `a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack`, `the_early_cycles_of_a_sciex_run_are_found_by_their_places` | `a_time_of_day_or_a_place_does_not_put_a_peptide_on_another_spectrum`, `merged_scans_do_not_hide_the_single_ones` | The same titles, on spectra of isomers with true ions. Times of day are no longer caught with `--skip-ion-check` | Not yet checked |
-| `a_remark_on_a_complete_sequence_is_no_fault`, `a_deamidation_that_only_a_list_has_is_not_passed_over`, one line of `further_lists_of_modifications_are_read_or_named`, and two cases of `a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped` | The first name, `a_modification_that_only_an_unread_cell_has_is_not_passed_over`, `a_list_adds_what_the_sequence_lacks`, `msfraggers_list_of_modifications_is_read` | The mass now decides, so they have true precursors. A list in a known notation is applied, where it was an error | Not yet checked |
-| Three cases of `the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is` | `a_column_of_other_marks_is_an_error_until_the_curator_leaves_it_to_the_proteins` | `light` and `REV` are errors, and give the old result with the flag | Not yet checked |
-| `a_targets_accession_may_have_small_letters_or_follow_a_blank`, `a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is`, and two cases each of `a_remark_on_a_decoy_is_no_second_protein` and `a_target_after_a_remark_still_shares_the_peptide` | `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named` | These lists are errors (F642), and give the old result with the flag | Not yet checked |
-| `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values`, `another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipped` | The same | The errors have other words | Not yet checked |
-| `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | Not yet checked |
-| `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | Not yet checked |
-| `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | Not yet checked |
-| `probes/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | Not yet checked |
-| `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | Not yet checked |
-| `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | Not yet checked |
-| `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | As strict. Each text is compared whole |
-| The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | As strict. Each demands one exit code, and the hits are judged as before |
-| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | As strict. The same retirements are held to the promise as before |
-| `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | Stricter |
 | The tests of a table's syntax in `identifications.rs`, `engines.rs`, `table_rows.rs`, `merged_runs.rs`, `run_names.rs`, `dated_titles.rs` and `doubtful_readings.rs`, and two of Comet's in `real_files.rs` | The same | Their peaks are made up, or they count matches that are not filtered, so they skip the check of ions | As strict for syntax, which is all that they test |
 | `foreign_tables.rs` (nine tests) | `checks.rs`: `another_runs_table_is_refused_whatever_names_its_spectra`, `no_row_of_a_run_that_a_table_mixes_in_is_saved`, `the_further_matches_of_a_spectrum_are_listed_…`, `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`, `peptides_of_unknown_mass_do_not_vouch_…` | They demanded the deleted rules. A table that is mostly the run's own is no longer refused, so the new tests demand that none of its foreign rows is saved | As strict with the check of ions, once mended: the mixed table had lost its form without precursors. With `--skip-ion-check` and `--skip-invalid`, a few foreign rows no longer refuse a table |
 | `titles_whose_numbers_mostly_differ_are_no_scans`, `a_place_in_the_file_does_not_stand_in_for_a_doubtful_scan`, `a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack`, `the_early_cycles_of_a_sciex_run_are_found_by_their_places` | `a_time_of_day_or_a_place_does_not_put_a_peptide_on_another_spectrum`, `merged_scans_do_not_hide_the_single_ones` | The same titles, on spectra of isomers with true ions. Times of day are no longer caught with `--skip-ion-check` | As strict with the check of ions, once mended: times of day in the table's own titles had been dropped. Looser with `--skip-ion-check`, as it says |
@@ -255,10 +237,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | As strict |
 | `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | As strict |
 | `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | As strict |
-| `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | not yet checked |
-| The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | not yet checked |
-| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | not yet checked |
-| `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | not yet checked |
+
 ## The safety net
 
 | Test | Why it changed | Verdict |
@@ -268,12 +247,14 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Checked: the file is unchanged |
 | `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Checked by reading: without `--short`, both kinds still fail a run. Two rules did change with `based_on` and `admin retire`: a loosening may get 412 after an unconfirmed change, and exit status 3 counts as retired |
 | `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Checked by reading: `.ci/run` and `.ci/rest` together run all that it ran |
+
 ## Histories that disagree
 
 | Test | Why it changed | Verdict |
 |---|---|---|
 | The lab's simulation: `gateway.rs`, `search_links.rs` | Its gateway runs `search::Freshness` and `Pinning`, and its nodes may extend pins. So every seed has another schedule. `checker.rs` is unchanged | As strict. `checker.rs` is the same as in 0.2.0. A batch that a waking gateway refuses is only counted, as the real one refuses it too |
 | The lab's simulation: `recovery.rs`, `operator.rs` | After the faults, an operator settles any disputed number by the receipts. Such a node must be `damaged`, and the directory must have been restored. Its first version failed in seed 12220413: one receipt fitted both histories by chance, and it chose against another. It now counts the receipts that each choice keeps | It was looser: any restore excused a dispute, so ledgers that forgot their eras passed with 72 settlements in place of 2. Now a dispute needs a lost disk or a restored tail, and the usual seeds allow fewer than ten. The operator's change is right: the seed was run again, its first choice dropped the receipt of deposit 5, and no check was relaxed. But this operator knows both histories, which a real one does not |
+| The limits in the simulation's `operator.rs` and `main.rs` | A dispute needs a lost disk or a restored tail, and two tests allow fewer than ten settlements | Checked by reading: stricter. They only add assertions, and no seed, fault or draw changed. The bound of ten holds only for the usual seeds. The test of an earlier release's tails has no upper bound, so there a lab that asked after every restored tail would pass |
 | `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | As strict, and no longer tied to a seed. The first fails in the checker with the hash switched off. The second demands the dispute, and that neither side changes before it is settled |
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
 | `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
@@ -293,13 +274,21 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Not yet checked |
-| The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Not yet checked |
-| `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Not yet checked |
-| `lying_lab.rs` | Its helper is split, so that a new test can send forms | Not yet checked |
 | `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Checked: as strict. Only the tolerances that the contract now allows moved, and values beside them are declined |
 | The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Checked: as strict, with the same scopes. All its peptides are forms of one sequence, so it says little about many sequences in one table |
 | `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Checked: the same seeds, draws and assertions |
 | `lying_lab.rs` | Its helper is split, so that a new test can send forms | Checked: the same request, replies and assertions |
-| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | Not yet checked |
-| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | Not yet checked |
+
+## Changes that no row above had named
+
+These were found by comparing every test of 0.2.0 with its present form, and were checked by reading.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `search/tests/{choice_of_path,clock_slips,cut_off_gateway,extra_work,held_requests,reasons,renumbering,wire}.rs`, `a_lab_is_told_ahead_of_the_retirements_that_the_view_lacks` | A member and `Ahead` have a history | As strict. The same counts are demanded, now with a hash |
+| `a_line_of_an_earlier_release_names_the_original_rules`, now `a_line_of_an_earlier_release_names_the_first_revision`; `a_folder_of_the_first_release_opens_and_goes_on`; `a_log_of_the_first_format_is_still_read` | The first revision stands for the original rules | As strict. The same old bytes are read |
+| `only_a_file_that_is_not_found_is_empty`, `a_run_that_was_deposited_keeps_its_table_when_another_arrives`, `a_file_that_has_changed_since_the_plan_was_made_is_not_sent` | A new argument or field | No assertion changed |
+| `proteins_are_grouped_by_the_peptides_that_they_share` | It also reads a FASTA file whose lines end in CR alone | Stricter |
+| `another_injection_of_the_same_sample_is_another_run`, `spectra_without_heights_or_with_few_peaks_show_nothing` (F820) | They came back with the fingerprint, which no longer has `is_mostly_in` | As strict for `overlaps`, which is the one question left |
+| The lab simulation's `directory_host.rs`, `faults.rs` and `world.rs`, the directory's `revocation_tests.rs` and `sealing_tests.rs` | Restores are counted, and some functions are shared with new tests | No draw or assertion changed |
+| `probes/client_kit.py`, `probes/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |

@@ -20,4 +20,4 @@ F312's fix was undone, for this and for [F446](F446-mark-gives-up-a-receipt.md).
 
 ## Cost
 
-F312 is open again.
+F312 was open again, until its later fix.

@@ -21,4 +21,4 @@ F312's fix was undone.
 
 ## Cost
 
-F312 is open again.
+F312 was open again, until its later fix.

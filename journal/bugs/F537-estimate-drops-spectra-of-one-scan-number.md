@@ -25,4 +25,4 @@ goes by the same two signs. The rule is in the corrected rulebook only.
 A chimeric spectrum's first-ranked match of another precursor is now a problem, as it is where the file states its q-values. It was dropped in silence if it had the worse score.
 Rows that differ in neither sign are one spectrum's, as far as their table tells.
 
-See [F640](F640-chimeric-match-refuses-the-table.md), which is open.
+See [F640](F640-chimeric-match-refuses-the-table.md), which has since been fixed.

@@ -25,4 +25,4 @@ lack the same mass to the dalton (`identifications/foreign.rs`). Otherwise it co
 A run's own table can be refused if it has faulty matches, and nearly all others have unknown masses that vary. Give it a column `precursor_mz`.
 A foreign table in which nothing at all can be checked still passes, with its warnings ([F563](F563-a-few-foreign-rows-pass.md)).
 
-See [F641](F641-own-table-is-taken-for-another-runs.md), which is open.
+See [F641](F641-own-table-is-taken-for-another-runs.md), which has since been fixed.

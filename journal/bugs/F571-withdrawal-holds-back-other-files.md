@@ -17,7 +17,7 @@ Shared spectra do not count if a live library has every one of them, and they ar
 A live run does not count, since only its identified spectra are published. Nor does a library of which entries were left out ([F612](F612-skipped-entries-pass-for-published.md)).
 
 This fix is partial. It is reliable only if the live library has at most 128 spectra ([F610](F610-large-library-vouches-for-no-standards.md)), and does not help the later versions of a withdrawn library
-([F611](F611-withdrawn-version-holds-back-later-ones.md)). Both are open.
+([F611](F611-withdrawn-version-holds-back-later-ones.md)). Both have since been fixed.
 
 ## Tests
 

@@ -21,4 +21,4 @@ That fix is undone. Files of one name are one run again, unless their peaks, the
 
 ## Cost
 
-F481 is open again. It leaves a file and says so, which is the lesser harm.
+F481 was open again, until [the watcher began to ask](../watcher-asks.md). It left a file and said so, which was the lesser harm.

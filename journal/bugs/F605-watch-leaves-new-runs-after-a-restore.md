@@ -21,4 +21,4 @@ Both use one rule (`State::deposits_revived_by`), so a forgotten deposit holds b
 
 ## Cost
 
-None of its own. The rule's limits, which are open as [F610](F610-large-library-vouches-for-no-standards.md) and [F611](F611-withdrawn-version-holds-back-later-ones.md), hold here too.
+None of its own. The rule's limits, which were later fixed as [F610](F610-large-library-vouches-for-no-standards.md) and [F611](F611-withdrawn-version-holds-back-later-ones.md), held here too.

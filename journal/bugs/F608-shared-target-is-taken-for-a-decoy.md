@@ -23,4 +23,4 @@ A word that begins with a letter and has four digits in a row is an accession to
 
 A decoy whose description has such a word just after a separator passes for a target. A target of any other shape is still taken for part of the description, as in `rev_b0002 thrA, b0001 thrL`.
 
-See [F642](F642-described-proteins-are-split-wrongly.md), which is open.
+See [F642](F642-described-proteins-are-split-wrongly.md), which has since been fixed.

@@ -23,4 +23,4 @@ A file merges only as many runs as half of the named scans show (`identification
 
 If a merged file's runs share fewer than half of the named scans, three rows whose spectra it lacks can get its table refused. Nothing tells them from a foreign run's. Name the runs in the titles, or drop those rows.
 
-See [F641](F641-own-table-is-taken-for-another-runs.md), which is open.
+See [F641](F641-own-table-is-taken-for-another-runs.md), which has since been fixed.

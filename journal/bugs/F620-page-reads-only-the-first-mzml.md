@@ -22,4 +22,4 @@ It begins again at each further `<mzML>`, and that document must have its end to
 
 None.
 
-See [F646](F646-page-takes-a-cut-mzml-among-others.md), which is open.
+See [F646](F646-page-takes-a-cut-mzml-among-others.md), which has since been fixed.

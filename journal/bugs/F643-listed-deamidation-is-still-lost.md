@@ -27,4 +27,4 @@ Every column of modifications is looked at, whether it is read or not. If it nam
 
 Such a row is named, and not repaired. The check asks only whether the peptide has a deamidation, and not how many or where.
 
-See [F650](F650-true-row-is-refused-for-a-deamidation.md) and [F651](F651-deamidation-is-lost-in-other-notations.md), which are open.
+See [F650](F650-true-row-is-refused-for-a-deamidation.md) and [F651](F651-deamidation-is-lost-in-other-notations.md), which have since been fixed.

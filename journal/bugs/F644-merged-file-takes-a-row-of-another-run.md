@@ -24,4 +24,4 @@ A row also needs its own run if a title of the file has one of the table's runs 
 
 In such a file, the rows of a run that was renamed are now problems, as they already were where the forms are the same.
 
-See [F654](F654-merged-file-named-after-a-run-that-it-lacks.md), which is open.
+See [F654](F654-merged-file-named-after-a-run-that-it-lacks.md), which has since been fixed.

@@ -17,8 +17,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F835 | [An open search's deamidation passes for an isotope peak](F835-open-searchs-deamidation-passes-for-an-isotope.md) |
-| F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
-| F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
