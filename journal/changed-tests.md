@@ -217,7 +217,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Checked by reading: stricter, but it needs 0.2.0, so `.ci/rest` runs it |
 | `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Checked by reading: stricter. It needs 0.2.0 too, and `an_old_upload_on_a_node_that_is_down_is_not_doubled` has the scene in CI |
 | `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Checked by reading: as strict, since it demands the exact list |
-| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. A lost, added or changed row or old value still fails it. **It is looser in one respect:** it ignores every field that no old row had, and a sound row has no `restore` or `replaced_by`. So a row that gains one in the upgrade passes, and only the checks of health and hits are left to notice. Ignoring just `revision` and `earlier_revision` would be as strict |
+| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. Its first form ignored every field that no old row had, such as `restore`, and was looser. As the checker advised, it now ignores only `revision` and `earlier_revision` |
 | `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Checked by reading: stricter. The old assertion is kept, and the advice must have `--replace=NUMBER` with no number filled in |
 
 ## Dialects of tables

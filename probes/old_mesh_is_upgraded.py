@@ -29,10 +29,10 @@ def library(numbers):
 
 
 def without_added_fields(after, before):
-    """A later release may say more of each listed deposit. Every row, and every field that the earlier one had, is still compared."""
+    """A later release also says which revision read each listed deposit. Everything else is still compared."""
     def cut(key, rows):
-        fields = {field for row in before.get(key) or [] for field in row}
-        return [{field: row[field] for field in fields & row.keys()} for row in rows]
+        added = {"revision", "earlier_revision"} - {field for row in before.get(key) or [] for field in row}
+        return [{field: value for field, value in row.items() if field not in added} for row in rows]
     return {key: cut(key, value) if key[0] == "deposits" and value else value for key, value in after.items()}
 
 

@@ -106,6 +106,9 @@ async fn every_node_has_health_metrics_and_json_logs_and_stops_cleanly() {
         eventually("it is healthy", health, |status| *status == 200).await;
         let page = get(&format!("{url}/metrics")).await.1;
         assert!(page.contains("spectramesh_frames_sent_total"), "{}", node.name);
+        let release =
+            concat!("spectramesh_build_info{version=\"", env!("CARGO_PKG_VERSION"), "\",");
+        assert!(page.contains(release), "{}", node.name);
         for sample in page.lines().filter(|line| !line.starts_with('#')) {
             let (series, value) = sample.rsplit_once(' ').unwrap();
             assert!(series.starts_with("spectramesh_") && value.parse::<f64>().is_ok(), "{sample}");
