@@ -61,8 +61,15 @@ So the whole is larger than it was, and reads more.
 We deposited 182 small made-up tables with both releases, and searched each peptide at its own m/z. They had other two-letter codes, other spellings of five engines, other marks for decoys, titles, isotopes, and runs that mix two analysers.
 That showed F830 to F833, and reading the code showed F834. These remain:
 
-- FragPipe's open search can leave a deamidation in `Delta Mass` alone. The row passes for an isotope peak, and is saved unmodified, as in 0.2.0 (F835). A `K[170]` that only the sequence shows is acetyl, even if the calculated mass is trimethyl's, 0.036 Da more.
-- MetaMorpheus's `T|D` is now a decoy, and was a target.
-- Two tables that 0.2.0 read are refused, and no flag helps: one with a cell that opens a quote and does not close it, and one whose first row alone has a cell beyond the header. The second passes for R's row names, and its error does not say so.
 - R's row names are not seen if they are words, if the first row ends in a blank, or if an unquoted header ends in `proteins`. Such tables are refused for a cell in the wrong column.
 - A last line without a line break is refused, as in 0.2.0.
+- A shift under 4 Da that only `Delta Mass` shows passes for an isotope peak. Outside FragPipe's tables, a whole number such as `K[170]` is still held against the calculated mass within 0.05 Da only.
+
+## What that trial left, and we mended (F835, F880 to F882)
+
+- **Observed shifts.** A row whose `Observed Modifications` names a shift must have its precursor's mass within 0.02 Da. The 0.5 Da of other unread cells would let a lysine pass for a glutamine. We do not place the shift, since the table gives no sure site.
+- **`K[170]`.** We refuse it if FragPipe's calculated mass is over 0.02 Da off. Other engines keep 0.05 Da, because their users may have typed 80.0 for a phosphate.
+- **`T`.** The column's name decides. Under `is_decoy` it answers a question, and under `target/decoy` it is an initial. A column called `decoy` in which every row is `T` for target thus gives only decoys, which the deposit reports.
+- **`T|D`** with one peptide is a target, as in 0.2.0. A peptide that a target protein has is a target in all our other readers too. With several peptides it is a tie against a decoy, and stays a decoy.
+- **A lone quote** is text if the table has tabs and an unquoted header, and the line is as wide as the header. A narrower line still goes on, as a spreadsheet's cell of two lines does. Libraries do not use this rule.
+- **An extra cell in the first row** cannot be told from R's row names in that row. Such a table is refused at its first short or unreadable row, and the error names `--column row_names=none`.

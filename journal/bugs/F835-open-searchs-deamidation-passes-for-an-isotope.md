@@ -8,11 +8,11 @@ We wrote a row of FragPipe's `psm.tsv` with a `Delta Mass` of 0.984, `Deamidatio
 
 In an open search the calculated mass lacks the shift, so it agrees with the unmodified peptide. A precursor within 4 Da passes for an isotope peak, and the unshifted half of the ions is enough.
 
-## Why it is open
+## Fix
 
-`Delta Mass` cannot decide, since a deamidation and an isotope step are 0.019 Da apart. A cell in `Observed Modifications` could make the row prove its mass, as other unread cells do. But that column also names isotope peaks,
-and `--column modifications=none` would drop `Assigned Modifications` with it. We had no real table of an open search to try a rule on.
+If `Observed Modifications` names anything but an isotope peak, the peptide must have its precursor's mass within 0.02 Da. Otherwise the match is faulty, and the error names `--column observed_modifications=none`.
+`Delta Mass` is not read, since a deamidation and an isotope step are 0.019 Da apart. So a shift under 4 Da that no cell names still passes. We had no real table of an open search to try the rule on.
 
 ## Probe
 
-`open_searchs_deamidation_passes_for_an_isotope`.
+`open_searchs_deamidation_passes_for_an_isotope`, and the test `a_shift_that_an_open_search_observed_must_be_in_the_peptide`.

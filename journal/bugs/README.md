@@ -17,6 +17,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F835 | [An open search's deamidation passes for an isotope peak](F835-open-searchs-deamidation-passes-for-an-isotope.md) |
+| F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
+| F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
@@ -346,6 +348,10 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F860 | [One researcher's digest held up the large searches of all others](F860-digest-holds-up-large-searches.md) |
 | F861 | [A genome passed for a background](F861-genome-passes-for-a-background.md) |
 | F862 | [Peptides ran through a stop codon](F862-peptides-run-through-a-stop-codon.md) |
+| F835 | [An open search's deamidation passes for an isotope peak](F835-open-searchs-deamidation-passes-for-an-isotope.md) |
+| F880 | [R's `T` under `is_decoy` counted as a target](F880-r-true-counts-as-a-target.md) |
+| F881 | [FragPipe's unassigned trimethyl was saved as acetyl](F881-trimethyl-is-saved-as-acetyl.md) |
+| F882 | [Three kinds of tables that 0.2.0 read were refused, or lost rows](F882-tables-of-0-2-0-are-refused.md) |
 | F833 | [A title with a column's name was taken for the header](F833-title-is-taken-for-the-header.md) |
 | F834 | [A library's entry changed between decoy and target in silence](F834-library-entry-changes-sides-in-silence.md) |
 | F800 | [A batch of long peptides was refused when one lab was slow](F800-long-peptides-miss-the-deadline.md) |

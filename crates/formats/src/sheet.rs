@@ -56,6 +56,8 @@ pub(crate) struct Sheet<'a> {
     reader: csv::Reader<Feed<'a>>,
     record: ByteRecord,
     delimiter: u8,
+    /// The header begins with a quote, so its writer knows how to quote.
+    is_quoted: bool,
     /// R gives each row a first cell that the header does not name. The first row tells.
     has_row_names: Option<bool>,
 }
@@ -76,11 +78,19 @@ impl<'a> Sheet<'a> {
                     // Percolator's list of proteins runs on past the last column.
                     let last = header.folded.last();
                     let runs_on = last.is_some_and(|it| it.starts_with("protein"));
-                    let has_row_names = (runs_on && !text.starts_with(b"\"")).then_some(false);
-                    let feed = Feed { lines, line: Cursor::default(), row_bytes: 0, is_cut: false };
+                    let is_quoted = text.starts_with(b"\"");
+                    let has_row_names = (runs_on && !is_quoted).then_some(false);
+                    let feed = Feed {
+                        lines,
+                        line: Cursor::default(),
+                        row_bytes: 0,
+                        is_cut: false,
+                        bare_width: None,
+                    };
                     let (reader, record) =
                         (builder(delimiter).from_reader(feed), ByteRecord::new());
-                    let sheet = Self { header, title, reader, record, delimiter, has_row_names };
+                    let sheet =
+                        Self { header, title, reader, record, delimiter, is_quoted, has_row_names };
                     return Ok(Opened::Sheet(Box::new(sheet)));
                 }
                 let width = header.folded.iter().filter(|name| !name.is_empty()).count();
@@ -91,6 +101,16 @@ impl<'a> Sheet<'a> {
             title = decode(text).into_owned();
         }
         Ok(Opened::NoHeader(widest.1))
+    }
+
+    /// Search engines write tabs without quoting, so a cell of theirs may begin with a lone quote.
+    pub fn allow_stray_quotes(&mut self) {
+        let is_bare = self.delimiter == b'\t' && !self.is_quoted;
+        self.reader.get_mut().bare_width = is_bare.then_some(self.header.folded.len());
+    }
+
+    pub fn deny_row_names(&mut self) {
+        self.has_row_names = Some(false);
     }
 
     /// The next row that is neither empty nor the header again, as in tables that were joined.
@@ -156,6 +176,25 @@ struct Feed<'a> {
     line: Cursor<Vec<u8>>,
     row_bytes: usize,
     is_cut: bool,
+    /// The header's, if a line that is as wide is a whole row whatever its quotes.
+    bare_width: Option<usize>,
+}
+
+/// Quotes each cell that opens a quote and does not close it, if the line is a whole row as it is.
+fn with_stray_quotes_as_text(line: &[u8], width: usize) -> Option<Vec<u8>> {
+    memchr::memchr(b'"', line)?;
+    let is_odd = |text: &[u8]| memchr::memchr_iter(b'"', text).count() % 2 == 1;
+    let cells = Vec::from_iter(line.split(|&byte| byte == b'\t'));
+    let as_text = |cell: &&[u8]| match cell.starts_with(b"\"") && is_odd(cell) {
+        true => {
+            let parts = Vec::from_iter(cell.split(|&byte| byte == b'"'));
+            [b"\"", &parts.join(&b"\"\""[..])[..], b"\""].concat()
+        }
+        false => cell.to_vec(),
+    };
+    // In a wider line, a pair of quotes may hold tabs.
+    let is_whole = cells.len() == width || cells.len() > width && is_odd(line);
+    is_whole.then(|| Vec::from_iter(cells.iter().map(as_text)).join(&b'\t'))
 }
 
 impl Read for Feed<'_> {
@@ -163,12 +202,14 @@ impl Read for Feed<'_> {
         if self.line.fill_buf()?.is_empty() {
             let line = self.lines.next().map_err(|stop| io::Error::other(stop.fault))?;
             let Some(line) = line else { return Ok(0) };
+            let width = self.bare_width.filter(|_| self.row_bytes == 0);
+            let mended = width.and_then(|width| with_stray_quotes_as_text(line.untrimmed, width));
             self.row_bytes += line.untrimmed.len();
             if self.row_bytes > MAX_ROW_BYTES {
                 return Err(io::Error::other(Fault::Io(UNCLOSED_QUOTE.into())));
             }
             self.is_cut = !line.terminated;
-            self.line = Cursor::new([line.untrimmed, b"\n"].concat());
+            self.line = Cursor::new([mended.as_deref().unwrap_or(line.untrimmed), b"\n"].concat());
         }
         self.line.read(buffer)
     }
@@ -183,6 +224,15 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    /// Whether its first cell is taken for R's row name.
+    pub fn is_named(&self) -> bool {
+        self.first > 0
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.record.len() < self.first + self.header.folded.len()
+    }
+
     /// `None` for a blank cell, which R writes as `NA`.
     pub fn bytes(&self, column: Option<usize>) -> Option<&'a [u8]> {
         let cell = self.record.get(self.first + column?)?.trim_ascii();

@@ -9,6 +9,9 @@ use crate::problem::Fault;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
 
+/// About half of what parts acetyl from trimethyl, or glutamine from lysine.
+const EXACT_DA: f64 = 0.02;
+
 /// A match on one spectrum.
 #[derive(Clone)]
 pub(super) struct Checked {
@@ -71,6 +74,15 @@ fn weigh(
     }
 
     let own_mz = mz_of(peptide.known_mass());
+    let is_exact =
+        |mz: &f64| (mz - own_mz).abs() * f64::from(charge) <= EXACT_DA + peptide.rounding();
+    if let Some(shift) = row.observed_shift.as_ref().filter(|_| !measured.iter().any(is_exact)) {
+        return Err(Fault::Cell(format!(
+            "{shift}, and \"{name}\" does not have its precursor's very mass. Write the shift with \
+             its site into Assigned Modifications, or remove the row. If the peptides are complete, \
+             pass --column observed_modifications=none"
+        )));
+    }
     let is_own = |mz: &f64| (mz - own_mz).abs() * f64::from(charge) < 0.5;
     let unread = row.remark.as_ref().filter(|_| !measured.iter().any(is_own));
     if let [Some(mismatch), Some(_)] = measured.map(|mz| peptide.mismatch(mz, charge)) {
@@ -86,6 +98,17 @@ fn weigh(
                 own: peptide.known_mass(),
                 calculated,
             });
+        }
+        (Some(calculated), _)
+            if row.is_calculated_exactly && !written.weighs_within(EXACT_DA, calculated, fixed) =>
+        {
+            return Err(Fault::Cell(format!(
+                "\"{name}\" weighs {:.3} Da, but {calculated:.3} Da to the search engine. A whole \
+                 number such as K[170] may stand for another modification; write its exact mass \
+                 into Assigned Modifications. If the peptides are right, pass --column \
+                 calculated_mass=none",
+                peptide.known_mass()
+            )));
         }
         // What is not read may be a deamidation, which would pass for an isotope peak.
         (None, Some(remark)) => {

@@ -22,6 +22,8 @@ pub(super) enum Role {
     PlainPeptide,
     Modifications,
     Remarks,
+    /// What an open search has made of the precursor's shift, without a site.
+    ObservedShift,
     Charge,
     Mz,
     /// The precursor's, without its protons.
@@ -47,14 +49,17 @@ pub(super) enum Role {
     Proteins,
     Run,
     RunNumber,
+    /// R's, which the header does not name.
+    RowNames,
 }
 
 /// What `--column` calls each role, and the other roles that it takes the place of.
-const CHOICES: [(&str, &[Role]); 13] = [
+const CHOICES: [(&str, &[Role]); 15] = [
     ("scan", &[Role::Scan, Role::Title, Role::TitleOrScan, Role::Id]),
     ("title", &[Role::Title]),
     ("peptide", &[Role::Peptide]),
     ("modifications", &[Role::Modifications, Role::Remarks]),
+    ("observed_modifications", &[Role::ObservedShift]),
     ("charge", &[Role::Charge]),
     ("precursor_mz", &[Role::Mz, Role::Mass]),
     ("calculated_mass", &[Role::CalculatedMass, Role::CalculatedMh, Role::CalculatedMz]),
@@ -64,6 +69,7 @@ const CHOICES: [(&str, &[Role]); 13] = [
     ("label", &[Role::Label]),
     ("proteins", &[Role::Proteins]),
     ("run", &[Role::Run, Role::RunNumber]),
+    ("row_names", &[Role::RowNames]),
 ];
 
 /// A curator's word on one column: `scan=MS2 Index`, or `label=none` to leave it unread.
@@ -93,6 +99,8 @@ pub(super) struct Columns {
     pub score: Option<(usize, ScoreKind)>,
     /// Percolator's input, in which only the id may give the rank.
     pub is_pin: bool,
+    /// The name of the column of decoys says that `T` is a target there, and not R's `TRUE`.
+    pub has_initials: bool,
     pub count: usize,
 }
 
@@ -166,6 +174,7 @@ impl Columns {
             spectrum,
             score: scores.min_by_key(|&(_, kind)| kind),
             is_pin: ["specid", "label", "scannr"].iter().all(|it| header.column(it).is_some()),
+            has_initials: place(Role::Decoy).is_some_and(|it| header.folded[it].contains("target")),
             count: header.folded.len(),
             places,
         })

@@ -69,7 +69,11 @@ const MAXQUANT: Dialect = Dialect {
 
 const FRAGPIPE: Dialect = Dialect {
     required: &["spectrum", "peptide", "assignedmodifications"],
-    columns: &[(CalculatedMass, "calculatedpeptidemass"), (Probability, "probability")],
+    columns: &[
+        (CalculatedMass, "calculatedpeptidemass"),
+        (ObservedShift, "observedmodifications"),
+        (Probability, "probability"),
+    ],
     notation: Notation::FragPipe,
 };
 

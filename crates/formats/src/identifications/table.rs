@@ -32,6 +32,10 @@ pub(super) struct Match {
     pub calculated_mass: Option<f64>,
     /// Names a cell that was not read, and that may hold a modification.
     pub remark: Option<String>,
+    /// Names a cell in which an open search names a shift.
+    pub observed_shift: Option<String>,
+    /// The engine calculates with exact masses, but may show a modification by a whole number.
+    pub is_calculated_exactly: bool,
     /// A value that was not understood. It matters only if the match passes.
     pub fault: Option<String>,
     pub q_value: Option<f64>,
@@ -148,7 +152,8 @@ impl Table {
                 return Ok(());
             }
         }
-        let remarks: usize = row.remark.iter().chain(&row.fault).map(String::len).sum();
+        let remarks = row.remark.iter().chain(&row.fault).chain(&row.observed_shift);
+        let remarks: usize = remarks.map(String::len).sum();
         let texts = remarks + row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
         self.matches.push(row);
         self.reserve(size_of::<Match>() + 2 * size_of::<Reference>() + texts)

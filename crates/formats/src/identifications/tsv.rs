@@ -12,13 +12,16 @@ use super::table::{Match, Table};
 use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
-use crate::peptide::{Notation, PROTON, Peptide, names_no_modification};
+use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
 use crate::proteins::{Proteins, is_decoy_protein};
 use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
 
 const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
                         section, or a table with the columns scan and peptide";
+
+const ROW_NAMES: &str = ". The first row has one cell more than the header, so each row's first \
+                         cell was taken for R's row name. If it is none, pass --column row_names=none";
 
 pub(super) fn read(
     mut lines: Lines<'_>,
@@ -45,6 +48,10 @@ pub(super) fn read(
         }
     };
     let columns = find(&sheet.header)?;
+    sheet.allow_stray_quotes();
+    if rules.columns.iter().any(|it| it.roles.contains(&Role::RowNames) && it.name.is_none()) {
+        sheet.deny_row_names();
+    }
     if rules.max_q.is_some() && columns.of(Role::QValue).is_none() && columns.score.is_none() {
         return Err("no column has q-values; name it with --column q_value=NAME, or pass \
                     --prefiltered if the table holds only accepted matches"
@@ -65,7 +72,11 @@ pub(super) fn read(
         if first == "DefaultDirection" || (table.summary.format == "mztab" && first != "PSM") {
             continue;
         }
-        let at_line = |reason| format!("line {}: {reason}", row.line);
+        let hint = if row.is_named() { ROW_NAMES } else { "" };
+        let at_line = |reason| format!("line {}: {reason}{hint}", row.line);
+        if row.is_named() && row.is_short() {
+            return Err(at_line("the row is shorter than the first".to_owned()).into());
+        }
         let cells = Cells { row: &row, columns: &columns, rules };
         let Some(found) = cells.read(&metadata, table).map_err(at_line)? else { continue };
         let evidence = row.number(columns.of(Role::Evidence)).map_err(at_line)?;
@@ -171,6 +182,10 @@ impl Cells<'_> {
             self.row.text(column).filter(|text| !names_no_modification(text))?;
             Some(self.row.complaint(column, "is not read"))
         });
+        let shift = self.text(Role::ObservedShift).filter(|it| names_a_shift(it));
+        found.observed_shift = shift
+            .map(|_| self.row.complaint(self.columns.of(Role::ObservedShift), "names a shift"));
+        found.is_calculated_exactly = self.columns.notation == Notation::FragPipe;
         let charge = self.text(Role::Charge).unwrap_or_default();
         let charge = Charge::parse(charge.as_bytes()).map_err(|fault| fault.to_string())?;
         let in_notation = peptide.as_ref().ok().and_then(Peptide::charge);
@@ -184,7 +199,8 @@ impl Cells<'_> {
         found.rejected = found.score.is_some_and(Score::is_too_weak)
             || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected")
             || self.text(Role::OurVerdict).is_some_and(|verdict| verdict != "confident");
-        match self.marked_as_decoy()?.max(our_id.map(|id| id.decoy)) {
+        let is_tie = peptide == Err(PeptideError::Several);
+        match self.marked_as_decoy(is_tie)?.max(our_id.map(|id| id.decoy)) {
             Some(decoy) => found.decoy = decoy,
             None => self.judge_by_proteins(&mut found),
         }
@@ -277,29 +293,33 @@ impl Cells<'_> {
         Ok(())
     }
 
-    /// `None` if the columns of marks are blank.
-    fn marked_as_decoy(&self) -> Result<Option<bool>, String> {
+    /// `None` if the columns of marks are blank. `is_tie` says that the row has several peptides.
+    fn marked_as_decoy(&self, is_tie: bool) -> Result<Option<bool>, String> {
         let read = |role, flag, decoy: &str, target: &str| {
             let Some(cell) = self.text(role) else { return Ok(None) };
             let verdict = |mark: &str| {
                 let is_in = |marks: &str| marks.split(' ').any(|it| it.eq_ignore_ascii_case(mark));
                 (is_in(decoy) || is_in(target)).then(|| is_in(decoy))
             };
-            // MetaMorpheus has a mark for each of a peptide's proteins: `T|D`.
+            // MetaMorpheus has a mark for each of a peptide's proteins: `T|D`. One peptide that a
+            // target shares is a target, but a tie with a decoy's other peptide is lost.
             let mut marks = cell.split('|').map(|mark| verdict(mark.trim_end_matches(".0")));
-            let is_decoy = marks.try_fold(false, |any, mark| Some(any | mark?));
+            let is_decoy = marks.try_fold(!is_tie, |so_far, mark| {
+                Some(if is_tie { so_far | mark? } else { so_far & mark? })
+            });
             is_decoy.map(Some).ok_or_else(|| {
                 let what = format!("marks neither a decoy ({decoy}) nor a target ({target})");
                 format!("{}; {}", self.row.complaint(self.columns.of(role), &what), leave_out(flag))
             })
         };
-        let by_mark = read(
-            Role::Decoy,
-            "decoy",
-            "1 true yes y + decoy d",
-            "0 false no n - target t c target+decoy",
-        )?;
-        Ok(by_mark.max(read(Role::Label, "label", "-1 false decoy", "1 +1 true target")?))
+        let (decoy, target) = match self.columns.has_initials {
+            true => ("1 true yes y + decoy d", "0 false no n - target t c target+decoy"),
+            false => ("1 true t yes y + decoy", "0 false f no n - target target+decoy"),
+        };
+        let by_mark = read(Role::Decoy, "decoy", decoy, target).map_err(|why| {
+            format!("{why}. If T marks its targets, add --column label=NAME to that")
+        })?;
+        Ok(by_mark.max(read(Role::Label, "label", "-1 false f decoy d", "1 +1 true t target c")?))
     }
 
     /// One in doubt counts as a decoy in an estimate of q-values, and is a problem if it passes.
@@ -321,4 +341,11 @@ impl Cells<'_> {
 
 fn leave_out(flag: &str) -> String {
     format!("correct it, or leave the column unread with --column {flag}=none")
+}
+
+/// FragPipe lists `Mod1: Deamidation (...), Mod2: ...`, and names isotope peaks in the same way.
+fn names_a_shift(observed: &str) -> bool {
+    let is_shift =
+        |it: &str| !it.trim().is_empty() && !it.to_ascii_lowercase().contains("isotopic peak");
+    !names_no_modification(observed) && observed.split("Mod").any(is_shift)
 }

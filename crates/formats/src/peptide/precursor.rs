@@ -51,12 +51,21 @@ impl Peptide {
     /// Whether a search engine may have calculated this mass. It may leave any of the `fixed` ones
     /// out, as MaxQuant does with isobaric labels.
     pub(crate) fn may_weigh(&self, calculated: f64, fixed: &[FixedModification]) -> bool {
+        self.weighs_within(CLOSE_DA, calculated, fixed)
+    }
+
+    pub(crate) fn weighs_within(
+        &self,
+        tolerance: f64,
+        calculated: f64,
+        fixed: &[FixedModification],
+    ) -> bool {
         let with_choice = |choice: usize| {
             let chosen = fixed.iter().zip(0..).filter(|(_, at)| choice.unbounded_shr(*at) & 1 == 0);
             self.clone().with_fixed(&Vec::from_iter(chosen.map(|(it, _)| it.clone())))
         };
         let mut forms = (0..1 << fixed.len().min(MAX_OPTIONAL_FIXED)).flat_map(with_choice);
-        forms.any(|form| (form.known_mass - calculated).abs() <= CLOSE_DA + form.rounding())
+        forms.any(|form| (form.known_mass - calculated).abs() <= tolerance + form.rounding())
     }
 
     /// Compares known masses only; see [`Self::has_hidden_mass`].

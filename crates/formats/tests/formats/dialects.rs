@@ -190,7 +190,9 @@ fn metamorpheus_has_its_own_names_and_may_leave_a_choice() {
     let (sequence, peptide) = ("ALED[Metal:Calcium on D]VFPTK", "ALED[Cation:Ca[II]]VFPTK");
     let run = run_of(&[peptide]);
     deposit(&table(sequence, "T"), &run).saves(&[peptide]);
-    deposit(&table(sequence, "T|D"), &run).saves(&["decoy"]);
+    deposit(&table(sequence, "D"), &run).saves(&["decoy"]);
+    deposit(&table(sequence, "T|D"), &run).saves(&[peptide]);
+    deposit(&table("ALEDVFPTK|TPFVDELAK", "T|D"), &run).saves(&["decoy"]);
     deposit(&table("ALEDVFPTK|AIEDVFPTK", "T"), &run).fails("several peptides");
 }
 
@@ -232,4 +234,42 @@ fn our_own_table_of_matches_gives_only_the_confident_ones() {
 "
     );
     deposit(&table, &run_of(&[ALKYLATED, DEAMIDATED])).saves(&[ALKYLATED]);
+}
+
+fn fragpipes(plain: &str, shown: &str, calculated: f64, assigned: &str, observed: &str) -> String {
+    format!(
+        "Spectrum~Peptide~Modified Peptide~Charge~Calculated Peptide Mass~Assigned Modifications~\
+         Observed Modifications\nrun.1.1.2~{plain}~{shown}~2~{calculated:.4}~{assigned}~{observed}\n"
+    )
+}
+
+#[test]
+fn a_shift_that_an_open_search_observed_must_be_in_the_peptide() {
+    let plain = "SLGNGVEFTDLK";
+    let table = |observed| fragpipes(plain, "", mass(plain), "", observed);
+    let named = "Mod1: Deamidation (PeakApex: 0.9836, Theoretical: 0.9840)";
+    let flag = "--column observed_modifications=none";
+    let run = run_of(&[DEAMIDATED]);
+    deposit(&table(named), &run).fails(flag);
+    deposit(&table("Mod1: First isotopic peak, Mod2: Deamidation"), &run).fails(flag);
+    deposit(&table("Mod1: Lys->Gln"), &run_of(&["SLGNGVEFTDLQ"])).fails(flag);
+    deposit(&fragpipes(plain, "", mass(DEAMIDATED), "4N(0.9840)", named), &run)
+        .saves(&[DEAMIDATED]);
+
+    let isotope = spectrum(&format!("SCANS=1\nPEPMASS={}", mz(plain) + 0.5017), plain);
+    deposit(&table("Mod1: First isotopic peak (Theoretical: 1.0024)"), &isotope).saves(&[plain]);
+    let unread = with_columns(&["observed_modifications=none"]);
+    deposit_with(&table(named), &isotope, "run.mgf", unread).saves(&[plain]);
+}
+
+#[test]
+fn fragpipes_calculated_mass_tells_trimethyl_from_acetyl() {
+    let (acetyl, trimethyl) = ("AEFK[Acetyl]VEVTK", "AEFK[Trimethyl]VEVTK");
+    let read = |peptide, assigned| {
+        let table = fragpipes("AEFKVEVTK", "AEFK[170]VEVTK", mass(peptide), assigned, "");
+        deposit(&table, &run_of(&[peptide]))
+    };
+    read(acetyl, "").saves(&[acetyl]);
+    read(trimethyl, "").fails("Assigned Modifications");
+    read(trimethyl, "4K(42.0470)").saves(&[trimethyl]);
 }

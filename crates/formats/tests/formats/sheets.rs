@@ -2,7 +2,7 @@
 
 use spectramesh_formats::TableRules;
 
-use crate::scenes::{Outcome, deposit_with, run_of};
+use crate::scenes::{Outcome, deposit_with, run_of, with_columns};
 
 const PEPTIDES: [&str; 3] = ["LVNELTEFAK", "AEFVEVTK", "LLEVLATQK"];
 
@@ -36,7 +36,7 @@ fn each_way_to_save_a_table_gives_the_same_entries() {
 #[test]
 fn a_row_of_another_shape_is_an_error() {
     deposit("scan,peptide,q\n1,LVNELTEFAK,0\n2,AEFVEVTK,0,3\n").fails("more cells than the header");
-    deposit("scan~peptide~q~note\n1~LVNELTEFAK~0~\"a\n2~AEFVEVTK~0~b\"\n").fails("not closed");
+    deposit("scan,peptide,q,note\n1,LVNELTEFAK,0,\"a\n2,AEFVEVTK,0,b\"\n").fails("not closed");
 }
 
 #[test]
@@ -48,4 +48,43 @@ fn a_value_that_is_not_understood_is_an_error() {
     table("precursor_mz", "582.3 Th").fails("--column precursor_mz=none");
     table("is_decoy", "TRUE").saves(&["decoy"]);
     table("is_decoy", "0.0").saves(&PEPTIDES[..1]);
+}
+
+fn with_flags(table: &str, choices: &[&str]) -> Outcome {
+    deposit_with(table, &run_of(&PEPTIDES), "run.mgf", with_columns(choices))
+}
+
+#[test]
+fn a_t_is_true_unless_its_column_names_targets() {
+    let table =
+        |column, mark| format!("scan~peptide~q~{column}\n1~LVNELTEFAK~0~T\n2~AEFVEVTK~0~{mark}\n");
+    deposit(&table("is_decoy", "F")).saves(&["decoy", "AEFVEVTK"]);
+    deposit(&table("target/decoy", "D")).saves(&["LVNELTEFAK", "decoy"]);
+    deposit(&table("decoy", "D")).fails("--column label=NAME");
+    with_flags(&table("decoy", "D"), &["decoy=none", "label=decoy"])
+        .saves(&["LVNELTEFAK", "decoy"]);
+}
+
+#[test]
+fn a_quote_that_is_not_closed_in_a_whole_row_of_tabs_is_text() {
+    for table in [
+        "scan~peptide~q~note\n1~LVNELTEFAK~0~\"a\n2~AEFVEVTK~0~b\"\n",
+        "scan~note~peptide~q\r\n1~\"a~LVNELTEFAK~0\r\n2~\"~AEFVEVTK~0\r\n",
+        "scan~a~peptide~b~q\n1~\"a~LVNELTEFAK~\"b~0\n2~~AEFVEVTK~~0\n",
+        // These quotes are closed.
+        "scan~note~peptide~q\n1~\"a\nb\"~LVNELTEFAK~0\n2~\"c~d\"~AEFVEVTK~0\n",
+    ] {
+        deposit(table).saves(&PEPTIDES[..2]);
+    }
+}
+
+#[test]
+fn an_extra_cell_that_passes_for_a_rows_name_has_a_flag() {
+    for table in [
+        "scan~peptide~q\n1~LVNELTEFAK~0~checked\n2~AEFVEVTK~0\n",
+        "scan~peptide\n1~LVNELTEFAK~checked\n2~AEFVEVTK\n",
+    ] {
+        with_flags(table, &[]).fails("--column row_names=none");
+        with_flags(table, &["row_names=none"]).saves(&PEPTIDES[..2]);
+    }
 }

@@ -1,0 +1,17 @@
+# F880: R's `T` under `is_decoy` counted as a target
+
+## How it showed
+
+A row with `T` under `is_decoy` was saved.
+
+## Cause
+
+MetaMorpheus's initials were read in every column of decoys.
+
+## Fix
+
+`T` is a target only if the column's name has `target` in it. Elsewhere it is true, and `D` is an error that names `--column label`.
+
+## Test
+
+`a_t_is_true_unless_its_column_names_targets`, seen to fail without the fix.
