@@ -61,7 +61,7 @@ So the whole is larger than it was, and reads more.
 We deposited 182 small made-up tables with both releases, and searched each peptide at its own m/z. They had other two-letter codes, other spellings of five engines, other marks for decoys, titles, isotopes, and runs that mix two analysers.
 That showed F830 to F833, and reading the code showed F834. These remain:
 
-- R's row names are not seen if they are words, if the first row ends in a blank, or if an unquoted header ends in `proteins`. Such tables are refused for a cell in the wrong column.
+- R's row names are not seen if they are words, if the first row ends in a blank, or if an unquoted header ends in `proteins`. Such tables are refused for a cell in the wrong column. If that cell should be a number or a mark, the error now advises `row.names = FALSE`.
 - A last line without a line break is refused, as in 0.2.0.
 - A shift under 4 Da that only `Delta Mass` shows passes for an isotope peak. Outside FragPipe's tables, a whole number such as `K[170]` is still held against the calculated mass within 0.05 Da only.
 

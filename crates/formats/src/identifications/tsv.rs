@@ -22,6 +22,8 @@ const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mz
 
 const ROW_NAMES: &str = ". The first row has one cell more than the header, so each row's first \
                          cell was taken for R's row name. If it is none, pass --column row_names=none";
+const UNSEEN_ROW_NAMES: &str = ". The row has one cell more than the header. If R wrote the table, \
+                                save it again with row.names = FALSE";
 
 pub(super) fn read(
     mut lines: Lines<'_>,
@@ -72,7 +74,11 @@ pub(super) fn read(
         if first == "DefaultDirection" || (table.summary.format == "mztab" && first != "PSM") {
             continue;
         }
-        let hint = if row.is_named() { ROW_NAMES } else { "" };
+        let hint = match (row.is_named(), row.overflow().count()) {
+            (true, _) => ROW_NAMES,
+            (false, 1) if !columns.is_pin => UNSEEN_ROW_NAMES,
+            _ => "",
+        };
         let at_line = |reason| format!("line {}: {reason}{hint}", row.line);
         if row.is_named() && row.is_short() {
             return Err(at_line("the row is shorter than the first".to_owned()).into());

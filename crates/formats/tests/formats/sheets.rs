@@ -88,3 +88,14 @@ fn an_extra_cell_that_passes_for_a_rows_name_has_a_flag() {
         with_flags(table, &["row_names=none"]).saves(&PEPTIDES[..2]);
     }
 }
+
+#[test]
+fn row_names_that_are_not_seen_are_named_as_a_cause() {
+    for table in [
+        "scan~peptide~q\nfirst~1~LVNELTEFAK~0\n",
+        "scan~peptide~q~note\n7~1~LVNELTEFAK~0~\n",
+        "scan~peptide~q~proteins\n7~1~LVNELTEFAK~0~P1\n",
+    ] {
+        deposit(table).fails("row.names = FALSE");
+    }
+}
