@@ -292,12 +292,10 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 | `another_injection_of_the_same_sample_is_another_run`, `spectra_without_heights_or_with_few_peaks_show_nothing` (F820) | They came back with the fingerprint, which no longer has `is_mostly_in` | As strict for `overlaps`, which is the one question left |
 | The lab simulation's `directory_host.rs`, `faults.rs` and `world.rs`, the directory's `revocation_tests.rs` and `sealing_tests.rs` | Restores are counted, and some functions are shared with new tests | No draw or assertion changed |
 | `probes/client_kit.py`, `probes/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
-| `lab/tests/{busy_peer,health,lost_list,notices,old_lab}.rs`, the simulation's `effects.rs` (F499) | They follow two new fields, and the simulated directory notes a start | Not yet checked |
-| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` (F499) | The count of starts lies beside the state in a snapshot, so the copy is given it. `a_snapshot_keeps_the_starts_of_labs` tests that part | Not yet checked |
 
 ## Lone quotes and shared peptides in tables (F882)
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `a_row_of_another_shape_is_an_error` | Its unclosed quote is now in a table of commas. The table of tabs moved to `a_quote_that_is_not_closed_in_a_whole_row_of_tabs_is_text`, which demands both rows, as 0.2.0 saved them | Not yet checked |
-| `metamorpheus_has_its_own_names_and_may_leave_a_choice` | One peptide marked both `T` and `D` is saved, as in 0.2.0. It demands a decoy for `D`, and for a tie of two peptides | Not yet checked |
+| `a_row_of_another_shape_is_an_error` | Its unclosed quote is now in a table of commas. The table of tabs moved to `a_quote_that_is_not_closed_in_a_whole_row_of_tabs_is_text`, which demands both rows, as 0.2.0 saved them | Checked by reading. As strict: no row is lost in either form |
+| `metamorpheus_has_its_own_names_and_may_leave_a_choice` | One peptide marked both `T` and `D` is saved, as in 0.2.0. It demands a decoy for `D`, and for a tie of two peptides | Checked by reading. One verdict is reversed on purpose, and two cases are added |

@@ -6,8 +6,8 @@ use formats::{ColumnChoice, PeptideRules, TableRules};
 pub struct TableFlags {
     /// Which column of the table has what, as in scan="MS2 Index" or peptide=Best. The name none
     /// leaves a column unread. The roles are scan, title, peptide, modifications, charge,
-    /// precursor_mz, calculated_mass, q_value, rank, decoy, label, proteins and run. Repeat the
-    /// flag for several.
+    /// precursor_mz, calculated_mass, q_value, rank, decoy, label, proteins, run,
+    /// observed_modifications and row_names. Repeat the flag for several.
     #[arg(long, value_name = "ROLE=NAME")]
     column: Vec<ColumnChoice>,
     /// The sign between two proteins in the table, if their descriptions leave that in doubt.
