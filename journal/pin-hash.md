@@ -19,7 +19,7 @@ A pin named a lab's deposits by a count, and its retirements by their numbers. A
   That lasts from a lab's 1,024th record until its publication, and a node that has not heard of that record is `behind` meanwhile.
 
 The hash made two rules needless, and they are gone: that a hint counts only for a pin of the node's era, and that a pin of another era may count no unpublished number.
-The era stays in requests, since outlines need it and a node of another era must vouch.
+That was not quite so: a retirement can lie beyond the history ([F781](bugs/F781-hint-lets-an-unpublished-retirement-through.md)). The era stays in requests, since outlines need it and a node of another era must vouch.
 
 ## What it costs
 

@@ -137,6 +137,14 @@ fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
     assert!(seeds() != USUAL_SEEDS || total.get("settlements with all disks kept") > Some(&10));
 }
 
+/// F781.
+#[test]
+fn a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through() {
+    for seed in [21_578_330, 21_732_757] {
+        run_with(seed, World::plan_tails);
+    }
+}
+
 #[test]
 fn a_seed_repeats_its_schedule() {
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));

@@ -79,6 +79,12 @@ impl SearchableState<'_> {
         own.get(pin.retired as usize..).unwrap_or_default()
     }
 
+    /// The pin's retirements that the node has only from a hint. Each counts only within the pin's
+    /// history, since a number beyond that may stand for another file at the gateway.
+    fn hinted_in(&self, pin: Pin) -> &[u32] {
+        self.retired.get(self.retired.len() - self.hinted..pin.retired as usize).unwrap_or_default()
+    }
+
     /// Whether the node can answer for exactly the request's pin. `round` is the
     /// [next](Lease::next_round) as of when the request came.
     pub(super) fn check(&self, lab: LabId, request: &Request, round: u64) -> Result<(), Obstacle> {
@@ -94,7 +100,9 @@ impl SearchableState<'_> {
         let at_least = if requires_lease { 0 } else { self.retired_at_least };
         let can_leave_out = at_least..=self.retired.len();
         let own_history = History::among(self.hashes, target.history.deposits);
-        let lacks_records = self.through < pin.deposits || own_history.is_none();
+        let lacks_records = self.through < pin.deposits
+            || own_history.is_none()
+            || self.hinted_in(pin).iter().any(|&number| number > target.history.deposits);
         if lacks_records || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if self.damaged {
                 Obstacle::Lasting(Reason::Damaged)
