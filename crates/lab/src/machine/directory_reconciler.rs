@@ -92,6 +92,8 @@ pub struct DirectoryReconciler {
     earlier_eras: Vec<Era>,
     /// It holds up every pass, until a peer confirms the lab or an operator settles it.
     dispute: Option<Dispute>,
+    /// How many records the ledger had when the latest read began.
+    count_before_read: u32,
     /// An operator's word that the directory has not been told yet.
     settlement: Option<Settlement>,
     /// How often the lab's nodes had started at the latest read, if there has been one.
@@ -219,6 +221,7 @@ impl DirectoryReconciler {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
+        self.count_before_read = ledger.count();
         self.stage = Stage::Reading(DirectoryRead::begin(
             ledger,
             self.histories_differ,
@@ -301,6 +304,11 @@ impl DirectoryReconciler {
             if are_all_heard_out || turn.has_reached(rest_until) {
                 let mut page = std::mem::take(page);
                 if let Some(dispute) = undecided(inventory.ledger(), &page) {
+                    if dispute.number > self.count_before_read {
+                        // A peer has brought that record since, and it may be newer than the page.
+                        self.stage = Stage::Idle;
+                        return self.request();
+                    }
                     return self.on_dispute(dispute, page.era, turn);
                 }
                 self.dispute = None;

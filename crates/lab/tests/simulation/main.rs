@@ -145,6 +145,19 @@ fn a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through() {
     }
 }
 
+/// F782.
+#[test]
+fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
+    run(23_036_437);
+}
+
+/// F783, which is open.
+#[test]
+#[should_panic(expected = "an ordinary restore needs an operator")]
+fn two_numbers_that_were_never_published_need_no_operator() {
+    run(23_049_780);
+}
+
 #[test]
 fn a_seed_repeats_its_schedule() {
     (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
