@@ -80,3 +80,67 @@ The first run of 8bd944f had 36 of its 38 bad seconds in the first minute, befor
 The host does not explain the losses of 7e6733e. It had no bad second until the kill, and then had them on and off from second 100 or later to the last ten seconds. In the worst second of each run, 66, 8 and 88% were good.
 Most of the batches that were not good lacked a healthy lab that had missed the deadline. We did not trace the cause, and made no run without the kill.
 So we do not know whether it is the kill, or the labs' growth by deposits on a machine that was 72 to 73% busy, against 64 to 68% for 8bd944f.
+
+## 2,000 thin labs, with a hash in every pin
+
+These runs compare version 0.2.0 (08a89b51) with f23a7e85, by turns on a quiet machine of 32 cores (AMD EPYC), in the order of the table. None was left out, and no node was killed.
+We suspected [the hash in each pin](pin-hash.md), which doubles the pins' bytes, and one more write to the directory at each lab's start. `ulimit -n` was 20,000.
+
+```sh
+CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 cargo build --release -p spectramesh
+spectramesh bench mesh --labs 2000 --spectra-per-lab 20000 --researchers 3000 --wan global --network-faults \
+  --batches-per-s 400 --mean-batch 10 --seconds 30 --gateways-per-region 2 --json
+```
+
+| Code | Good | Median wait | p99 | Cores used by nodes | Messages a second | WAN, MB a second | Of those, from gateways | Wrong | The whole command |
+|---|---|---|---|---|---|---|---|---|---|
+| 08a89b51 | 99.98% | 735 ms | 972 ms | 21.0 | 82,191 | 1,294 | 20.6 | 0 | 95 s |
+| f23a7e85 | 99.98% | 739 ms | 972 ms | 21.4 | 82,208 | 1,321 | 31.4 | 0 | 88 s |
+| 08a89b51 | 99.99% | 731 ms | 972 ms | 21.1 | 82,246 | 1,297 | 20.6 | 0 | 87 s |
+| f23a7e85 | 99.99% | 733 ms | 972 ms | 21.2 | 82,718 | 1,318 | 31.4 | 0 | 89 s |
+| 08a89b51 | 99.96% | 732 ms | 972 ms | 20.8 | 82,428 | 1,296 | 20.6 | 0 | 95 s |
+| f23a7e85 | 99.98% | 732 ms | 972 ms | 20.9 | 82,875 | 1,319 | 31.4 | 0 | 89 s |
+
+Each run offered 12,000 batches, refused none, had all 1,132 deposits acknowledged, and checked 1,000 spectra. The host took at most 0.2% of the CPU.
+
+**The fixes added 1.8% to the WAN's bytes, and nothing that we could measure to the waits or the good share.** By the medians, gateways send 53% more, regionals 12% more (51.5 to 57.7 MB a second) and leaves 0.7% more (1,041 to 1,048).
+That is where pins travel, but we did not measure the hash by itself. The medians of the CPU and the messages rose by 0.8 and 0.6%, and their ranges overlap.
+The regionals went from 1.32 to 1.42 cores, and a directory replica from 130 to 144 MB. The whole command, which includes starting 2,000 labs, took no longer. We did not time the start by itself.
+
+The p99 lies at the deadline in both, so it could not have shown a small cost. Three runs of 30 s say nothing about the peak, about kills, or about gateways on thin links.
+
+### Look-ups of 2,000 sequences, and `status`, at half the peak
+
+**With the 5 s deadline of our own clients, all 33 look-ups met the goal of 2 s. With the API's default deadline of 1 s, 30 of 33 were refused with 503.**
+
+These are three runs of de312337, with the same build on such a machine. Each started the mesh above with `up --guarded`, and loaded it with `bench mesh --mesh DIR --batches-per-s 250 --mean-batch 10 --seconds 85`,
+with the usual deposits and 20 stalled labs. We took 250 as half the peak, and did not measure the peak again.
+
+From the seventh measured second, a script sent one look-up, and then 11 rounds of the last five rows below, one request at a time and in that order. Each was a `POST /v1/peptides` by a random researcher.
+*Held* sequences were drawn anew each time from the 12,700 to 12,900 in the hits of 3,000 searches: the spectra of `example.mgf`, with random precursors from 400 to 900. Their answers had 60,000 to 86,000 forms, in up to 5.5 MB.
+*Absent* ones were the same behind a `W`. A wait ends when the body has been read, and has no simulated way between researcher and gateway. We counted the forms, and did not compare them with an oracle.
+
+| Median and longest wait | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The first look-up after the start: held, default deadline | **503** | **503** | 888 ms |
+| Held, default deadline | **11 of 11 got 503** | **9 got 503**; 577 and 640 ms | **10 got 503**; 736 ms |
+| Absent, default deadline | 871, 875 ms | 730, 871 ms | 675, 873 ms |
+| Held, `deadline_ms` 1,800 | 740, 1,413 ms | 752, 1,090 ms | 741, 829 ms |
+| Held, `deadline_ms` 5,000 | 861, 1,189 ms | 893, 1,105 ms | 1,025, 1,179 ms |
+| `spectramesh status` | 1,062, 1,368 ms | 1,185, 1,341 ms | 1,149, 1,270 ms |
+
+Every answer covered 1,979 to 1,981 labs. With the longer deadlines, each missing lab was `stalled` or `unreachable`. The 33 answers for absent sequences also lacked a lab by `deadline` 11 times.
+`status` exited with 2 each time, as it should while labs are stalled.
+
+| The searches meanwhile | Good | Refused | Good in the worst second | Seconds under 99% good | Median wait | Cores used by nodes | Wrong |
+|---|---|---|---|---|---|---|---|
+| Run 1 | **98.40%** | 0.69% | 37% | 6 to 10 | 710 ms | 17.5 | 0 |
+| Run 2 | 99.97% | 0 | 98.8% | 6 | 707 ms | 16.4 | 0 |
+| Run 3 | 99.99% | 0 | 99.6% | None | 706 ms | 17.2 | 0 |
+
+Two things are open.
+
+- **The refusals.** They came after 941 to 1,048 ms, and we did not keep their text. By `gateway/deadline.rs`, the gateway waits for labs until about 870 ms, since it expects 3 MB. An answer of 4 to 5 MB must be begun by about the same time,
+  and has yet to be made. So a large look-up that waits until its cut-off is probably always refused, where it could have been partial. That does not explain why so many waited so long, when most with a deadline of 1,800 ms were done in 800 ms.
+  In every round but the first they came straight after `status`, so these runs cannot tell the deadline's part from that of the order. `lookup --fasta`, Python's `lookup_sequences` and the page's protein look-up ask for 5 s.
+- **Run 1 missed the goal of 99% good.** All its bad seconds, and the one of run 2, begin with the first look-up, at which all 2,000 labs make their tables on the same 32 cores. That is the likely cause, but we did not trace it, and made no run without look-ups.

@@ -55,7 +55,7 @@ We ruled out the others by argument: a scan of longer fingerprints makes one seq
 
 The tables added 16 MB to 3.5 GB, which is 0.8 bytes a spectrum. At most they take 4.5, if no spectrum has a replicate. `scripts/time_lookups.py` makes these figures.
 Among 400 labs of 5,000 with the `global` WAN and no other load on the mesh, 2,000 sequences with 9,000 forms took 417 ms in the median and 571 ms at most, and all 41 answers were complete.
-**We have not measured the goal itself,** which is 2 s among 2,000 labs of 20,000 at half their peak.
+The goal is 2 s among 2,000 labs of 20,000 at half their peak. [It is met with a deadline of 5 s, and most large answers are refused with the default of 1 s](cost-of-fixes.md#look-ups-of-2000-sequences-and-status-at-half-the-peak).
 
 **On the wire.** Labs get a key of 64 bits for each sequence, and not its letters. That bounds a request at 20 KB, and spares 2,000 labs the hashing. A key hides nothing, since a lab can hash what it guesses.
 The gateway compares the residues of each form that comes back, so two sequences with one key cannot give a wrong answer. Forms travel inside a lab's count, as bytes. So a hedge's twin or an extended pin
