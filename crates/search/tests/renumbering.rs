@@ -153,3 +153,20 @@ fn a_labs_word_on_one_history_is_not_added_to_another() {
     view.note_ahead(&member(history(4, 1)), history(5, 1), &[2]);
     assert_eq!(view.roster()[0], member(history(4, 2)));
 }
+
+#[test]
+fn a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more() {
+    let history = |deposits| spectra::History { deposits, hash: [deposits as u8; 8] };
+    let (name, contact, retired) = ("lab".into(), "".into(), Retirements::default());
+    let (id, is_confirmed) = (LabId(0), false);
+    let pinned =
+        Member { id, name, contact, deposits: 4, history: history(4), retired, is_confirmed };
+    for (retired_meanwhile, deposits) in [(&[][..], 6), (&[5], 5)] {
+        let mut view = View::default();
+        view.set_member(pinned.clone());
+        view.note_ahead(&pinned, history(5), retired_meanwhile);
+        view.note_ahead(&pinned, history(6), &[]);
+        let member = &view.roster()[0];
+        assert_eq!((member.deposits, member.history), (deposits, history(deposits)));
+    }
+}

@@ -211,8 +211,13 @@ impl View {
         let recorded = self.recorded_retirements.get(&pinned.id).copied().unwrap_or(0);
         let has_room = pinned.retired.len() + next.len() <= recorded + MAX_UNRECORDED_RETIREMENTS;
         for member in self.entries_to_correct(pinned.id) {
+            // An overlapping batch has moved the entry part of the way. It then becomes just what
+            // the lab has vouched for, and keeps nothing of another history.
+            let is_overtaken = (pinned.history.deposits + 1..history.deposits)
+                .contains(&member.history.deposits)
+                && member.retired.is_same_as(&pinned.retired);
             // Otherwise the lab may have spoken of other files than the view does by now.
-            if member.history != pinned.history && member.history != history {
+            if member.history != pinned.history && member.history != history && !is_overtaken {
                 continue;
             }
             member.deposits = member.deposits.max(history.deposits);

@@ -1,0 +1,20 @@
+# F890: `as_of` with a gateway's own counts finds healthy labs `behind`
+
+Found by the promise check, in seeds 756871 and 133987. It came with 3d868b06, which put a hash into each pin, and was in no release. It costs only coverage, and the answer names the labs.
+
+## How it shows
+
+A gateway cannot read the directory, and labs go on depositing. It covers a lab at a count that the lab has named. A batch with `as_of` and that very count, sent to the same gateway a moment later, lacks the lab as `behind`.
+
+It was staged with three far labs, a gateway that was cut off from the directory, three curators at each lab and eight clients, for 20 s. Each client searched, and at once asked again with `as_of`. Each build was run once.
+
+| Build | Labs asked for | `behind` |
+|---|---|---|
+| 0ddfebd2 | 1,089 | 238 |
+| 0.2.0 | 1,098 | 0 |
+
+## Cause
+
+This comes from reading and from the record. `View::note_ahead` takes a lab's word only if the view still has the history to which the batch was pinned, or already has the named one. Batches overlap, so another may have moved the view to a history in between.
+In the record, one answer brought the view to 1,088. A batch that had gone out before that then came back with 1,089, and the client was told so, but the view dropped it. Release 0.2.0 took the higher count.
+A later batch or the next refresh mends the view. In the check, the three batches that showed it came within 0.13 s of their counts.
