@@ -375,3 +375,46 @@ Builds and other tests used the machine's other cores. The shares of the CPU are
 | Each node in turn was cut off from the aggregators | 1,502 | 0 |
 | One node was throttled | 10,528 | 0 |
 | One node was throttled while each leaf in turn was deaf, once without deposits and twice with them | 31,605 | 0 |
+
+## 0ddfebd2, after the fixes since 0.2.0
+
+**No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. Every violation was of a kind that rests on timing, but one of them is a new bug.
+`.ci/rest` ran once, drew the seeds, and played the three parts side by side. Each had 8 cores of its own, 4 of them for its nodes, where the last runs had 5. Use of the CPU was not sampled.
+
+| Seed | Part | Limit | Faults | Answers | Spectra | Deposits | Removals | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|
+| 598640 | 1 | 1,331 | 109 | 194,465 | 5,565,294 | 14,801 | 2,711 | 44 of 44 | 1 |
+| 756871 | 2, five replicas | 1,024 | 91 | 163,588 | 4,556,901 | 13,459 | 2,365 | 44 of 44 | 1 |
+| 133987 | 3, TLS | 1,331 | 126 | 198,195 | 5,554,255 | 13,218 | 2,412 | 44 of 44 | 1 |
+
+| Promise | 598640 | 756871 | 133987 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 215 | | 215 | A gateway that had been frozen with its clocks answered late | F31 |
+| FRE-3 | | 1 | 11 | In three batches, a gateway without the directory called healthy labs `behind`. Each had `as_of` with counts that this gateway had just given | [F890](bugs/F890-as-of-with-own-counts-is-behind.md), which is new. It was staged, and 0.2.0 does not have it |
+| LIV-2, LIV-3 | | 2,022 | | For 1.4 s at the start of a surge to 250% of the limit, healthy labs were `stalled`. One of the two leaves stuttered | Not traced. Probably the other leaf was starved, and so both paths were silent |
+| LIV-1 | | 671 | | For 0.75 s, healthy labs were `stalled`. It came about 2 s after `hostile_lab`, when the load had jumped back to 70% | Not traced. Most batches beside them were refused or had labs as `deadline`. No node had a fault |
+| LIV-1 | 1 | 2 | | At 70% of the limit, only 31 to 45% of the batches were complete from 5 s after `second_process`, `power_cuts` and `hostile_lab` | Nearly all of the rest were refused, so the mesh held itself to be full. It completed 170 to 380 batches a second. Earlier runs showed that too, and F205 may have a part |
+| LIV-1, LIV-8 | | | 298 | At 25% of the limit, a lab of one was `deadline` or `overloaded` for 0.6 s, and batches were refused for 0.7 s and later for 2.3 s | Not traced. Probably want of CPU: sleepers on the nodes' cores woke up to 73 ms late around then, and those on the clients' cores did not |
+
+The two spells of `stalled` are larger than any since the runs on starved cores. The nodes had fewer cores than last time, and the check was not run on 0.2.0 beside this. So we cannot say whether they are new.
+
+### The probes that CI leaves out
+
+There were 93 runs: 86 timed probes, and 7 runs with an earlier binary. None crashed, and all were staged.
+
+| Verdict | Runs | Which |
+|---|---|---|
+| Passed | 83 | Among them all 7 with an earlier binary |
+| Failed, as expected of an open bug | 9 | D5, F31, F205, F396, F596, F625, F628, F636 and F741 |
+| **Failed** | 1 | `short_deadline_calls_a_lab_unproven`, of the fixed F391 |
+
+In that probe, 1 of 80 answers at a deadline of 500 ms called the lab `unproven`. It was 30 of 80 before F391 was fixed. The probe was not run again on this build. One run on 0.2.0 passed, which says little at such a rate.
+By reading, both builds give up on a late read after three times its usual length, or once a glance has failed. The simulated network loses segments, so one read may have taken that long. That is a guess.
+
+### The list against the documents
+
+`check/promises.md` still has a row for each promise of `docs/reference/promises.md`. That page has changed in two sentences since 0.2.0, which are NEW-11 and NEW-12. Three things do not quite agree.
+
+- COV-5 allows `damaged` only for lost deposits. The page now allows it for a disputed number too, which only NEW-12 says.
+- The page says that a lab answers the batches that are pinned to a gateway's retirements. Since [F781](bugs/F781-hint-lets-an-unpublished-retirement-through.md), it does not if the deposit is unpublished and the lab has only that gateway's word.
+- The check has no rule of its own for NEW-1 to NEW-18, and stages no dispute and no forged hint. So these runs say little about them.

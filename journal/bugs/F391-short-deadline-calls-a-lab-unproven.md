@@ -30,3 +30,7 @@ At 8bd944f it covered the lab, but by a view whose age it could not know.
 
 So far gateways get the right reason, but little of the coverage back. A later tester ran four such labs at deadlines from 350 to 550 ms, once with each binary. Of 320 outcomes, 319 were covered at 8bd944f, 187 before this fix and 186 with it.
 From 600 ms on all were covered. The fix does help when the directory pauses for half a second: the missing labs fell from 3,587 to 960 in about 5,800 answers.
+
+## Seen again
+
+On 0ddfebd2 the probe failed once, with 1 of 80 answers `unproven`. [The run's record](../promise-check.md#the-probes-that-ci-leaves-out) says what is known.

@@ -26,3 +26,10 @@ A lab that cannot read the directory is `behind` after the retirement of an unpu
 ## Tests
 
 `a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through` runs the two seeds, which failed before the fix. A change of the schedules would make it test nothing, and a staged scene is still owed.
+
+## Tried by somebody else
+
+By reading only, and no fault was found. A gateway's history grows only by the directory's word, by `Ahead` or by an extension, and a lab gives the last two only after `check` has passed the new rule.
+A lab names only its own retirements, and a notice counts only if its hash of the files fits the ledger. The range in `hinted_in` is empty for a pin with no hinted retirement, and a pin with too many is refused on the next line.
+
+The promise check found no wrong or stale answer on this commit, but it forges no hint. `docs/reference/promises.md` says that a lab answers the batches that are pinned to a gateway's retirements, and does not name the cost above.

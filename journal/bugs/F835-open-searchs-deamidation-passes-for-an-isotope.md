@@ -16,3 +16,10 @@ If `Observed Modifications` names anything but an isotope peak, the peptide must
 ## Probe
 
 `open_searchs_deamidation_passes_for_an_isotope`, and the test `a_shift_that_an_open_search_observed_must_be_in_the_peptide`.
+
+## Tried by somebody else
+
+On a running lab of 0ddfebd2, a deamidated spectrum was refused with `Mod1: Deamidation`, `Deamidated:0.9840`, `Mod1: Unannotated mass-shift 0.9840` and `Unknown`. It was still saved, under the unmodified peptide, in two cases.
+
+- The cell is blank, and only `Delta Mass` has the shift. That is said above, but not in the users' documents.
+- One part of the cell names both a shift and an isotope peak, as in `Mod1: Deamidation/First isotopic peak` or `First isotopic peak; Deamidation`. Only `Mod` divides the cell. We made these spellings up, and do not know that FragPipe writes them.

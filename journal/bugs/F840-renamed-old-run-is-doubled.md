@@ -21,3 +21,8 @@ The exact cure is for the command to send hashes of the spectra that it leaves o
 ## Tests
 
 `a_renamed_run_is_known_although_its_first_entries_are_now_left_out` in `cli/tests/custody/rewritten.rs` was its finder's expected failure, and passes unchanged.
+
+## Tried by somebody else
+
+By reading only, and no fault was found. Files of no, one and many blocks give valid places, and each frame is checked under its own place. A file that cannot be sampled makes its deposit a `possible` one, so the curator is asked.
+The first and the last entry are always in the sample, so a run that was cut short or continued is still known. The limit that is named above remains.

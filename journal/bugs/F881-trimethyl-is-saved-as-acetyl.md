@@ -15,3 +15,7 @@ FragPipe's must agree within 0.02 Da. The error asks for the exact mass in `Assi
 ## Test
 
 `fragpipes_calculated_mass_tells_trimethyl_from_acetyl`, seen to fail without the fix.
+
+## Tried by somebody else
+
+By reading only, and no fault was found. The rule needs the column `Calculated Peptide Mass`, so a table from which it was removed still gives acetyl. A peptide with a mass that is known only roughly gets that much more room.

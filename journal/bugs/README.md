@@ -21,6 +21,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F784 | [A large look-up with the default deadline is refused while labs are stalled](F784-large-look-up-is-refused.md) |
+| F890 | [`as_of` with a gateway's own counts finds healthy labs `behind`](F890-as-of-with-own-counts-is-behind.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
