@@ -18,3 +18,12 @@ It was staged with three far labs, a gateway that was cut off from the directory
 This comes from reading and from the record. `View::note_ahead` takes a lab's word only if the view still has the history to which the batch was pinned, or already has the named one. Batches overlap, so another may have moved the view to a history in between.
 In the record, one answer brought the view to 1,088. A batch that had gone out before that then came back with 1,089, and the client was told so, but the view dropped it. Release 0.2.0 took the higher count.
 A later batch or the next refresh mends the view. In the check, the three batches that showed it came within 0.13 s of their counts.
+
+## Fix
+
+The view also takes the lab's word if its entry lies between the pinned history and the named one, and has the pin's retirements. The entry is then just what the lab has vouched for, so it mixes no two histories.
+Its finder proposed that, without the lower bound. With the bound, `a_labs_word_on_one_history_is_not_added_to_another` holds unchanged. Nobody else has tried to break the fix.
+
+## Tests
+
+`probes/as_of_own_counts_is_behind.py` is the staging above. With the fix, none of 1,089 labs was `behind`, in one run of a debug build. `a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more` has the rule.

@@ -16,12 +16,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
-| F835 | [An open search's deamidation passes for an isotope peak](F835-open-searchs-deamidation-passes-for-an-isotope.md) |
-| F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
-| F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F784 | [A large look-up with the default deadline is refused while labs are stalled](F784-large-look-up-is-refused.md) |
-| F890 | [`as_of` with a gateway's own counts finds healthy labs `behind`](F890-as-of-with-own-counts-is-behind.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
@@ -366,3 +362,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F840 | [A renamed run of 0.2.0 is doubled if its first 64 entries are all left out now](F840-renamed-old-run-is-doubled.md) |
 | F781 | [A forged hint let the retirement of an unpublished number cross a restore](F781-hint-lets-an-unpublished-retirement-through.md) |
 | F782 | [An old page of the directory disputed a peer's newer record](F782-old-page-disputes-a-newer-record.md) |
+| F890 | [`as_of` with a gateway's own counts finds healthy labs `behind`](F890-as-of-with-own-counts-is-behind.md) |
