@@ -299,3 +299,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 |---|---|---|
 | `a_row_of_another_shape_is_an_error` | Its unclosed quote is now in a table of commas. The table of tabs moved to `a_quote_that_is_not_closed_in_a_whole_row_of_tabs_is_text`, which demands both rows, as 0.2.0 saved them | Checked by reading. As strict: no row is lost in either form |
 | `metamorpheus_has_its_own_names_and_may_leave_a_choice` | One peptide marked both `T` and `D` is saved, as in 0.2.0. It demands a decoy for `D`, and for a tie of two peptides | Checked by reading. One verdict is reversed on purpose, and two cases are added |
+
+## The context of a deposit
+
+- `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Not yet checked.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::OmittedList;
+use crate::{DepositContexts, OmittedList};
 
 /// The exact top k of each query spectrum, over the labs and deposits that `coverage` lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -17,6 +17,11 @@ pub struct SearchAnswer {
     /// Whom to write to, for the labs that have hits here or have declined the search.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub contacts: BTreeMap<String, String>,
+    /// With `where` or `context`: lab to deposit to its context, for the deposits of the hits. A
+    /// deposit is absent if its lab could not make sure that it knows the latest correction.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, BTreeMap<String, String>>>)]
+    pub deposits: DepositContexts,
 }
 
 /// The labs that declined a search for one and the same cause.

@@ -3,6 +3,7 @@
 
 mod answer;
 mod body;
+mod contexts;
 mod deposit;
 mod digest;
 mod identification;
@@ -20,6 +21,7 @@ mod search_log;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
+pub use contexts::{ContextFields, DepositContexts, add_contexts};
 pub use deposit::{
     Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, SettledDeposit,
     Withdrawal,

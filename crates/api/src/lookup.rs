@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Coverage, Problem, SearchRequest, Status};
+use crate::{Coverage, DepositContexts, Problem, SearchRequest, Status};
 
 pub const MAX_LOOKUP_SEQUENCES: usize = 2000;
 
@@ -49,6 +49,10 @@ pub struct LookupAnswer {
     /// One for each unknown modification. If it is misspelt, labs that hold the peptide are not listed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// With `where` or `context`: lab to deposit to its context, for the deposits in `by_context`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, BTreeMap<String, String>>>)]
+    pub deposits: DepositContexts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -59,6 +63,10 @@ pub struct LabCount {
     /// For a sequence: each peptide that those spectra are of, with its count.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forms: BTreeMap<String, u64>,
+    /// With `where` or `context`: the spectra of each context. The key is one of the lab's
+    /// `deposits`, which stands for all that have the same context.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub by_context: BTreeMap<String, u64>,
 }
 
 /// Each sequence costs one spectrum of the budget at a guarded lab.
@@ -80,6 +88,10 @@ pub struct SequencesRequest {
     pub as_of: Option<BTreeMap<String, u32>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<BTreeMap<String, u32>>,
+    #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<BTreeMap<String, Vec<String>>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub context: Option<bool>,
 }
 
 impl SequencesRequest {
@@ -126,6 +138,10 @@ pub struct SequencesAnswer {
     /// Whom to write to, for the labs that hold a sequence or have declined.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub contacts: BTreeMap<String, String>,
+    /// With `where` or `context`: lab to deposit to its context, for the deposits in `by_context`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, BTreeMap<String, String>>>)]
+    pub deposits: DepositContexts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -72,6 +72,14 @@ pub struct SearchRequest {
     /// other lab's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<BTreeMap<String, u32>>,
+    /// Search only the deposits that have one of the listed values in every named field of their
+    /// context. A value is a name or an ontology's term, and `collected` also takes a year.
+    #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
+    #[schema(example = json!({"organism": ["human"], "origin": ["clinical"]}))]
+    pub filter: Option<BTreeMap<String, Vec<String>>>,
+    /// Give the contexts of the hits' deposits, as `where` does too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub context: Option<bool>,
 }
 
 /// A raw MS/MS spectrum.
@@ -111,6 +119,11 @@ impl SearchRequest {
         within("deadline_ms", self.deadline_ms, 1..=MAX_DEADLINE_MS as i64)?;
         if self.labs.as_ref().is_some_and(Vec::is_empty) {
             return Err(Problem::bad_request("labs is empty; leave it out to search every lab"));
+        }
+        if self.context_filter()?.is_some() {
+            return Err(Problem::bad_request(
+                "labs keep no contexts yet; leave out where and context",
+            ));
         }
         let precursor = match (self.precursor_ppm, self.precursor_da) {
             (Some(_), Some(_)) => return Err(only_one_of("precursor_ppm", "precursor_da")),

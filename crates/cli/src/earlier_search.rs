@@ -99,6 +99,8 @@ impl EarlierSearch {
             exclude_labs: given.exclude_labs,
             as_of: Some(self.coverage.covered.clone()),
             after: given.after.or(saved.after),
+            filter: given.filter.or(saved.filter),
+            context: given.context.or(saved.context),
         }
     }
 

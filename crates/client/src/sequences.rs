@@ -45,7 +45,8 @@ impl Gateways {
 }
 
 impl SequenceRun {
-    fn add(&mut self, SequencesAnswer { status, coverage, results, contacts }: SequencesAnswer) {
+    fn add(&mut self, answer: SequencesAnswer) {
+        let SequencesAnswer { status, coverage, results, contacts, deposits } = answer;
         self.is_answered |= !coverage.covered.is_empty();
         let blank = SpectrumResult { id: String::new(), hits: Vec::new() };
         self.summary.add(&SearchAnswer {
@@ -53,6 +54,7 @@ impl SequenceRun {
             coverage,
             results: vec![blank; results.len()],
             contacts,
+            deposits,
         });
         let held = results.into_iter().filter(|result| !result.labs.is_empty());
         self.labs.extend(held.map(|result| (result.sequence, result.labs)));

@@ -29,6 +29,7 @@ pub(crate) fn unite(
         later.status = Status::Complete;
     }
     later.contacts.extend(earlier.contacts);
+    api::add_contexts(&mut later.deposits, earlier.deposits);
     for (result, earlier) in later.results.iter_mut().zip(earlier.results) {
         merge_hits(&mut result.hits, earlier.hits, request);
     }
@@ -101,7 +102,13 @@ mod tests {
         }
         let status = if coverage.missing.is_empty() { Status::Complete } else { Status::Partial };
         let results = vec![SpectrumResult { id: String::new(), hits }];
-        SearchAnswer { status, coverage, results, contacts: Default::default() }
+        SearchAnswer {
+            status,
+            coverage,
+            results,
+            contacts: Default::default(),
+            deposits: Default::default(),
+        }
     }
 
     fn library() -> impl Strategy<Value = Vec<Hit>> {

@@ -13,15 +13,22 @@ pub struct Scope<'a> {
     pub through: u32,
     /// except these, in ascending order.
     pub without: &'a [u32],
+    /// With a bitmap, only those whose bit is set: deposit `n` has bit `n % 64` of word `n / 64`.
+    pub only: Option<&'a [u64]>,
 }
 
 impl Scope<'_> {
-    pub const EVERYTHING: Scope<'static> = Scope { after: 0, through: u32::MAX, without: &[] };
+    pub const EVERYTHING: Scope<'static> =
+        Scope { after: 0, through: u32::MAX, without: &[], only: None };
 
     #[inline]
     pub fn holds(&self, deposit: u32) -> bool {
+        let is_set = |words: &[u64]| {
+            words.get(deposit as usize / 64).is_some_and(|word| word >> (deposit % 64) & 1 == 1)
+        };
         self.after < deposit
             && deposit <= self.through
+            && self.only.is_none_or(is_set)
             && self.without.binary_search(&deposit).is_err()
     }
 }

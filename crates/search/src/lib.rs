@@ -48,6 +48,7 @@ pub use overload::backlog::Backlog;
 pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
 pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
+pub use protocol::by_context::{ByContext, ContextShare};
 pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::count::{Count, Forms, MAX_SEQUENCES};
 pub use protocol::era::EraId;

@@ -56,6 +56,7 @@ fn record(covered: &[(&str, u32)], missing: &[&str]) -> Record {
     };
     let hits = oracle.answer(&request, &coverage).remove(0);
     let answer = SearchAnswer {
+        deposits: Default::default(),
         status: if missing.is_empty() { Status::Complete } else { Status::Partial },
         coverage,
         results: vec![SpectrumResult { id: "q".into(), hits }],

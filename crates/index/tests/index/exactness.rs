@@ -65,7 +65,7 @@ fn check_a_lab(seed: u64) {
         let scopes =
             [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[1, 3]), (1, 3, &[]), (2, 4, &[3])];
         let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
-        let scope = Scope { after, through, without };
+        let scope = Scope { after, through, without, only: None };
         // A number is no residue, so all the peptides here are forms of one sequence.
         let (sequence, mut forms) =
             (spectra::SequenceKey::of(b"PEPTK"), std::collections::BTreeMap::new());

@@ -225,7 +225,8 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
         era: Some(era),
     };
     let contacts = owned(contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab)));
-    api::SearchAnswer { status: status(answer, view), coverage, results, contacts }
+    let deposits = BTreeMap::new();
+    api::SearchAnswer { status: status(answer, view), coverage, results, contacts, deposits }
 }
 
 fn owned<'a, Borrowed: Into<Owned>, Owned>(

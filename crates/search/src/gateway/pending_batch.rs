@@ -166,10 +166,11 @@ impl PendingBatch {
         self.hits.add(reply.hits, &self.batch.params.options);
         for (ordinal, count) in reply.counts {
             let kept = self.counts.entry(ordinal).or_default();
-            if count.spectra > kept.spectra {
-                self.form_bytes += count.forms.byte_count();
+            if (count.through, count.spectra) > (kept.through, kept.spectra) {
+                self.form_bytes += count.byte_count();
                 let has_room = self.form_bytes <= Forms::MAX_BYTES_OF_ANSWER;
-                *kept = if has_room { count } else { count.spectra.into() };
+                let bare = Count { through: count.through, ..count.spectra.into() };
+                *kept = if has_room { count } else { bare };
             }
         }
         for (ordinal, history) in reply.extended {

@@ -22,7 +22,7 @@ use crate::{
 pub struct FrameActions {
     /// To be sent at once: pongs, and the replies to requests that will not be searched.
     pub replies: Vec<Up>,
-    /// The requests of one group have the same pin and options, and are searched together.
+    /// The requests of one group have the same pin, options and filter, and are searched together.
     /// A pin may have been extended, so each reply must be made by [`Reply::covering`].
     pub searches: Vec<Vec<Request>>,
     /// Requests whose searches should stop. A costly request is a group of its own, so that it can.
@@ -226,6 +226,7 @@ impl FrameActions {
         let is_alike = |group: &&mut Vec<Request>| {
             group[0].targets[0].pin == request.targets[0].pin
                 && group[0].params.options == request.params.options
+                && group[0].params.context == request.params.context
                 && !group[0].params.work.is_lookup()
         };
         match self.searches.iter_mut().find(is_alike).filter(|_| !request.params.is_costly()) {

@@ -3,15 +3,22 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use spectra::{Entry, SequenceKey};
 
+use crate::ByContext;
+
 /// The most sequences of one look-up.
 pub const MAX_SEQUENCES: usize = 2000;
 
 /// Of two counts from one lab, the greater is that of more deposits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Count {
+    /// The last deposit that was counted. Under a filter, more deposits need not mean more spectra,
+    /// for a context may have been corrected between two counts.
+    pub through: u32,
     pub spectra: u64,
     /// Only for a look-up of sequences: which peptides those spectra are of.
     pub forms: Forms,
+    /// Only if the batch asks for contexts.
+    pub by_context: ByContext,
 }
 
 /// Peptides with their counts of spectra, as bytes that the tiers pass on unread.
@@ -20,17 +27,22 @@ pub struct Forms(Vec<u8>);
 
 impl From<u64> for Count {
     fn from(spectra: u64) -> Count {
-        Count { spectra, forms: Forms::default() }
+        Count { spectra, ..Count::default() }
     }
 }
 
 impl Count {
     /// `forms` are in order of peptide.
     pub fn of_forms<'a>(forms: impl IntoIterator<Item = (&'a [u8], u64)>) -> Count {
-        forms.into_iter().fold(Count::default(), |Count { spectra, forms }, form| Count {
+        forms.into_iter().fold(Count::default(), |Count { spectra, forms, .. }, form| Count {
             spectra: spectra + form.1,
             forms: Forms(postcard::to_extend(&form, forms.0).expect("a form has a known length")),
+            ..Count::default()
         })
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.forms.byte_count() + self.by_context.byte_count()
     }
 
     /// Whether a lab could have counted this. `sequences` are sorted.
@@ -68,7 +80,7 @@ impl Forms {
 }
 
 pub(crate) fn form_bytes(counts: &[(u16, Count)]) -> usize {
-    counts.iter().map(|(_, count)| count.forms.byte_count()).sum()
+    counts.iter().map(|(_, count)| count.byte_count()).sum()
 }
 
 fn take_form<'a>(bytes: &mut &'a [u8]) -> Option<(&'a str, u64)> {

@@ -10,13 +10,15 @@ use spectra::{Distinct, HitRef, SearchOptions};
 
 use crate::MAX_QUERY_ENTRIES;
 
-/// A record is these little-endian fields, and then the peptide and the USI.
+/// A record is these little-endian fields, and then the peptide, the USI and the context of
+/// the deposit, which is empty unless the batch asks for it.
 ///
 /// ```text
 /// 0 query entry | 1 matched peaks | 2 lab | 4 score | 8 deposit | 12 index | 16 precursor m/z |
-/// 24 charge | 25 peptide's length | 27 USI's length
+/// 24 charge | 25 the lengths of the three texts, in 11, 11 and 10 bits
 /// ```
 const HEAD_BYTES: usize = 29;
+const LENGTH_BITS: usize = 11;
 const CACHE_LINE: usize = 64;
 
 /// A spectrum's lab, deposit and index, which order the hits of one score.
@@ -41,8 +43,7 @@ impl<'a> Record<'a> {
     #[inline]
     fn split(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
         let head = Record { head: bytes.first_chunk()?, whole: bytes };
-        let length =
-            HEAD_BYTES + head.peptide_length() + usize::from(u16::from_le_bytes(head.field(27)));
+        let length = HEAD_BYTES + head.text_lengths().iter().sum::<usize>();
         Some(Record { whole: bytes.split_off(..length)?, ..head })
     }
 
@@ -69,13 +70,19 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
-    fn peptide_length(self) -> usize {
-        u16::from_le_bytes(self.field(25)).into()
+    fn text_lengths(self) -> [usize; 3] {
+        let all = u32::from_le_bytes(self.field(25)) as usize;
+        [0, 1, 2].map(|text| all >> (text * LENGTH_BITS) & ((1 << LENGTH_BITS) - 1))
+    }
+
+    fn context(self) -> &'a [u8] {
+        &self.whole[self.whole.len() - self.text_lengths()[2]..]
     }
 
     #[inline]
     fn hit(self) -> HitRef<'a> {
-        let (peptide, usi) = self.whole[HEAD_BYTES..].split_at(self.peptide_length());
+        let [peptide, usi, _] = self.text_lengths();
+        let (peptide, usi) = self.whole[HEAD_BYTES..][..peptide + usi].split_at(peptide);
         HitRef {
             matched_peaks: self.head[1],
             lab: u16::from_le_bytes(self.field(2)),
@@ -91,11 +98,20 @@ impl<'a> Record<'a> {
 }
 
 impl Hits {
-    /// # Panics
-    /// If the peptide or the USI is over 65,535 bytes long, which no deposit's may be.
     #[inline]
     pub fn push(&mut self, entry: u8, hit: HitRef) {
-        let length = |text: &[u8]| u16::try_from(text.len()).expect("a short text").to_le_bytes();
+        self.push_with_context(entry, hit, &[]);
+    }
+
+    /// A hit keeps the context by which its lab chose it, whatever it is merged with.
+    ///
+    /// # Panics
+    /// If one of the three texts is twice as long as a deposit's may be.
+    #[inline]
+    pub fn push_with_context(&mut self, entry: u8, hit: HitRef, context: &[u8]) {
+        let (peptide, usi) = (hit.peptide.len(), hit.usi.len());
+        assert!((peptide | usi | context.len() << 1) >> LENGTH_BITS == 0, "the texts are short");
+        let lengths = peptide | usi << LENGTH_BITS | context.len() << (2 * LENGTH_BITS);
         let mut head = [0; HEAD_BYTES];
         (head[0], head[1], head[24]) = (entry, hit.matched_peaks, hit.charge);
         head[2..4].copy_from_slice(&hit.lab.to_le_bytes());
@@ -103,12 +119,14 @@ impl Hits {
         head[8..12].copy_from_slice(&hit.deposit.to_le_bytes());
         head[12..16].copy_from_slice(&hit.index.to_le_bytes());
         head[16..24].copy_from_slice(&hit.precursor_mz.to_le_bytes());
-        head[25..27].copy_from_slice(&length(hit.peptide));
-        head[27..29].copy_from_slice(&length(hit.usi));
+        head[25..29].copy_from_slice(&(lengths as u32).to_le_bytes());
         self.bytes.extend_from_slice(&head);
         self.bytes.extend_from_slice(hit.peptide);
         if !hit.usi.is_empty() {
             self.bytes.extend_from_slice(hit.usi);
+        }
+        if !context.is_empty() {
+            self.bytes.extend_from_slice(context);
         }
         self.count += 1;
     }
@@ -142,6 +160,11 @@ impl Hits {
     /// Each hit, with its query entry's number.
     pub fn iter(&self) -> impl Iterator<Item = (u8, HitRef<'_>)> + Clone {
         self.records().map(|record| (record.entry(), record.hit()))
+    }
+
+    /// Each hit, with the encoded context of its deposit.
+    pub fn with_contexts(&self) -> impl Iterator<Item = (HitRef<'_>, &[u8])> {
+        self.records().map(|record| (record.hit(), record.context()))
     }
 
     fn records(&self) -> impl Iterator<Item = Record<'_>> + Clone {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use compact_str::CompactString;
+use context::ContextFilter;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{History, LabId, Outline, SearchOptions, SequenceKey};
@@ -250,6 +251,8 @@ pub struct BatchParams {
     /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
+    /// Only the deposits that it keeps are searched, and hits and counts come with their contexts.
+    pub context: Option<Arc<ContextFilter>>,
 }
 
 impl BatchParams {

@@ -247,7 +247,13 @@ mod tests {
             finished: sent,
             took: Duration::ZERO,
             gateway_working: true,
-            outcome: Outcome::Answer(SearchAnswer { status, coverage, results, contacts }),
+            outcome: Outcome::Answer(SearchAnswer {
+                status,
+                coverage,
+                results,
+                contacts,
+                deposits: Default::default(),
+            }),
         };
         let withdrawal = Withdrawal { lab, file: 0, number: 2, first_sent, confirmed };
         let found = violations(&[withdrawal], &[("gateway".into(), search)]);

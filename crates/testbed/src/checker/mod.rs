@@ -60,6 +60,7 @@ pub struct SentSearch {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all outcomes are answers")]
 pub enum Outcome {
     Answer(SearchAnswer),
     /// Any HTTP status but 200.

@@ -216,7 +216,7 @@ impl SearchJob {
             time_limit.map_or(last_expiry, |time_limit| last_expiry.min(started + time_limit));
         let pin = self.requests[0].targets[0].pin;
         let without = &self.context.retired.first_ascending(pin.retired as usize);
-        let scope = Scope { after: pin.after, through: pin.deposits, without };
+        let scope = Scope { after: pin.after, through: pin.deposits, without, only: None };
         if self.requests[0].params.work.is_lookup() {
             let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
             match self.count(scope, keep_going) {

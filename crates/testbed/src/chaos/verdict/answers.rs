@@ -99,7 +99,13 @@ mod tests {
             finished: sent,
             took: Duration::ZERO,
             gateway_working: true,
-            outcome: Outcome::Answer(SearchAnswer { status, coverage, results, contacts }),
+            outcome: Outcome::Answer(SearchAnswer {
+                status,
+                coverage,
+                results,
+                contacts,
+                deposits: Default::default(),
+            }),
         };
         let setting = Record { labs: vec!["lab".into()], ..Record::default() };
         let numberings = Numberings::new(&files, withdrawal.as_slice(), &losses);

@@ -16,6 +16,7 @@ fn answer(covers: bool) -> Outcome {
     }
     let contacts = BTreeMap::new();
     Outcome::Answer(SearchAnswer {
+        deposits: Default::default(),
         status: Status::Partial,
         coverage,
         results: Vec::new(),
