@@ -63,7 +63,6 @@ That showed F830 to F833, and reading the code showed F834. These remain:
 
 - R's row names are not seen if they are words, if the first row ends in a blank, or if an unquoted header ends in `proteins`. Such tables are refused for a cell in the wrong column. If that cell should be a number or a mark, the error now advises `row.names = FALSE`.
 - A last line without a line break is refused, as in 0.2.0.
-- A shift under 4 Da that only `Delta Mass` shows passes for an isotope peak. Outside FragPipe's tables, a whole number such as `K[170]` is still held against the calculated mass within 0.05 Da only.
 
 ## What that trial left, and we mended (F835, F880 to F882)
 
@@ -73,3 +72,10 @@ That showed F830 to F833, and reading the code showed F834. These remain:
 - **`T|D`** with one peptide is a target, as in 0.2.0. A peptide that a target protein has is a target in all our other readers too. With several peptides it is a tie against a decoy, and stays a decoy.
 - **A lone quote** is text if the table has tabs and an unquoted header, and the line is as wide as the header. A narrower line still goes on, as a spreadsheet's cell of two lines does. Libraries do not use this rule.
 - **An extra cell in the first row** cannot be told from R's row names in that row. Such a table is refused at its first short or unreadable row, and the error names `--column row_names=none`.
+
+## The last three silent misreads
+
+- **`Delta Mass` and `massdiff` are read.** A match whose difference is no number of isotope steps is left out and listed. We did not make it faulty: in a closed search a few isotope peaks lie nearer to a deamidation by chance, and each ordinary table would then be refused.
+  We thought of asking the ions instead, for every engine. That is the deamidated rival again, which lost above. A shift that is an isotope step within 20 ppm, such as a disulfide's -2.016, cannot be told from one by its mass. We still have no real table of an open search.
+- **One tolerance for calculated masses,** 0.02 Da, replaces FragPipe's own. Somebody who typed 80.0 for a phosphate now gets an error that names `--column calculated_mass=none`. That is better than trimethyl saved as acetyl, and deletes a special case.
+- **An intensity's decimal mark** is held against the precursor's where the fragment's m/z has none, and against the point where neither has (F780).

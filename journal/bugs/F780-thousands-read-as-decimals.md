@@ -22,3 +22,5 @@ A first rule, for every number of every table, refused a comma before three digi
 On a running lab of 0ddfebd2, `10,000`, `10 000`, `1,234.5` and the German `10.000` and `1.234,5` were each refused with their cell named. A German table without separators was saved. MGF and MSP refuse `10,000` too.
 
 One case remains: `10,000` beside an m/z that is a whole number is still saved without an error, since that m/z has no mark to compare. Another such intensity in the file, beside an m/z with decimals, would refuse it.
+
+That is mended: the precursor's mark then counts, or else the point. The test has the case, and failed on it before.

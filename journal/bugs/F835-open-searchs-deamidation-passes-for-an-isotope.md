@@ -23,3 +23,5 @@ On a running lab of 0ddfebd2, a deamidated spectrum was refused with `Mod1: Deam
 
 - The cell is blank, and only `Delta Mass` has the shift. That is said above, but not in the users' documents.
 - One part of the cell names both a shift and an isotope peak, as in `Mod1: Deamidation/First isotopic peak` or `First isotopic peak; Deamidation`. Only `Mod` divides the cell. We made these spellings up, and do not know that FragPipe writes them.
+
+Both are mended: `Delta Mass` is read, and `;` and `/` divide the cell too. See [dialects](../dialects.md), and the test `a_delta_mass_that_is_no_isotope_step_leaves_its_match_out`.

@@ -114,8 +114,9 @@ pub(crate) enum Fault {
     HiddenMass(String),
     #[error(
         "\"{peptide}\" weighs {own:.3} Da, but {calculated:.3} Da to the search engine, so the table \
-         leaves out a modification or names it wrongly. Write it into the peptide. If the engine's \
-         masses are of another kind, such as average ones, pass --column calculated_mass=none"
+         leaves out a modification or names it wrongly. Write it into the peptide, or into FragPipe's \
+         Assigned Modifications, by its name or its exact mass. If the engine's masses are of another \
+         kind, such as average or rounded ones, pass --column calculated_mass=none"
     )]
     CalculatedMass { peptide: String, own: f64, calculated: f64 },
     #[error(

@@ -219,11 +219,9 @@ impl Columns {
             Ok(Some(number)) if number.is_finite() => Ok(number),
             _ => Err(Fault::Cell(row.complaint(column, "is not a finite number"))),
         };
-        let has_comma = |column| {
-            let cell = row.bytes(column)?;
-            cell.iter().find(|byte| b".,".contains(byte)).map(|mark| *mark == b',')
-        };
-        if has_comma(self.fragment).zip(has_comma(self.intensity)).is_some_and(|(a, b)| a != b) {
+        let mark_in = |column| row.bytes(column)?.iter().find(|byte| b".,".contains(byte));
+        let of_mz = mark_in(self.fragment).or(mark_in(self.precursor)).unwrap_or(&b'.');
+        if mark_in(self.intensity).is_some_and(|mark| mark != of_mz) {
             return Err(Fault::Cell(row.complaint(self.intensity, OTHER_MARK)));
         }
         Ok((number(self.fragment)?, number(self.intensity)?))

@@ -175,8 +175,8 @@ impl Selection {
         let (identified, others) = (out.receipt.spectra, items.left_out.spectra);
         let unsupported = (items.left_out.unsupported > 0).then(|| {
             format!(
-                "{} matches are left out because their spectra lack their b and y ions; \
-                 --skip-ion-check keeps them",
+                "{} matches are left out because their spectra lack their b and y ions, or have \
+                 an unexplained shift; --skip-ion-check keeps the former",
                 items.left_out.unsupported
             )
         });

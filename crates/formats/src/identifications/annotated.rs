@@ -32,7 +32,7 @@ pub struct AnnotatedRun<'a> {
 #[derive(Default)]
 pub struct LeftOut {
     pub spectra: u64,
-    /// Matches that their spectra's ions do not bear out.
+    /// Matches that their spectra do not bear out.
     pub unsupported: u64,
     /// Matches that lost their spectrum to a better one.
     pub further: u64,
@@ -104,7 +104,7 @@ impl<'a> AnnotatedRun<'a> {
                         self.leave_out(&row, "the spectrum has a better match".into());
                     }
                 }
-            } else if let Some(reason) = self.doubt_of_ions(&checked).filter(|_| !is_decoy) {
+            } else if let Some(reason) = self.doubt(&checked).filter(|_| !is_decoy) {
                 self.left_out.unsupported += 1;
                 self.leave_out(&row, reason);
             } else {
@@ -120,7 +120,14 @@ impl<'a> AnnotatedRun<'a> {
         best.is_some()
     }
 
-    fn doubt_of_ions(&self, checked: &Checked) -> Option<String> {
+    fn doubt(&self, checked: &Checked) -> Option<String> {
+        if let Some(shift) = checked.shift {
+            return Some(format!(
+                "the search engine found a shift of {shift:+.3} Da, which is no isotope step. Write it \
+                 into the peptide. If the peptides are complete, pass --column \
+                 observed_modifications=none"
+            ));
+        }
         let ions = checked.ions?;
         let (found, tolerance) = (ions.found(self.tolerance), self.tolerance.in_daltons());
         (!ions.are_enough(self.tolerance)).then(|| {

@@ -4,13 +4,14 @@ use super::TableRules;
 use super::locate::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT};
 use super::table::Match;
 use crate::fields::Charge;
-use crate::peptide::{Composition, Ions, PROTON, Peptide, PeptideError, Tolerance};
+use crate::peptide::{Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Tolerance};
 use crate::problem::Fault;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
 
-/// About half of what parts acetyl from trimethyl, or glutamine from lysine.
-const EXACT_DA: f64 = 0.02;
+const DEAMIDATION: f64 = 0.984_016;
+/// The precursor tolerance of a usual closed search.
+const CLOSED_SEARCH: f64 = 20e-6;
 
 /// A match on one spectrum.
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub(super) struct Checked {
     pub is_second_peptide: bool,
     /// Its mass is not that ion's, even but for isotopes.
     pub is_inexact: bool,
+    /// What an open search has found the peptide to lack.
+    pub shift: Option<f64>,
     pub ions: Option<Ions>,
 }
 
@@ -31,12 +34,17 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
     let is_second_peptide = distance > MAX_PRECURSOR_DISAGREEMENT
         || record.charge.known().is_some_and(|own| charge.known().is_some_and(|it| it != own));
     let outcome = weigh(row, record, charge, rules);
-    let mut checked = Checked { outcome, charge, is_second_peptide, is_inexact: false, ions: None };
+    let mut checked =
+        Checked { outcome, charge, is_second_peptide, is_inexact: false, shift: None, ions: None };
     match (&checked.outcome, charge.known(), record.precursor_mz) {
         (Ok((peptide, mz)), Some(charge), Some(chosen)) if rules.peptides.checks_masses() => {
             let steps = (chosen - mz) * f64::from(charge) / ISOTOPE_STEP;
             checked.is_inexact = (steps - steps.round()).abs() > 0.05 || steps.abs() > 4.0;
             let mass = (mz - PROTON) * f64::from(charge);
+            checked.shift = row.delta_mass.filter(|&delta| {
+                let is_in_peptide = (chosen - mz).abs() * f64::from(charge) <= EXACT_DA;
+                !is_in_peptide && !is_of_isotopes(delta, mass)
+            });
             let parts = Composition::of(peptide.proforma()).ok().filter(|_| !rules.skips_ions);
             let peaks = [&record.peaks.mz[..], &record.peaks.intensity[..]];
             checked.ions = parts.map(|parts| Ions::count(&parts, mass, charge, peaks));
@@ -45,6 +53,14 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
         _ => {}
     }
     checked
+}
+
+/// Whether isotope steps explain a difference from a peptide's `mass`, and better than an amide does.
+fn is_of_isotopes(delta: f64, mass: f64) -> bool {
+    let steps = (delta.abs() / ISOTOPE_STEP).round();
+    let short = steps * ISOTOPE_STEP - delta.abs();
+    short.abs() <= EXACT_DA.max(mass * CLOSED_SEARCH)
+        && (steps == 0.0 || short < (ISOTOPE_STEP - DEAMIDATION) / 2.0)
 }
 
 fn weigh(
@@ -98,17 +114,6 @@ fn weigh(
                 own: peptide.known_mass(),
                 calculated,
             });
-        }
-        (Some(calculated), _)
-            if row.is_calculated_exactly && !written.weighs_within(EXACT_DA, calculated, fixed) =>
-        {
-            return Err(Fault::Cell(format!(
-                "\"{name}\" weighs {:.3} Da, but {calculated:.3} Da to the search engine. A whole \
-                 number such as K[170] may stand for another modification; write its exact mass \
-                 into Assigned Modifications. If the peptides are right, pass --column \
-                 calculated_mass=none",
-                peptide.known_mass()
-            )));
         }
         // What is not read may be a deamidation, which would pass for an isotope peak.
         (None, Some(remark)) => {

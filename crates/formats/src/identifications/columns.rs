@@ -24,6 +24,7 @@ pub(super) enum Role {
     Remarks,
     /// What an open search has made of the precursor's shift, without a site.
     ObservedShift,
+    DeltaMass,
     Charge,
     Mz,
     /// The precursor's, without its protons.
@@ -59,7 +60,7 @@ const CHOICES: [(&str, &[Role]); 15] = [
     ("title", &[Role::Title]),
     ("peptide", &[Role::Peptide]),
     ("modifications", &[Role::Modifications, Role::Remarks]),
-    ("observed_modifications", &[Role::ObservedShift]),
+    ("observed_modifications", &[Role::ObservedShift, Role::DeltaMass]),
     ("charge", &[Role::Charge]),
     ("precursor_mz", &[Role::Mz, Role::Mass]),
     ("calculated_mass", &[Role::CalculatedMass, Role::CalculatedMh, Role::CalculatedMz]),

@@ -72,6 +72,7 @@ const FRAGPIPE: Dialect = Dialect {
     columns: &[
         (CalculatedMass, "calculatedpeptidemass"),
         (ObservedShift, "observedmodifications"),
+        (DeltaMass, "deltamass"),
         (Probability, "probability"),
     ],
     notation: Notation::FragPipe,
@@ -83,6 +84,7 @@ const MSFRAGGER: Dialect = Dialect {
         (Scan, "scannum scanid"),
         (Mass, "precursorneutralmass"),
         (CalculatedMass, "calcneutralpepmass"),
+        (DeltaMass, "massdiff"),
     ],
     notation: Notation::Ours,
 };

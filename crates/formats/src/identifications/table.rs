@@ -34,8 +34,8 @@ pub(super) struct Match {
     pub remark: Option<String>,
     /// Names a cell in which an open search names a shift.
     pub observed_shift: Option<String>,
-    /// The engine calculates with exact masses, but may show a modification by a whole number.
-    pub is_calculated_exactly: bool,
+    /// How much heavier than the peptide the engine found the precursor, if it can search openly.
+    pub delta_mass: Option<f64>,
     /// A value that was not understood. It matters only if the match passes.
     pub fault: Option<String>,
     pub q_value: Option<f64>,

@@ -191,7 +191,6 @@ impl Cells<'_> {
         let shift = self.text(Role::ObservedShift).filter(|it| names_a_shift(it));
         found.observed_shift = shift
             .map(|_| self.row.complaint(self.columns.of(Role::ObservedShift), "names a shift"));
-        found.is_calculated_exactly = self.columns.notation == Notation::FragPipe;
         let charge = self.text(Role::Charge).unwrap_or_default();
         let charge = Charge::parse(charge.as_bytes()).map_err(|fault| fault.to_string())?;
         let in_notation = peptide.as_ref().ok().and_then(Peptide::charge);
@@ -292,6 +291,7 @@ impl Cells<'_> {
         if self.row.number(self.columns.of(Role::LabelState))?.is_some_and(|state| state > 0.0) {
             found.precursor_mz = None;
         }
+        found.delta_mass = self.number(Role::DeltaMass, "observed_modifications")?;
         let calculated = |role| mass(role, "calculated_mass");
         found.calculated_mass = calculated(Role::CalculatedMass)?
             .or(calculated(Role::CalculatedMh)?.map(|mh| mh - PROTON))
@@ -353,5 +353,6 @@ fn leave_out(flag: &str) -> String {
 fn names_a_shift(observed: &str) -> bool {
     let is_shift =
         |it: &str| !it.trim().is_empty() && !it.to_ascii_lowercase().contains("isotopic peak");
-    !names_no_modification(observed) && observed.split("Mod").any(is_shift)
+    !names_no_modification(observed)
+        && observed.split("Mod").flat_map(|it| it.split([';', '/'])).any(is_shift)
 }

@@ -27,7 +27,7 @@ pub use self::merged::former_name;
 use self::modification::Modification;
 pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
-pub(crate) use self::precursor::Mismatch;
+pub(crate) use self::precursor::{EXACT_DA, Mismatch};
 pub(crate) use self::site_list::{Origin, SiteList};
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;

@@ -12,6 +12,8 @@ const MAX_OPTIONAL_FIXED: usize = 6;
 const ISOTOPE_STEP: f64 = 1.003_35;
 /// How closely a modification must match a difference, in Da, to be named without doubt.
 const CLOSE_DA: f64 = 0.05;
+/// About half of what parts acetyl from trimethyl, or glutamine from lysine.
+pub(crate) const EXACT_DA: f64 = 0.02;
 
 /// What searches commonly fix, likeliest first.
 static CYSTEINE_REAGENTS: LazyLock<Vec<FixedModification>> = LazyLock::new(|| {
@@ -51,21 +53,12 @@ impl Peptide {
     /// Whether a search engine may have calculated this mass. It may leave any of the `fixed` ones
     /// out, as MaxQuant does with isobaric labels.
     pub(crate) fn may_weigh(&self, calculated: f64, fixed: &[FixedModification]) -> bool {
-        self.weighs_within(CLOSE_DA, calculated, fixed)
-    }
-
-    pub(crate) fn weighs_within(
-        &self,
-        tolerance: f64,
-        calculated: f64,
-        fixed: &[FixedModification],
-    ) -> bool {
         let with_choice = |choice: usize| {
             let chosen = fixed.iter().zip(0..).filter(|(_, at)| choice.unbounded_shr(*at) & 1 == 0);
             self.clone().with_fixed(&Vec::from_iter(chosen.map(|(it, _)| it.clone())))
         };
         let mut forms = (0..1 << fixed.len().min(MAX_OPTIONAL_FIXED)).flat_map(with_choice);
-        forms.any(|form| (form.known_mass - calculated).abs() <= tolerance + form.rounding())
+        forms.any(|form| (form.known_mass - calculated).abs() <= EXACT_DA + form.rounding())
     }
 
     /// Compares known masses only; see [`Self::has_hidden_mass`].

@@ -273,3 +273,38 @@ fn fragpipes_calculated_mass_tells_trimethyl_from_acetyl() {
     read(trimethyl, "").fails("Assigned Modifications");
     read(trimethyl, "4K(42.0470)").saves(&[trimethyl]);
 }
+
+#[test]
+fn any_engines_calculated_mass_tells_trimethyl_from_acetyl() {
+    let (acetyl, trimethyl) = ("AEFK[Acetyl]VEVTK", "AEFK[Trimethyl]VEVTK");
+    let read = |peptide, shown| {
+        let table = format!("scan~peptide~calculated_mass\n1~{shown}~{:.4}\n", mass(peptide));
+        deposit(&table, &run_of(&[peptide]))
+    };
+    for shown in ["AEFK[170]VEVTK", "AEFK[+42]VEVTK"] {
+        read(acetyl, shown).saves(&[acetyl]);
+        read(trimethyl, shown).fails("to the search engine");
+    }
+}
+
+#[test]
+fn a_delta_mass_that_is_no_isotope_step_leaves_its_match_out() {
+    let plain = "SLGNGVEFTDLK";
+    let tables = [
+        "Spectrum~Peptide~Charge~Assigned Modifications~Delta Mass\nrun.1.1.2~SLGNGVEFTDLK~2~~",
+        "scannum~hit_rank~peptide~charge~modification_info~massdiff\n1~1~SLGNGVEFTDLK~2~~",
+    ];
+    for table in tables {
+        let read = |delta: f64, rules| {
+            let run = spectrum(&format!("SCANS=1\nPEPMASS={}", mz(plain) + delta / 2.0), plain);
+            deposit_with(&format!("{table}{delta}\n"), &run, "run.mgf", rules)
+        };
+        for shift in [0.984, -0.984, 1.9873, -0.0364, 0.9476, 1.9793] {
+            read(shift, TableRules::default()).fails("no isotope step");
+            read(shift, with_columns(&["observed_modifications=none"])).saves(&[plain]);
+        }
+        for isotopes in [0.0, -0.015, 0.998, 1.012, 2.0067, -1.0034] {
+            read(isotopes, TableRules::default()).saves(&[plain]);
+        }
+    }
+}

@@ -123,7 +123,9 @@ fn a_separator_of_thousands_is_not_taken_for_a_decimal_comma() {
     let table = HEAD.to_owned() + &row(582.31897, 213.159, "0", "LVNELTEFAK");
     let german = table.replace('.', ",");
     for text in [table.replace("\t0.5\t", "\t10,000\t"), german.replace("\t0,5\t", "\t10.000\t")] {
+        let with_whole_mz = text.replace("213.159", "213").replace("213,159", "213");
         assert_problem(&library(text).remove(0), "without separators of thousands");
+        assert_problem(&library(with_whole_mz).remove(0), "without separators of thousands");
     }
     let item = read_library(german.as_bytes(), "file").unwrap().next().unwrap();
     assert_eq!(as_entry(item).spectrum.mz, [213.159]);
