@@ -303,3 +303,10 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 ## The context of a deposit
 
 - `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Not yet checked.
+
+## Copies known by their spectra (F840, F930)
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| The upload in `client/tests/failover.rs`, under the same names | `Upload` has two new fields, which are empty there. No assertion changed | Not yet checked |
+| `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now`, under the same name | Its `z.mgf` stands for a new file, but its one peak at 200.10 made it the very entry of scan 1, at 200.1. It is now rightly held, so it has scan 11. No assertion changed | Not yet checked |

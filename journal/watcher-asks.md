@@ -39,7 +39,7 @@ a share of the matches at random, ten times for each of the 29 runs with at leas
 The first guess was 12, so that two libraries with the same 11 standards would pass. It misses too many copies, and libraries are rare. Rows of 2 or 3 look perfect here, but these
 runs are short slices, and a lab compares each run with thousands. No whole replicates were at hand. Simple samples, such as albumin or a targeted list, may repeat a row of 6, and are then held.
 
-A copy of a *live* run can still be deposited twice if it has a name that the run never had, peaks that were computed anew and a much different search result, or if the run was not deposited from this folder.
+A copy of a *live* run can still be deposited twice if it has a name that the run never had, peaks that were computed anew and a much different search result. A run that was not deposited from this folder is [known by its spectra](copies-by-their-spectra.md) and its name alone.
 
 ## What can a lab prove after a withdrawal?
 

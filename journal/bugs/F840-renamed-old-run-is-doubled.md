@@ -15,14 +15,15 @@ The lab looked for a run's spectra among the first 64 entries of each old deposi
 
 The sample now comes from all over the deposit: 32 evenly spaced entries from each of four evenly spaced blocks, with the first and the last among them. That is at most four blocks for each old deposit, once for each start.
 
-It is still a sample. A renamed run is doubled if today's readers leave out every entry of it, which in practice means nearly the whole old deposit. A run in which half of the rows lack their ions is refused anyway.
-The exact cure is for the command to send hashes of the spectra that it leaves out too. It needs a new part of the upload, and was not built. Reading whole logs takes minutes at a large lab.
+That left a run doubled if today's readers left out every sampled entry. So the command now sends hashes of all the run's spectra before the file, and the lab looks for its sample among those.
+Every entry of an old deposit of this run is one of the run's spectra, so it no longer matters which entries are sampled, or which rows pass. [The entry](../copies-by-their-spectra.md) has the options.
 
 ## Tests
 
 `a_renamed_run_is_known_although_its_first_entries_are_now_left_out` in `cli/tests/custody/rewritten.rs` was its finder's expected failure, and passes unchanged.
+`a_renamed_run_is_known_although_all_its_old_entries_are_now_left_out` beside it shows the rest.
 
 ## Tried by somebody else
 
 By reading only, and no fault was found. Files of no, one and many blocks give valid places, and each frame is checked under its own place. A file that cannot be sampled makes its deposit a `possible` one, so the curator is asked.
-The first and the last entry are always in the sample, so a run that was cut short or continued is still known. The limit that is named above remains.
+The first and the last entry are always in the sample, so a run that was cut short or continued is still known. That reading came before the hashes.

@@ -9,7 +9,7 @@ use api::{
     Answer, Departure, DepositList, DepositReceipt, FileWithdrawal, LabPolicy, PolicyChange,
     SearchLog, Withdrawal,
 };
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
 use serde::de::DeserializeOwned;
@@ -41,6 +41,10 @@ pub struct Upload<'a> {
     pub skip_invalid: bool,
     /// If the file was converted from others: the digest of those, in hexadecimal.
     pub sources: Option<&'a str>,
+    /// If it was converted: the marks of all the spectra that it was made from, left out or not.
+    pub marks: &'a [u64],
+    /// The lab asks if the file has spectra of any deposit, and not only of one without sources.
+    pub only_new: bool,
     /// To the lab's [question](api::Question), if it has asked one.
     pub answer: &'a Answer,
 }
@@ -54,6 +58,8 @@ impl Upload<'_> {
             ("skip_invalid", self.skip_invalid.then(|| true.to_string())),
             ("sources", self.sources.map(str::to_owned)),
             ("revision", self.sources.map(|_| spectra::Revision::CURRENT.0.to_string())),
+            ("marks", (!self.marks.is_empty()).then(|| self.marks.len().to_string())),
+            ("only_new", self.only_new.then(|| true.to_string())),
             ("new", new.then(|| true.to_string())),
             ("beside", Some(beside).filter(|numbers| !numbers.is_empty())),
             ("replace", replace.map(|which| which.to_string())),
@@ -176,12 +182,16 @@ impl Lab {
         }
 
         let (progress, sent) = watch::channel(0);
-        let chunks = chunks_of(file)
+        let marks = Vec::from_iter(upload.marks.iter().flat_map(|mark| mark.to_le_bytes()));
+        let length = marks.len() as u64 + metadata.len();
+        let marks = Vec::from_iter(marks.chunks(CHUNK_BYTES).map(|chunk| Ok(chunk.to_vec())));
+        let chunks = futures::stream::iter(marks)
+            .chain(chunks_of(file))
             .inspect_ok(move |chunk| progress.send_modify(|sent| *sent += chunk.len() as u64));
         let post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
             .query(&upload.parameters())
             .header(CONTENT_TYPE, "application/octet-stream")
-            .header(CONTENT_LENGTH, metadata.len())
+            .header(CONTENT_LENGTH, length)
             .body(reqwest::Body::wrap_stream(chunks));
         tokio::select! {
             receipt = exchange(&attempt.url, post) => receipt,

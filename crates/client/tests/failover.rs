@@ -237,7 +237,15 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
 
     let lab = Lab::new(credentials(&[GONE, &refusing.url, &working.url])).unwrap();
     let (file, answer) = (file.as_file(), &Default::default());
-    let upload = Upload { file, name: "run 7.mgf", skip_invalid: false, sources: None, answer };
+    let upload = Upload {
+        file,
+        name: "run 7.mgf",
+        skip_invalid: false,
+        sources: None,
+        marks: &[],
+        only_new: false,
+        answer,
+    };
     assert_eq!(lab.deposit(upload).await.unwrap().deposit, 3);
     for node in [refusing, working] {
         assert!(*node.bodies.lock().unwrap() == [bytes.clone()]);

@@ -29,6 +29,7 @@ mod identifications;
 mod input;
 mod inspection;
 mod lines;
+pub mod marks;
 pub mod mgf;
 mod msp;
 mod mzml;

@@ -108,7 +108,16 @@ impl Selection {
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
-            return Ok(Prepared { file, name, skip_invalid, sources: None, left_out, account });
+            return Ok(Prepared {
+                file,
+                name,
+                skip_invalid,
+                sources: None,
+                marks: Vec::new(),
+                only_new: false,
+                left_out,
+                account,
+            });
         }
         let table = identifications.map(Input::open).transpose()?;
         let spectra = Input::open(path)?;
@@ -149,6 +158,8 @@ impl Selection {
             name: name.to_owned(),
             skip_invalid: false,
             sources: Some(sources.to_string()),
+            marks: sources::marks(spectra.rewound()?, name)?,
+            only_new: false,
             left_out: Some(left_out),
             account,
         })
@@ -234,6 +245,9 @@ pub struct Prepared {
     skip_invalid: bool,
     /// The digest of the curator's files and choices, if they were converted.
     sources: Option<String>,
+    marks: Vec<u64>,
+    /// Whether the lab is to compare it with all its deposits.
+    pub only_new: bool,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
@@ -254,10 +268,12 @@ impl Prepared {
 
     /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, sources, left_out, account } = self;
+        let Self { file, name, skip_invalid, sources, marks, only_new, left_out, account } = self;
         account.iter().for_each(say);
         let (skip_invalid, sources) = (*skip_invalid, sources.as_deref());
-        let saved = lab.deposit(Upload { file, name, skip_invalid, sources, answer }).await?;
+        let upload =
+            Upload { file, name, skip_invalid, sources, marks, only_new: *only_new, answer };
+        let saved = lab.deposit(upload).await?;
         let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out.clone()
         else {
             return Ok(saved);

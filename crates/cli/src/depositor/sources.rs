@@ -35,3 +35,17 @@ pub fn digest(
     }
     Ok(sources.finalize())
 }
+
+/// Of every spectrum in the file, since another search or an earlier release may have deposited
+/// those that are left out now.
+pub fn marks(file: impl io::Read + Send, name: &str) -> anyhow::Result<Vec<u64>> {
+    let mut marks = Vec::new();
+    for entry in formats::read_queries(file, name)? {
+        match entry {
+            Ok(entry) => marks.extend(formats::marks::both(&entry.spectrum)),
+            Err(problem) if problem.of_disk => anyhow::bail!(problem),
+            Err(_) => {}
+        }
+    }
+    Ok(marks)
+}

@@ -122,6 +122,42 @@ async fn a_renamed_run_is_known_although_its_first_entries_are_now_left_out() {
 }
 
 #[tokio::test]
+async fn a_renamed_run_is_known_although_all_its_old_entries_are_now_left_out() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+    let mut old = read_otherwise(1).0;
+    old.truncate(3);
+    // Their rows now name peptides that do not fit the spectra.
+    let table = fs::read_to_string(folder.path().join("1.tsv")).unwrap();
+    let spoil = |(row, line)| format!("{line}{}\n", if (1..=3).contains(&row) { "WW" } else { "" });
+    fs::write(folder.path().join("1.tsv"), String::from_iter(table.lines().enumerate().map(spoil)))
+        .unwrap();
+    lab.reboot(LAB, |data| save_as_read_by(Revision::SECOND, data, b"old", old));
+    let curator = lab.curator(LAB);
+    curator.await_holding(1).await;
+    for flags in ["", "--new"] {
+        says(&deposit(&curator, &folder, 1, flags).await, "have spectra of deposit 1,");
+    }
+    let said = deposit(&curator, &folder, 1, "--replace=1").await;
+    says(&said, "3 faulty entries were left out");
+    assert_eq!(live(&curator).await, [2]);
+}
+
+#[tokio::test]
+async fn marks_are_no_part_of_the_file_and_must_be_whole() {
+    let lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let digest = blake3::hash(&file(1)).to_string();
+    // The second count fills one write of the lab exactly.
+    for count in [1, 32_768, 100_001] {
+        let body = [vec![7; 8 * count], file(1)].concat();
+        assert_eq!(curator.save(&format!("name=a.mgf&marks={count}"), body).await.digest, digest);
+    }
+    let reply = curator.post("name=a.mgf&marks=4000000000", file(2)).await.unwrap();
+    assert_eq!(reply.status, 400);
+    assert_eq!(live(&curator).await, [1]);
+}
+
+#[tokio::test]
 async fn withdrawing_a_replaced_deposit_fails_while_its_replacement_is_searched() {
     let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1]));
     says(&deposit(&curator, &folder, 1, "--replace").await, "as deposit 2,");

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::operator::*;
-use crate::watched_folder::{LAB, deposits_through, library, put, run, table, watch};
+use crate::watched_folder::{LAB, deposits_through, library, put, run, spectrum, table, watch};
 
 fn held(operator: &Operator) -> Vec<Value> {
     let output = operator.command("lab approve new --json").output().unwrap();
@@ -185,4 +185,44 @@ async fn a_run_that_was_measured_well_after_a_withdrawal_passes_unasked() {
     let _watcher = operator.start("watch", &watch());
     assert_eq!(deposits_through(&operator, "sound").await, "sound.mzML:1");
     await_held(&operator, "early.mzML library.mgf rewritten.mzML").await;
+}
+
+#[tokio::test]
+async fn renamed_copies_of_what_was_deposited_by_hand_are_held_and_a_replicate_is_not() {
+    let operator = Operator::of_labs(1).await;
+    let scan = |injection, scan| spectrum(injection, &format!("SCANS={scan}\nPEPMASS=235.634"));
+    let run = |first| scan(first, 1) + &scan(first + 1, 2);
+    let library = spectrum(5, "SEQ=PEPK\nPEPMASS=235.634");
+    for (name, text) in [
+        ("1.mgf", run(1)),
+        ("3.mgf", run(3)),
+        ("5.mgf", library.clone()),
+        ("first.tsv", table(1..2)),
+    ] {
+        fs::write(operator.path(name), text).unwrap();
+    }
+    for name in ["1.mgf", "3.mgf"] {
+        operator.run(&format!("deposit {name} --identifications first.tsv --skip-ion-check {LAB}"));
+    }
+    operator.run(&format!("deposit 5.mgf {LAB}"));
+
+    // Another search, which shares no match with the first.
+    put(&operator, "a.mgf", run(1));
+    put(&operator, "a.tsv", table(2..3));
+    // A conversion, which has changed a peak of each spectrum a little.
+    put(&operator, "b.mgf", run(3).replace("\n120 ", "\n120.001 "));
+    put(&operator, "b.tsv", table(1..2));
+    put(&operator, "c.mgf", library.replace('\n', "\r\n"));
+    put(&operator, "replicate.mgf", run(6));
+    put(&operator, "replicate.tsv", table(1..3));
+    let _watcher = operator.start("watch", &watch());
+    let before = "1.mgf:1 3.mgf:1 5.mgf:1 replicate.mgf:2";
+    assert_eq!(deposits_through(&operator, "replicate.mgf").await, before);
+    for number in 2..5 {
+        operator.await_text("watch.out", &format!("the same run as deposit {number}.")).await;
+    }
+    answer(&operator, "a.mgf b.mgf c.mgf", "a.mgf").await;
+    assert_eq!(deposits_through(&operator, "a.mgf").await, format!("{before} a.mgf:1"));
+    answer(&operator, "b.mgf c.mgf", "c.mgf").await;
+    assert_eq!(deposits_through(&operator, "c.mgf").await, format!("{before} a.mgf:1 c.mgf:1"));
 }

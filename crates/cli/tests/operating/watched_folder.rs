@@ -376,7 +376,7 @@ async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it
 }
 
 /// Twelve peaks whose heights differ from one injection to the next, with these header lines.
-fn spectrum(injection: u32, headers: &str) -> String {
+pub fn spectrum(injection: u32, headers: &str) -> String {
     let peak = |it: u32| format!("{} {}\n", 100 + 20 * it, 100 + it * it * (7 + injection) % 83);
     format!("BEGIN IONS\n{headers}\nCHARGE=2+\n{}END IONS\n", String::from_iter((1..13).map(peak)))
 }
@@ -440,7 +440,7 @@ async fn runs_that_came_in_an_outage_are_deposited_once_although_they_have_other
     fs::rename(operator.path("new/bare.mgf"), operator.path("new/renamed.mgf")).unwrap();
     put(&operator, "renamed.tsv", table(1..4));
     put(&operator, "run7.better.tsv", table(5..9));
-    put(&operator, "z.mgf", library(10..11));
+    put(&operator, "z.mgf", library(11..12));
     operator.mesh.restart("lab-0000").unwrap();
     let _watcher = operator.start("watch", &watch());
     deposits_through(&operator, "renamed.mgf").await;

@@ -12,7 +12,7 @@ use directory::DirectoryClient;
 use tokio::sync::{Semaphore, watch};
 
 use super::block_spread::SpreadWatch;
-use super::sourceless::Samples;
+use super::samples::Samples;
 use super::upload_places::UploadPlaces;
 use crate::access::AccessStore;
 use crate::driver::Driver;

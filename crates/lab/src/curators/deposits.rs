@@ -34,6 +34,13 @@ pub struct Parameters {
     sources: Option<String>,
     revision: Option<u16>,
     #[serde(default)]
+    marks: u32,
+    // It stops a copy of a deposited run. It is off because a curator may well deposit a second
+    // search of one run. Turn it on where nobody chooses the files. See
+    // journal/copies-by-their-spectra.md.
+    #[serde(default)]
+    only_new: bool,
+    #[serde(default)]
     new: bool,
     beside: Option<String>,
     replace: Option<String>,
@@ -74,7 +81,7 @@ pub async fn deposit(
     let curator = api.authorize(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
-    let Parameters { name, skip_invalid, .. } = given;
+    let Parameters { name, skip_invalid, marks, only_new, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
         let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
@@ -85,11 +92,15 @@ pub async fn deposit(
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
     api.driver.request(Request::Admit).await?;
-    let upload = upload::receive(&storage, &mut body.into_data_stream()).await?;
+    let mut body = upload::Incoming::of(body);
+    let marks = upload::receive_marks(&storage, &mut body, marks).await?;
+    let upload = upload::receive(&storage, &mut body, u64::MAX).await?;
+    drop(body);
     let bytes = upload.file.written();
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
-        let request = DepositRequest { name, skip_invalid, upload, conversion, answer };
+        let request =
+            DepositRequest { name, skip_invalid, upload, conversion, marks, only_new, answer };
         let saved = save(&api, request).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {

@@ -3,14 +3,15 @@
 mod block_spread;
 pub mod context;
 mod deposits;
+mod doubts;
 mod error;
 mod known_files;
 mod parse;
 mod policy;
+mod samples;
 mod saving;
 mod searches;
 mod settlement;
-mod sourceless;
 mod upload;
 mod upload_places;
 

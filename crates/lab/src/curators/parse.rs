@@ -2,7 +2,7 @@
 
 use api::Answer;
 use formats::{FileError, LibraryItem, LibraryReader};
-use library::{Digest, EntriesDigest, Library, Manifest};
+use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
 use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
 
 use super::error::DepositError;
@@ -17,6 +17,10 @@ pub struct DepositRequest {
     pub upload: Upload,
     /// Present if a client has converted the curator's files into the upload.
     pub conversion: Option<Conversion>,
+    /// Of all the spectra in those files: [`formats::marks`], as little-endian numbers.
+    pub marks: Option<TempFile>,
+    /// It is compared with every deposit, and not only with those that have no sources.
+    pub only_new: bool,
     pub answer: Answer,
 }
 

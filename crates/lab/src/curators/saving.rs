@@ -12,10 +12,10 @@ use spectra::{ShortDigest, shorten};
 use tokio::time::timeout;
 
 use super::context::CuratorApi;
+use super::doubts::Doubts;
 use super::error::DepositError;
 use super::known_files::{self, Staged};
 use super::parse::{DepositRequest, ParseReport};
-use super::sourceless::Doubts;
 use crate::machine::{Recognised, Refusal, Request, Response};
 
 /// For so long a converted run waits for a node that has just started to hear from its peers.
@@ -76,7 +76,7 @@ async fn stage(
     }
     // A run is compared with the old deposits' names, which also carry the digests of their entries.
     let is_old = found.record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
-    let is_unknown_run = sources.is_some() && !found.is_known;
+    let is_unknown_run = (sources.is_some() || request.only_new) && !found.is_known;
     if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest)
         || is_unknown_run
     {
@@ -84,18 +84,18 @@ async fn stage(
         found = recognise();
     }
     check_replaced(api, &request, &found)?;
-    let sourceless = is_unknown_run.then(|| driver.query(|machine| machine.sourceless()));
+    let earlier =
+        is_unknown_run.then(|| driver.query(|machine| machine.to_compare(request.only_new)));
 
     let known = found.record.as_ref().map(|record| record.digest);
     let touched = [found.digest, found.next];
     let (turn, own) = (api.parsers.acquire().await, api.clone());
-    let staging = driver.storage().blocking(move |disk| match sourceless {
+    let staging = driver.storage().blocking(move |disk| match earlier {
         _ if found.is_known || found.removal.is_some() => {
             known_files::stage(disk, &request, &found)
         }
-        Some(sourceless) => {
-            let doubts =
-                Doubts::about(&request, &sourceless, has_unheard_node, (disk, &own.samples));
+        Some(earlier) => {
+            let doubts = Doubts::about(&request, &earlier, has_unheard_node, (disk, &own.samples));
             let replaced = doubts?.settle(&request)?;
             Staged::anew(disk, &request, found.digest, replaced.as_ref())
         }

@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use api::Problem;
-use axum::body::BodyDataStream;
+use axum::body::{Body, BodyDataStream};
 use axum::http::StatusCode;
 use futures::StreamExt;
+use futures::stream::Fuse;
 use library::{Digest, TempFile};
 
 use super::error::DepositError;
@@ -30,12 +31,48 @@ pub fn check_length(bytes: u64) -> Result<(), Problem> {
     Err(Problem::too_large(format!("a deposit may have at most {most} GiB; split the file")))
 }
 
-pub async fn receive(storage: &Arc<Storage>, body: &mut BodyDataStream) -> Result<Upload, Problem> {
+/// The body, of which some bytes may have been taken already.
+pub struct Incoming {
+    stream: Fuse<BodyDataStream>,
+    taken: Vec<u8>,
+}
+
+impl Incoming {
+    pub fn of(body: Body) -> Incoming {
+        Incoming { stream: body.into_data_stream().fuse(), taken: Vec::new() }
+    }
+}
+
+/// The `count` marks with which the body begins.
+pub async fn receive_marks(
+    storage: &Arc<Storage>,
+    body: &mut Incoming,
+    count: u32,
+) -> Result<Option<TempFile>, Problem> {
+    let length = u64::from(count) * size_of::<u64>() as u64;
+    if length == 0 {
+        return Ok(None);
+    }
+    let file = receive(storage, body, length).await?.file;
+    match file.written() == length {
+        true => Ok(Some(file)),
+        false => {
+            Err(Problem::bad_request(format!("the body ends within its {count} marks of 8 bytes")))
+        }
+    }
+}
+
+/// The next bytes of the body, up to the `most`.
+pub async fn receive(
+    storage: &Arc<Storage>,
+    body: &mut Incoming,
+    most: u64,
+) -> Result<Upload, Problem> {
     let create = storage.blocking(|disk| disk.library.temp_file());
     let mut file = storage.unless_hung(0, create).await?.map_err(DepositError::from)?;
     let mut hasher = Box::new(blake3::Hasher::new());
     loop {
-        let bytes = next_bytes(body).await?;
+        let bytes = next_bytes(body, most - hasher.count()).await?;
         let length = hasher.count() + bytes.len() as u64;
         check_length(length)?;
         let is_last = bytes.len() < WRITE_BYTES;
@@ -52,16 +89,17 @@ pub async fn receive(storage: &Arc<Storage>, body: &mut BodyDataStream) -> Resul
     }
 }
 
-/// Enough bytes to be worth a write, or fewer at the body's end.
-async fn next_bytes(body: &mut BodyDataStream) -> Result<Vec<u8>, Problem> {
-    let mut bytes = Vec::new();
+/// Enough bytes to be worth a write, or fewer at the body's end or the `most`.
+async fn next_bytes(body: &mut Incoming, most: u64) -> Result<Vec<u8>, Problem> {
+    let mut bytes = std::mem::take(&mut body.taken);
     while bytes.len() < WRITE_BYTES
-        && let Some(chunk) = body.next().await
+        && let Some(chunk) = body.stream.next().await
     {
         bytes.extend_from_slice(&chunk.map_err(|error| {
             let detail = format!("the upload was interrupted ({error}); send the file again");
             Problem::new(StatusCode::REQUEST_TIMEOUT, detail)
         })?);
     }
+    body.taken = bytes.split_off(most.min(bytes.len() as u64) as usize);
     Ok(bytes)
 }

@@ -61,7 +61,7 @@ pub use self::listing::Listing;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
-pub use self::recognition::{Recognised, Sourceless};
+pub use self::recognition::{Recognised, ToCompare};
 pub use self::refusal::Refusal;
 use self::requests::admission::MAX_UNCOMMITTED;
 use self::requests::{Requests, comparison};

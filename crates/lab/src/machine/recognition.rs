@@ -31,9 +31,9 @@ pub struct Recognised {
     pub next: Digest,
 }
 
-/// The deposits whose sources were not recorded, and that nothing has replaced.
+/// The deposits that an unknown upload may repeat, and that nothing has replaced.
 #[derive(Default)]
-pub struct Sourceless {
+pub struct ToCompare {
     pub recorded: Vec<ListedDeposit>,
     /// Withdrawn, and without a record that would say which release made them.
     pub unrecorded: Vec<Digest>,
@@ -87,12 +87,15 @@ impl LabMachine {
         self.records_after(0).find(|record| shorten(&record.digest) == short)
     }
 
-    pub fn sourceless(&self) -> Sourceless {
+    /// Those whose sources were not recorded, and with `all` every other that is not withdrawn.
+    pub fn to_compare(&self, all: bool) -> ToCompare {
         let ledger = self.services.inventory.ledger();
-        let is_old = |it: &&RecordedDeposit| !it.reading.provenance.revision.has_digests();
-        let mut old = ledger.records_after(0).filter(is_old).peekable();
+        let counts = |it: &&RecordedDeposit| {
+            !it.reading.provenance.revision.has_digests() || all && !ledger.is_withdrawn(&it.digest)
+        };
+        let mut old = ledger.records_after(0).filter(counts).peekable();
         if old.peek().is_none() {
-            return Sourceless::default();
+            return ToCompare::default();
         }
         let replaced = ledger.records_after(0).filter_map(|it| it.reading.provenance.replaces);
         let replaced = HashSet::<ShortDigest>::from_iter(replaced);
@@ -104,7 +107,7 @@ impl LabMachine {
         };
         let recorded = old.filter(|it| !replaced.contains(&shorten(&it.digest))).map(listed);
         let unrecorded = ledger.withdrawn().iter().filter(|it| ledger.number_of(it).is_none());
-        Sourceless { recorded: recorded.collect(), unrecorded: unrecorded.copied().collect() }
+        ToCompare { recorded: recorded.collect(), unrecorded: unrecorded.copied().collect() }
     }
 
     /// Whether this node holds no upload without a record, and each peer has said so of itself

@@ -1,8 +1,6 @@
 //! The mark of a run's peaks, which a copy keeps whatever a search finds in it.
 //!
-//! Each spectrum is reduced to the whole masses and the relative heights of its strongest peaks.
-//! That is coarse enough to outlast a conversion, and too fine to recur in another injection of
-//! the same sample. A fingerprint is a min-hash sketch of those: the smallest of their hashes.
+//! A fingerprint is a min-hash sketch: the smallest of the spectra's [coarse marks](formats::marks::coarse).
 //! A hash has 32 bits and stands for about 100, so no spectrum can be recovered from it.
 
 use std::collections::BTreeSet;
@@ -12,13 +10,6 @@ use anyhow::bail;
 use serde::{Deserialize, Serialize};
 use spectra::Spectrum;
 
-/// A spectrum with fewer is passed over, since another run could have it by chance.
-const STRONGEST_PEAKS: usize = 8;
-/// Weaker peaks this near to a chosen one may be its isotopes, which a converter may drop.
-const ISOTOPE_WINDOW: f64 = 2.5;
-/// The masses of peptides gather at multiples of this.
-const MASS_SPACING: f64 = 1.0005;
-const HEIGHT_STEPS: f64 = 64.0;
 const MOST_HASHES: usize = 128;
 
 /// The state's file has it, so what it stands for must not change.
@@ -42,56 +33,21 @@ impl Fingerprint {
     }
 
     fn add(&mut self, spectrum: &Spectrum) {
-        self.hashes.extend(hash_of(spectrum));
+        self.hashes.extend(formats::marks::coarse(spectrum).map(|mark| mark as u32));
         if self.hashes.len() > MOST_HASHES {
             self.hashes.pop_last();
         }
     }
 
-    /// Whether an eighth of either file's spectra are in the other. Coarse rounding leaves a
-    /// quarter, and a replicate has under a hundredth.
+    /// Whether enough of either file's spectra are in the other.
     pub fn overlaps(&self, other: &Self) -> bool {
         // Only below this has neither dropped any.
         let limit = |it: &Self| it.hashes.iter().nth(MOST_HASHES - 1).copied().unwrap_or(u32::MAX);
         let limit = limit(self).min(limit(other));
         let [ours, theirs] = [self, other].map(|it| it.hashes.range(..=limit).count());
         let shared = self.hashes.intersection(&other.hashes).count();
-        shared > 0 && 8 * shared >= ours.min(theirs)
+        formats::marks::show_a_copy(shared, ours.min(theirs))
     }
-}
-
-fn hash_of(spectrum: &Spectrum) -> Option<u32> {
-    let strongest = strongest_peaks(spectrum);
-    let (highest, lowest) = (strongest.first()?.1, strongest.get(STRONGEST_PEAKS - 1)?.1);
-    // Without heights, all spectra of one peptide are alike.
-    if highest == lowest {
-        return None;
-    }
-    let coarse = strongest.iter().map(|&(mz, height)| {
-        // The quarter keeps ions of one and of two charges away from the edges.
-        let mass = (mz / MASS_SPACING + 0.25) as u32;
-        [mass, (HEIGHT_STEPS * (height / highest).sqrt()).round() as u32]
-    });
-    let mut hasher = blake3::Hasher::new_derive_key("spectramesh lab watch fingerprint 1");
-    for number in BTreeSet::from_iter(coarse).into_iter().flatten() {
-        hasher.update(&number.to_le_bytes());
-    }
-    hasher.finalize().as_bytes().first_chunk().copied().map(u32::from_le_bytes)
-}
-
-/// The m/z and the height of each, the strongest first.
-fn strongest_peaks(spectrum: &Spectrum) -> Vec<(f64, f64)> {
-    let peaks = spectrum.mz.iter().copied().zip(spectrum.intensity.iter().copied());
-    let mut peaks = Vec::from_iter(peaks.filter(|&(_, height)| height > 0.0));
-    peaks.sort_unstable_by(|a, b| b.1.total_cmp(&a.1).then(a.0.total_cmp(&b.0)));
-    let mut chosen = Vec::<(f64, f64)>::new();
-    for peak in peaks {
-        let is_apart = |other: &(f64, f64)| (other.0 - peak.0).abs() > ISOTOPE_WINDOW;
-        if chosen.len() < STRONGEST_PEAKS && chosen.iter().all(is_apart) {
-            chosen.push(peak);
-        }
-    }
-    chosen
 }
 
 #[cfg(test)]

@@ -131,6 +131,8 @@ fn read(
 ) -> anyhow::Result<(Offer, Vec<Digest>, Fingerprint, Prepared)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut prepared = selection.prepare(spectra, table)?;
+    // Only the lab knows the spectra of what was deposited by hand, or from another folder.
+    prepared.only_new = true;
     // A run with a table has been rewritten into a temporary file already.
     if table.is_none() {
         let file = &mut prepared.file;

@@ -1,51 +1,22 @@
-//! Telling a converted run from the deposits of releases that recorded no sources.
+//! Telling an upload from the deposits that may have its spectra under another digest.
 //!
-//! Those releases converted the same files into other bytes. The lab looks for the run's spectra
-//! in the deposits that it holds, and asks the curator about the rest. All of this blocks.
+//! Earlier releases converted the same files into other bytes, and recorded no sources. And a copy
+//! of a run has other sources. The lab looks for the run's spectra in the deposits that it holds,
+//! and asks the curator about the rest. All of this blocks.
 
-use std::collections::{BTreeSet, HashMap};
-use std::hash::{DefaultHasher, Hasher};
-use std::sync::Mutex;
+use std::collections::BTreeSet;
 
 use api::{DepositName, Question, Replace};
 use library::Digest;
-use spectra::Entry;
 
 use super::error::DepositError;
 use super::known_files::name_of;
-use super::parse::{self, DepositRequest};
-use crate::machine::{ListedDeposit, Sourceless};
+use super::parse::DepositRequest;
+use super::samples::{Samples, repeated_by};
+use crate::machine::{ListedDeposit, ToCompare};
 use crate::storage::Storage;
 
 const MAX_NUMBERS_SHOWN: usize = 20;
-
-/// The peaks of entries from all over each deposit, hashed. A file is read once for each start.
-/// A corrected reader may leave out a long stretch of a run, but not every part of it.
-#[derive(Default)]
-pub struct Samples(Mutex<HashMap<Digest, Vec<u64>>>);
-
-impl Samples {
-    /// Nothing if the deposit's entries are not to be had.
-    fn of(&self, disk: &Storage, deposit: &ListedDeposit) -> Option<Vec<u64>> {
-        let digest = &deposit.record.digest;
-        if deposit.is_withdrawn || !disk.library.holds(digest) {
-            return None;
-        }
-        if let Some(sample) = self.0.lock().unwrap().get(digest) {
-            return Some(sample.clone());
-        }
-        let entries = disk.library.sample(digest).ok()?;
-        let sample = Vec::from_iter(entries.iter().map(hash_of_peaks));
-        self.0.lock().unwrap().insert(*digest, sample.clone());
-        Some(sample)
-    }
-}
-
-fn hash_of_peaks(entry: &Entry) -> u64 {
-    let (mut hasher, spectrum) = (DefaultHasher::new(), &entry.spectrum);
-    spectrum.mz.iter().chain(&spectrum.intensity).for_each(|it| hasher.write_u64(it.to_bits()));
-    hasher.finish()
-}
 
 /// The deposits that an upload may be.
 pub struct Doubts<'a> {
@@ -64,33 +35,27 @@ pub struct Doubts<'a> {
 impl<'a> Doubts<'a> {
     pub fn about(
         request: &DepositRequest,
-        sourceless: &'a Sourceless,
+        earlier: &'a ToCompare,
         has_unheard_node: bool,
         (disk, samples): (&Storage, &Samples),
     ) -> Result<Doubts<'a>, DepositError> {
-        let (mut holders, mut possible) = (HashMap::<u64, Vec<usize>>::new(), BTreeSet::new());
+        let (mut sampled, mut possible) = (Vec::new(), BTreeSet::new());
         let mut namesakes = BTreeSet::new();
-        for (place, deposit) in sourceless.recorded.iter().enumerate() {
+        for (place, deposit) in earlier.recorded.iter().enumerate() {
             let (sample, record) = (samples.of(disk, deposit), &deposit.record);
             let name = disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
             namesakes.extend(name.filter(|name| *name == request.name).map(|_| place));
             possible.extend((sample.is_none() || namesakes.contains(&place)).then_some(place));
-            sample.into_iter().flatten().for_each(|it| holders.entry(it).or_default().push(place));
+            sampled.extend(sample.map(|sample| (place, sample)));
         }
-        let mut same = BTreeSet::new();
-        if !holders.is_empty() {
-            let note = |entry: &Entry| {
-                same.extend(holders.remove(&hash_of_peaks(entry)).unwrap_or_default());
-            };
-            parse::survey(request, note)?;
-        }
-        let deposit_at = |place: &usize| &sourceless.recorded[*place];
+        let same = BTreeSet::from_iter(repeated_by(request, &sampled)?);
+        let deposit_at = |place: &usize| &earlier.recorded[*place];
         let only = same.first().filter(|place| same.len() == 1 && namesakes.contains(place));
         Ok(Doubts {
             known: only.map(deposit_at).filter(|deposit| !deposit.is_retired),
             possible: possible.difference(&same).map(deposit_at).collect(),
             same: same.iter().map(deposit_at).collect(),
-            unrecorded: &sourceless.unrecorded,
+            unrecorded: &earlier.unrecorded,
             has_unheard_node,
         })
     }
@@ -135,7 +100,7 @@ impl<'a> Doubts<'a> {
                 false => format!("--replace={number}"),
             };
             return format!(
-                "these files have spectra of {}, which an earlier release made, so nothing was \
+                "these files have spectra of {}, so nothing was \
                  deposited. To withdraw deposit {number} and deposit the files as they are read \
                  now, add {replace}. To keep it and deposit them too, add --beside {number}",
                 list(&self.same)
@@ -148,7 +113,7 @@ impl<'a> Doubts<'a> {
                 .then(|| "an upload on a node that has not answered since the upgrade".to_owned()),
         );
         let mut words = format!(
-            "the lab cannot tell whether an earlier release has deposited these files, so nothing \
+            "the lab cannot tell whether these files were deposited before, so nothing \
              was deposited. They may be {}. If they were never deposited, add --new",
             all.join(", or ")
         );

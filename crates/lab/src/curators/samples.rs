@@ -1,0 +1,70 @@
+//! Finding the deposits that have an upload's spectra, by a sample of each. All of this blocks.
+
+use std::collections::HashMap;
+use std::io::{BufReader, Read};
+use std::sync::{Arc, Mutex};
+
+use formats::marks;
+use library::Digest;
+
+use super::error::DepositError;
+use super::parse::{self, DepositRequest};
+use crate::machine::ListedDeposit;
+use crate::storage::Storage;
+
+/// The marks of entries from all over a deposit.
+pub struct Sample {
+    exact: Vec<u64>,
+    coarse: Vec<u64>,
+}
+
+/// A deposit's file is sampled once for each start.
+#[derive(Default)]
+pub struct Samples(Mutex<HashMap<Digest, Arc<Sample>>>);
+
+impl Samples {
+    /// Nothing if the deposit's entries are not to be had.
+    pub fn of(&self, disk: &Storage, deposit: &ListedDeposit) -> Option<Arc<Sample>> {
+        let digest = &deposit.record.digest;
+        if deposit.is_withdrawn || !disk.library.holds(digest) {
+            return None;
+        }
+        if let Some(sample) = self.0.lock().unwrap().get(digest) {
+            return Some(sample.clone());
+        }
+        let entries = disk.library.sample(digest).ok()?;
+        let spectra = || entries.iter().map(|entry| &entry.spectrum);
+        let exact = spectra().map(marks::exact).collect();
+        let sample =
+            Arc::new(Sample { exact, coarse: spectra().filter_map(marks::coarse).collect() });
+        self.0.lock().unwrap().insert(*digest, sample.clone());
+        Some(sample)
+    }
+}
+
+/// The places of the samples whose spectra the upload has, or the files that it was made from.
+pub fn repeated_by(
+    request: &DepositRequest,
+    samples: &[(usize, Arc<Sample>)],
+) -> Result<Vec<usize>, DepositError> {
+    if samples.is_empty() {
+        return Ok(Vec::new());
+    }
+    let sought = samples.iter().flat_map(|(_, it)| it.exact.iter().chain(&it.coarse));
+    let mut found = HashMap::<u64, bool>::from_iter(sought.map(|&mark| (mark, false)));
+    let mut note = |mark| _ = found.entry(mark).and_modify(|is_found| *is_found = true);
+    parse::survey(request, |entry| marks::both(&entry.spectrum).for_each(&mut note))?;
+    if let Some(file) = &request.marks {
+        let (mut source, mut mark) =
+            (BufReader::new(file.read().map_err(library::Error::from)?), [0; 8]);
+        for _ in 0..file.written() / mark.len() as u64 {
+            source.read_exact(&mut mark).map_err(library::Error::from)?;
+            note(u64::from_le_bytes(mark));
+        }
+    }
+    let shared = |marks: &[u64]| marks.iter().filter(|mark| found[mark]).count();
+    let is_repeated = |it: &Sample| {
+        shared(&it.exact) > 0 || marks::show_a_copy(shared(&it.coarse), it.coarse.len())
+    };
+    Ok(samples.iter().filter(|(_, it)| is_repeated(it)).map(|(place, _)| *place).collect())
+}
