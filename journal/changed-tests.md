@@ -293,6 +293,13 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 | The lab simulation's `directory_host.rs`, `faults.rs` and `world.rs`, the directory's `revocation_tests.rs` and `sealing_tests.rs` | Restores are counted, and some functions are shared with new tests | No draw or assertion changed |
 | `probes/client_kit.py`, `probes/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
 
+## Whole runs, and Python on the Rust client
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| The helper `run` of `client/tests/failover.rs` | `complete_within` is now the two fields `requires_complete` and `time_limit`. No test changed | not yet checked |
+| The proxy of `test_late_answers.py` | It asks the gateway for plain answers, so that it can still stain them, and inflates a request to read its deadline | not yet checked |
+
 ## Lone quotes and shared peptides in tables (F882)
 
 | Test | Why it changed | Verdict |

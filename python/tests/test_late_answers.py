@@ -5,6 +5,7 @@ It either holds a whole answer back, or passes on only half of it, as a gateway 
 that is too large for its socket. Stopping the gateway would stage that only where `net.core.wmem_max` is small.
 """
 
+import gzip
 import http.client
 import http.server
 import json
@@ -28,6 +29,7 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     def relay(self):
         began, server = time.monotonic(), self.server
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        del self.headers["Accept-Encoding"]
         gateway = http.client.HTTPConnection(server.gateway)
         gateway.request(self.command, self.path, body, dict(self.headers))
         response = gateway.getresponse()
@@ -41,6 +43,7 @@ class Proxy(http.server.BaseHTTPRequestHandler):
             server.late_answers.append((answer, len(answer) < int(response.getheader("Content-Length"))))
             time.sleep(max(0, due - time.monotonic()))
         elif self.command == "POST" and server.late_answers:
+            body = gzip.decompress(body) if self.headers["Content-Encoding"] else body
             server.later_deadlines.append(json.loads(body).get("deadline_ms"))
         self.send_response_only(response.status)
         for header in response.getheaders():

@@ -12,6 +12,7 @@ mod lab_selection;
 mod logging;
 mod output;
 mod protein_input;
+mod run_flags;
 mod tolerances;
 
 use std::process::ExitCode;

@@ -1,22 +1,18 @@
 //! Searching through any of a mesh's gateways.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use api::{
     Coverage, LookupAnswer, LookupRequest, QuerySpectrum, SearchAnswer, SearchRequest,
     SequencesAnswer, SequencesRequest,
 };
-use bytes::Bytes;
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 
-use crate::failover::{AttemptError, Failover, exchange};
+use crate::failover::{Failover, send};
 use crate::retired::FetchedLists;
-use crate::{Credentials, Error};
-
-/// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
-/// connection can be used again. It doubles after each attempt that ran out of time.
-const TRAVEL_TIME: Duration = Duration::from_millis(500);
+use crate::retries::AttemptError;
+use crate::run::{Body, Request};
+use crate::{Batch, Credentials, Error};
 
 /// A researcher's connection to the mesh. Clones share their connections.
 #[derive(Clone)]
@@ -39,29 +35,28 @@ impl Gateways {
     /// An answer that comes after the deadline, by this machine's clock, is dropped, and the batch
     /// is sent again.
     pub async fn search(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
-        let first_body = &to_json(request);
+        let mut options = request.clone();
+        let batch = Batch { spectra: std::mem::take(&mut options.spectra), ..Batch::default() };
+        let (batch, options) = (&Arc::new(batch), &options);
         let attempt = self.failover.call(|attempt| async move {
-            let url = attempt.url;
-            let body = match attempt.late_answers {
-                0 => first_body.clone(),
-                late_answers => to_json(&leaving_time_to_travel(request, late_answers)),
-            };
-            let post = (self.failover.http.post(format!("{url}/v1/search")))
-                .header(CONTENT_TYPE, "application/json")
-                .timeout(request.deadline() + TRAVEL_TIME * (1 << attempt.timeouts.min(7)))
-                .body(body);
-            let sent = Instant::now();
-            let answer: SearchAnswer = exchange(&url, post).await?;
-            if sent.elapsed() > request.deadline() {
-                return Err(AttemptError::Late);
-            }
-            if answer.results.len() != request.spectra.len() {
-                let reason = "it did not return one result for each spectrum".to_owned();
-                return Err(AttemptError::Unintelligible(reason));
-            }
-            Ok(answer)
+            let request = Request { attempt, batch: batch.clone(), options: options.clone() };
+            self.post_search(&request, request.body()).await
         });
         attempt.await
+    }
+
+    pub(crate) async fn post_search(
+        &self,
+        request: &Request,
+        body: Body,
+    ) -> Result<SearchAnswer, AttemptError> {
+        let mut post = (self.failover.http.post(request.url()))
+            .header(CONTENT_TYPE, "application/json")
+            .timeout(request.timeout());
+        if body.is_gzip {
+            post = post.header(CONTENT_ENCODING, "gzip");
+        }
+        request.answer_in(&send(post.body(body.bytes)).await?)
     }
 
     /// The members, and the deposits that they have retired. It costs no budget, because no lab is
@@ -76,13 +71,11 @@ impl Gateways {
     pub async fn lookup(&self, request: &LookupRequest) -> Result<LookupAnswer, Error> {
         let deadline = request.deadline()?;
         let attempt = self.failover.call(|attempt| async move {
-            let deadline_ms = Some(shortened_ms(deadline, attempt.late_answers));
+            let deadline_ms = attempt.shortened_ms(deadline).or(request.deadline_ms);
             let get = (self.failover.http.get(format!("{}/v1/peptides", attempt.url)))
                 .query(&LookupRequest { deadline_ms, ..request.clone() })
-                .timeout(deadline + TRAVEL_TIME * (1 << attempt.timeouts.min(7)));
-            let sent = Instant::now();
-            let answer = exchange(&attempt.url, get).await?;
-            if sent.elapsed() > deadline { Err(AttemptError::Late) } else { Ok(answer) }
+                .timeout(attempt.timeout(deadline));
+            send(get).await?.read_by(&attempt.url, deadline)
         });
         attempt.await
     }
@@ -94,16 +87,12 @@ impl Gateways {
     ) -> Result<SequencesAnswer, Error> {
         let deadline = request.options()?.deadline();
         let attempt = self.failover.call(|attempt| async move {
-            let deadline_ms = Some(shortened_ms(deadline, attempt.late_answers));
+            let deadline_ms = attempt.shortened_ms(deadline).or(request.deadline_ms);
             let post = (self.failover.http.post(format!("{}/v1/peptides", attempt.url)))
                 .header(CONTENT_TYPE, "application/json")
                 .body(to_json(&SequencesRequest { deadline_ms, ..request.clone() }))
-                .timeout(deadline + TRAVEL_TIME * (1 << attempt.timeouts.min(7)));
-            let sent = Instant::now();
-            let answer: SequencesAnswer = exchange(&attempt.url, post).await?;
-            if sent.elapsed() > deadline {
-                return Err(AttemptError::Late);
-            }
+                .timeout(attempt.timeout(deadline));
+            let answer: SequencesAnswer = send(post).await?.read_by(&attempt.url, deadline)?;
             if answer.results.len() != request.sequences.len() {
                 let reason = "it did not return one result for each sequence".to_owned();
                 return Err(AttemptError::Unintelligible(reason));
@@ -114,17 +103,6 @@ impl Gateways {
     }
 }
 
-fn to_json(request: &impl serde::Serialize) -> Bytes {
-    serde_json::to_vec(request).expect("a request is valid JSON").into()
-}
-
-/// The gateway's deadline does not count the way there and back, which may be why answers are late.
-/// So each late answer takes an eighth off the deadline that the gateway is given, down to half.
-fn leaving_time_to_travel(request: &SearchRequest, late_answers: u32) -> SearchRequest {
-    let deadline_ms = Some(shortened_ms(request.deadline(), late_answers));
-    SearchRequest { deadline_ms, ..request.clone() }
-}
-
-fn shortened_ms(deadline: Duration, late_answers: u32) -> i64 {
-    (deadline * (8 - late_answers.min(4)) / 8).as_millis().max(1) as i64
+fn to_json(request: &impl serde::Serialize) -> Vec<u8> {
+    serde_json::to_vec(request).expect("a request is valid JSON")
 }

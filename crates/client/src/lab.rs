@@ -15,7 +15,8 @@ use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-use crate::failover::{Attempt, AttemptError, Failover, exchange};
+use crate::failover::{Failover, exchange};
+use crate::retries::{Attempt, AttemptError};
 use crate::{Credentials, Error};
 
 /// A node that takes no byte and gives no answer for this long is left for the next. The time

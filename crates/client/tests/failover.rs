@@ -96,7 +96,8 @@ async fn run(node: &Node, batches: usize, complete_within: Duration) -> Vec<Answ
     let plan = RunPlan {
         options: SearchRequest::default(),
         parallel: 1,
-        complete_within: Some(complete_within),
+        requires_complete: true,
+        time_limit: complete_within,
     };
     let batch = |number: usize| {
         let spectra = vec![QuerySpectrum { id: number.to_string(), ..Default::default() }];

@@ -8,6 +8,7 @@ use spectra::{Query, Spectrum};
 use crate::{decoy_of, residue_order};
 
 /// All that is needed to search a spectrum and to weigh its hits.
+#[derive(Clone, Debug)]
 pub(crate) struct PreparedSpectrum {
     pub precursor_mz: f64,
     pub query: Query,
@@ -23,6 +24,7 @@ impl PreparedSpectrum {
 }
 
 /// A spectrum and its decoy, if it has one.
+#[derive(Clone, Debug)]
 pub(crate) struct PreparedPair {
     pub target: PreparedSpectrum,
     pub decoy: Option<PreparedSpectrum>,
@@ -41,12 +43,24 @@ impl PreparedPair {
 }
 
 /// A batch's spectra with their decoys, for a caller that cannot keep the raw spectra.
+#[derive(Clone, Debug, Default)]
 pub struct PreparedBatch(pub(crate) Vec<PreparedPair>);
 
 impl PreparedBatch {
     /// The spectra must have passed the checks of a search.
     pub fn new(spectra: &[QuerySpectrum]) -> PreparedBatch {
         PreparedBatch(spectra.iter().map(|each| PreparedPair::new(each, decoy_of(each))).collect())
+    }
+
+    /// `decoy` is [`decoy_of`] the spectrum, or is prepared to the same.
+    pub fn push(&mut self, spectrum: &QuerySpectrum, decoy: Option<QuerySpectrum>) {
+        self.0.push(PreparedPair::new(spectrum, decoy));
+    }
+
+    /// Keeps the first spectra, and returns the rest.
+    #[must_use]
+    pub fn split_off(&mut self, kept: usize) -> PreparedBatch {
+        PreparedBatch(self.0.split_off(kept))
     }
 
     /// The decoys to search after the spectra, in the order of [`crate::with_decoys`].

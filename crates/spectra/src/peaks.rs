@@ -26,9 +26,7 @@ impl Peaks {
     /// Prepares a valid spectrum, query and library alike.
     pub fn prepare(spectrum: &Spectrum) -> Peaks {
         let peaks = spectrum.mz.iter().zip(&spectrum.intensity).map(|(&mz, &intensity)| {
-            let is_fragment =
-                (150.0..=4000.0).contains(&mz) & ((mz - spectrum.precursor_mz).abs() > 1.5);
-            (if is_fragment { intensity as f32 } else { 0.0 }, mz)
+            (if spectrum.is_fragment(mz) { intensity as f32 } else { 0.0 }, mz)
         });
         let mut kept: Vec<(f32, f64)> = peaks.collect();
         // As signed integers, positive floats keep their order and lie above all others.
@@ -42,7 +40,7 @@ impl Peaks {
         let mut sortable = [0u32; MAX_PEAKS];
         for (peak, &(intensity, mz)) in sortable.iter_mut().zip(&kept) {
             // Both are positive, so that truncation is the floor.
-            let position = (mz * 1000.0 + 0.5) as u32;
+            let position = position_of(mz);
             let weight = (255.0 * (f64::from(intensity) / base).sqrt() + 0.5) as u32;
             *peak = position << 8 | weight;
         }
@@ -89,6 +87,34 @@ impl Peaks {
     pub fn squared_norm(&self) -> u32 {
         self.weights().iter().map(|&weight| u32::from(weight).pow(2)).sum()
     }
+}
+
+impl Spectrum {
+    /// A spectrum of at most 50 peaks and few digits, which is prepared to the same peaks as this
+    /// valid one, and so has the same scores.
+    pub fn trimmed(&self) -> Spectrum {
+        let mz_at = |position: u32| {
+            // Rounding may take a peak into the precursor's region. It then keeps its digits.
+            let mut choices =
+                [f64::from(position) / 1000.0].into_iter().chain(self.mz.iter().copied());
+            let fitting = choices.find(|&mz| self.is_fragment(mz) && position_of(mz) == position);
+            fitting.expect("some peak gave this position")
+        };
+        let (mz, intensity) = (Peaks::prepare(self).iter())
+            .map(|(position, weight)| (mz_at(position), f64::from(weight).powi(2)))
+            .unzip();
+        Spectrum { mz, intensity, ..*self }
+    }
+
+    #[inline]
+    fn is_fragment(&self, mz: f64) -> bool {
+        (150.0..=4000.0).contains(&mz) & ((mz - self.precursor_mz).abs() > 1.5)
+    }
+}
+
+#[inline]
+fn position_of(mz: f64) -> u32 {
+    (mz * 1000.0 + 0.5) as u32
 }
 
 /// Keeps the 50 most intense peaks, in their order: files list peaks by m/z, which makes the sort

@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use atomic_write_file::AtomicWriteFile;
 use client::report::{Format, Report};
-use client::{Batch, Gateways, RunPlan, RunSummary};
+use client::{Batch, Gateways, RunSummary};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
@@ -19,11 +19,15 @@ use tokio::sync::mpsc;
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
+use crate::run_flags::RunFlags;
 use crate::tolerances::Tolerances;
 
 /// The exit status when --require-complete was not met, or no lab was covered. The results are
 /// written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
+
+/// The reader goes on by so many batches while the answers are being written.
+pub(super) const BATCHES_READ_AHEAD: usize = 16;
 
 /// An empty result would otherwise pass for "nothing was found".
 pub(super) fn fail_for_want_of_labs() -> ExitCode {
@@ -50,21 +54,9 @@ pub struct Arguments {
     // journal/file-formats.md.
     #[arg(long)]
     skip_invalid: bool,
-    /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
-    ///
-    /// Labs that you excluded do not count. A lab that declines or is suspended fails it at once.
-    // With two labs of the mesh stalled, it mended the top 10 of 1,847 spectra in 20,000. It is off
-    // because it waits for the stalls: that run took 40 s. Turn it on when a missing lab could
-    // change a conclusion. See journal/whole-runs.md.
-    #[arg(long)]
-    require_complete: bool,
-    /// For how long --require-complete waits for a missing lab.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "require_complete")]
-    time_limit: u32,
-    /// How many batches are in flight at once.
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
-    parallel: u16,
-    /// How many spectra go in one batch.
+    #[command(flatten)]
+    run: RunFlags,
+    /// The most spectra in one batch.
     #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SPECTRA as u16, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_SPECTRA as i64))]
     batch_size: u16,
     #[command(flatten)]
@@ -161,7 +153,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !summary.has_any_lab {
         return Ok(fail_for_want_of_labs());
     }
-    let falls_short = arguments.require_complete && !summary.coverage.has_all_wanted();
+    let falls_short = arguments.run.require_complete && !summary.coverage.has_all_wanted();
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }
 
@@ -178,12 +170,7 @@ pub(super) fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
 fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     let earlier = arguments.options.labs.search_to_repeat()?;
     let after = arguments.options.labs.search_to_go_on_from()?;
-    let mut plan = RunPlan {
-        options: arguments.options.request(earlier.as_ref(), after.as_ref())?,
-        parallel: arguments.parallel.into(),
-        complete_within: (arguments.require_complete)
-            .then_some(Duration::from_secs(arguments.time_limit.into())),
-    };
+    let mut plan = arguments.run.plan(arguments.options.request(earlier.as_ref(), after.as_ref())?);
     let mut credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut plan.options, &credentials)?;
@@ -194,10 +181,9 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     let gateways = Gateways::new(credentials.clone())?;
     let mut report = Report::new(format, arguments.files.clone(), plan.options.clone())?;
 
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = client::runtime()?;
     std::thread::scope(|threads| {
-        let (sender, mut batches) = mpsc::channel(2);
+        let (sender, mut batches) = mpsc::channel(BATCHES_READ_AHEAD);
         let reader = threads.spawn(|| read_batches(arguments, sender, &progress));
         runtime.block_on(async {
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
@@ -256,13 +242,11 @@ fn read_batches(
             formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
         loop {
             let mut batch = Batch { file, ..Batch::default() };
-            while !batch.is_full(arguments.batch_size.into()) {
+            while batch.spectra.len() < arguments.batch_size.into() {
                 match entries.next() {
                     Some(Ok(named)) => {
-                        batch.places.push(named.index);
-                        batch.native_ids.push(named.native_id);
-                        let id = &named.id[..named.id.floor_char_boundary(api::MAX_ID_BYTES)];
-                        batch.spectra.push(QuerySpectrum::new(id, named.spectrum));
+                        let spectrum = QuerySpectrum::new(named.id, named.spectrum);
+                        batch.push(named.index, named.native_id, spectrum);
                     }
                     Some(Err(problem)) if problem.fatal => bail!(problem),
                     Some(Err(problem)) => {
@@ -306,19 +290,16 @@ fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
     if summary.coverage.has_all_wanted() {
         return;
     }
-    match (summary.coverage.is_final(), arguments.require_complete) {
+    match (summary.coverage.is_final(), arguments.run.require_complete) {
         (true, false) => {}
         (true, true) => eprintln!(
             "error: a lab has declined or is suspended, so waiting would not help; pass \
              --exclude-labs to search without it"
         ),
         (false, false) => eprintln!("Pass --require-complete to wait for the missing labs."),
-        (false, true) => {
-            eprintln!(
-                "error: still partial after {} s of asking again; raise --time-limit, or leave \
-                 the missing labs out with --exclude-labs",
-                arguments.time_limit
-            )
-        }
+        (false, true) => eprintln!(
+            "error: still partial after asking again; raise --time-limit, or leave the missing \
+             labs out with --exclude-labs"
+        ),
     }
 }

@@ -10,6 +10,7 @@ mod durability;
 mod exactness;
 mod fixture;
 mod follow;
+mod gzip;
 mod identify;
 mod launcher;
 mod lookup;

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use api::{Coverage, IdentifyAnswer};
 
-/// A batch's file, and the place there of its first spectrum.
+/// A batch's file, and how many sound spectra come before it there.
 pub type BatchKey = (usize, u32);
 
 pub struct Checkpoint {
@@ -20,6 +20,8 @@ pub struct Checkpoint {
     file: File,
     /// Where in the file each batch is.
     lines: BTreeMap<BatchKey, Range<u64>>,
+    /// How many spectra each has. No two of `lines` share one.
+    sizes: BTreeMap<BatchKey, u32>,
     /// The batches before this place are from an earlier try.
     resumed_at: u64,
     /// Those of them that are of another era, and whose counts were found to hold in `carried_to`.
@@ -47,6 +49,7 @@ impl Checkpoint {
         let (head, mut lines, mut end) = (format!("{search}\n"), BTreeMap::new(), 0);
         let (mut reader, mut line) = (BufReader::new(&file), Vec::new());
         reader.read_until(b'\n', &mut line)?;
+        let mut sizes = BTreeMap::new();
         let mut is_sound = line == head.as_bytes();
         while is_sound {
             end += line.len() as u64;
@@ -54,7 +57,8 @@ impl Checkpoint {
             reader.read_until(b'\n', &mut line)?;
             let batch = parse(&line).ok().filter(|_| line.ends_with(b"\n"));
             is_sound = batch.is_some();
-            if let Some((key, _)) = batch.filter(|(_, answer)| is_kept(answer)) {
+            if let Some((key, answer)) = batch.filter(|(_, answer)| is_kept(answer)) {
+                make_way(&mut lines, &mut sizes, key, &answer);
                 lines.insert(key, end..end + line.len() as u64);
             }
         }
@@ -66,6 +70,7 @@ impl Checkpoint {
             path,
             file,
             lines,
+            sizes,
             resumed_at: end,
             carried_over: BTreeSet::new(),
             carried_to: None,
@@ -77,6 +82,11 @@ impl Checkpoint {
         self.lines.keys().copied().collect()
     }
 
+    /// How many spectra each batch that is done has.
+    pub fn sizes(&self) -> BTreeMap<BatchKey, u32> {
+        self.lines.keys().map(|key| (*key, self.sizes[key])).collect()
+    }
+
     /// Of each spectrum's hits, only that of its best match is kept.
     pub fn add(&mut self, key: BatchKey, mut answer: IdentifyAnswer) -> io::Result<()> {
         for (result, assessment) in answer.search.results.iter_mut().zip(&answer.assessments) {
@@ -84,6 +94,7 @@ impl Checkpoint {
                 assessment.target.as_ref().map(|best| result.hits.swap_remove(best.rank - 1));
             result.hits = best.into_iter().collect();
         }
+        make_way(&mut self.lines, &mut self.sizes, key, &answer);
         let mut line = serde_json::to_vec(&(key, answer))?;
         line.push(b'\n');
         self.file.write_all(&line)?;
@@ -188,6 +199,23 @@ impl Drop for Checkpoint {
     }
 }
 
+/// A later try may cut its batches elsewhere, so a batch replaces all that share a spectrum with it.
+fn make_way(
+    lines: &mut BTreeMap<BatchKey, Range<u64>>,
+    sizes: &mut BTreeMap<BatchKey, u32>,
+    (file, first): BatchKey,
+    answer: &IdentifyAnswer,
+) {
+    let size = answer.assessments.len() as u32;
+    while let Some((&key, _)) = (sizes.range((file, 0)..(file, first + size)).next_back())
+        .filter(|((_, start), spectra)| start + *spectra > first)
+    {
+        lines.remove(&key);
+        sizes.remove(&key);
+    }
+    sizes.insert((file, first), size);
+}
+
 /// A restore may have shortened a list of retired deposits, so its length tells nothing any more.
 fn has_comparable_lists(batch: &Coverage, now: &Coverage) -> bool {
     batch.covered.keys().filter(|lab| now.covered.contains_key(*lab)).all(|lab| {
@@ -237,6 +265,27 @@ mod tests {
 
         assert!(open("other run").unwrap().done().is_empty());
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn a_batch_replaces_those_of_an_earlier_try_that_share_a_spectrum_with_it() {
+        let of_size = |size| {
+            let assessment = serde_json::from_value(json!({"verdict": "no_hit"})).unwrap();
+            IdentifyAnswer { assessments: vec![assessment; size], ..answer(1) }
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let mut first = open();
+        for (key, size) in
+            [((0, 0), 50), ((0, 50), 50), ((0, 100), 50), ((0, 150), 9), ((1, 70), 5)]
+        {
+            first.add(key, of_size(size)).unwrap();
+        }
+        first.add((0, 70), of_size(80)).unwrap();
+        let left = [((0, 0), 50), ((0, 70), 80), ((0, 150), 9), ((1, 70), 5)].into();
+        assert_eq!(first.sizes(), left);
+        drop(first);
+        assert_eq!(open().sizes(), left);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::deadline::{Deadline, refuse_after, too_late};
 use super::fair_share::Claim;
+use super::gzip::{self, Gzip};
 use super::resource_shares::{self, out_of_memory};
 use super::{Gateway, freshness, request_body};
 
@@ -27,6 +28,7 @@ pub(super) struct Caller {
     pub researcher: Arc<str>,
     pub arrival: Instant,
     outlet: Outlet,
+    gzip: Gzip,
     /// That of its batch, once it has been admitted.
     pub priority: Priority,
     pub memory: Claim,
@@ -53,6 +55,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         researcher,
         arrival,
         outlet,
+        gzip: Gzip::of(&head.headers)?,
         priority: Priority::default(),
         disconnect,
     };
@@ -103,26 +106,46 @@ impl Caller {
         parse: impl FnOnce(&[u8]) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         let bytes = request_body::receive(body, &mut self.memory).await?;
-        gateway.shares.parse(&self.researcher, bytes.len(), || parse(&bytes)).await
+        let inflated = self.gzip.inflated_length(&bytes)?;
+        if let Some(length) = inflated {
+            request_body::check_length(length)?;
+            request_body::claim(&mut self.memory, bytes.capacity() + length)?;
+        }
+        let work = bytes.len().max(inflated.unwrap_or(0));
+        let parse = || parse(&gzip::inflate(&bytes, inflated)?);
+        gateway.shares.parse(&self.researcher, work, parse).await
     }
 
     /// A response that is written before the deadline, or else replaced by a refusal.
     pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
-        let last_start = deadline.last_start(json.len());
+        let (body, is_gzip) = self.encode(json);
+        let last_start = deadline.last_start(body.len());
         refuse_after(last_start)?;
-        let mut response = self.reply(json)?;
+        let mut response = self.respond(body, is_gzip)?;
         let (cut_at, refusal) = (deadline.last_write(), &*TOO_LATE_RESPONSE);
         response.extensions_mut().insert(Expiry { at: last_start, cut_at, refusal });
         Ok(response)
     }
 
     /// A response that counts against the researcher's memory until it has been read.
-    pub fn reply(mut self, json: Vec<u8>) -> Result<Response, Problem> {
-        self.memory.resize(json.capacity()).map_err(out_of_memory)?;
+    pub fn reply(self, json: Vec<u8>) -> Result<Response, Problem> {
+        let (body, is_gzip) = self.encode(json);
+        self.respond(body, is_gzip)
+    }
+
+    /// The answer as it is sent, and whether that is in gzip.
+    fn encode(&self, json: Vec<u8>) -> (Vec<u8>, bool) {
+        let is_gzip = self.gzip.is_accepted && json.len() > gzip::SMALL_ANSWER_BYTES;
+        (if is_gzip { gzip::pack(&json) } else { json }, is_gzip)
+    }
+
+    fn respond(mut self, body: Vec<u8>, is_gzip: bool) -> Result<Response, Problem> {
+        self.memory.resize(body.capacity()).map_err(out_of_memory)?;
         // Once an answer has been begun, only closing its connection frees it.
         self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
         let guard = Extension(MemoryGuard(Arc::new(self.memory)));
-        Ok(([(header::CONTENT_TYPE, "application/json")], guard, json).into_response())
+        let coding = is_gzip.then_some([(header::CONTENT_ENCODING, "gzip")]);
+        Ok(([(header::CONTENT_TYPE, "application/json")], coding, guard, body).into_response())
     }
 }
 
@@ -174,6 +197,7 @@ mod tests {
             researcher,
             arrival,
             outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
+            gzip: Gzip::default(),
             priority: Priority::default(),
             taken_back,
             disconnect: CancellationToken::new(),

@@ -9,6 +9,7 @@ mod directory_cache;
 mod directory_reads;
 mod fair_share;
 mod freshness;
+mod gzip;
 mod identify_endpoints;
 mod lease_refresh;
 mod lookup_endpoints;

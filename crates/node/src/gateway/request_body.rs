@@ -51,8 +51,7 @@ async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
         check_length(needed)?;
         if needed > bytes.capacity() {
             let capacity = (2 * bytes.capacity()).max(FIRST_CLAIM_BYTES).min(most).max(needed);
-            let spare = if capacity > FIRST_CLAIM_BYTES { SPARED_BYTES } else { 0 };
-            memory.resize_sparing(capacity, spare).map_err(out_of_memory)?;
+            claim(memory, capacity)?;
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(&chunk);
@@ -60,7 +59,12 @@ async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
     Ok(bytes)
 }
 
-fn check_length(bytes: usize) -> Result<(), Problem> {
+pub(super) fn claim(memory: &mut Claim, bytes: usize) -> Result<(), Problem> {
+    let spare = if bytes > FIRST_CLAIM_BYTES { SPARED_BYTES } else { 0 };
+    memory.resize_sparing(bytes, spare).map_err(out_of_memory)
+}
+
+pub(super) fn check_length(bytes: usize) -> Result<(), Problem> {
     if bytes <= MAX_SEARCH_BODY_BYTES {
         return Ok(());
     }

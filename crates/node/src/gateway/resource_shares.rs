@@ -18,7 +18,7 @@ use super::pacing::Pacing;
 /// For bodies, for the hits of batches under way, and for answers that have not been read.
 const MEMORY_BYTES: usize = 384 << 20;
 const MEMORY_BYTES_FOR_ONE: usize = 128 << 20;
-/// In full batches of the widest kind. Our clients send four at once.
+/// In full batches of the widest kind. Our clients begin with eight at once.
 const COSTLY_BATCHES: usize = 16;
 const COSTLY_BATCHES_FOR_ONE: usize = 8;
 /// The least that a costly batch counts for is one such part of a full one.

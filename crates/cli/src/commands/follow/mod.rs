@@ -14,7 +14,7 @@ use api::{
     Coverage, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest,
     Verdict,
 };
-use client::{Batch, Gateways, printable};
+use client::{Gateways, printable};
 use identify::DECOY_SHIFT;
 use serde::Serialize;
 use serde_json::json;
@@ -132,7 +132,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
-    let (mut batches, mut batch) = (Vec::new(), Batch::default());
+    let (mut batches, mut batch) = (Vec::new(), Vec::new());
     for entry in formats::read_queries(formats::open(path)?, &path.to_string_lossy())? {
         let entry = entry?;
         let id = &entry.id[..entry.id.floor_char_boundary(api::MAX_ID_BYTES)];
@@ -143,12 +143,12 @@ fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
             );
             continue;
         }
-        batch.spectra.push(QuerySpectrum::new(id, entry.spectrum));
-        if batch.is_full(MAX_IDENTIFY_SPECTRA) {
-            batches.push(std::mem::take(&mut batch.spectra));
+        batch.push(QuerySpectrum::new(id, entry.spectrum));
+        if batch.len() == MAX_IDENTIFY_SPECTRA {
+            batches.push(std::mem::take(&mut batch));
         }
     }
-    batches.extend((!batch.spectra.is_empty()).then_some(batch.spectra));
+    batches.extend((!batch.is_empty()).then_some(batch));
     ensure!(!batches.is_empty(), "there is no MS2 spectrum with a charge to follow");
     Ok(batches)
 }

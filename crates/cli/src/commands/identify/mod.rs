@@ -13,18 +13,19 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Coverage, IdentifyAnswer, SearchRequest};
 use client::identification::{Checkpoint, Identification, Settings};
-use client::{AnsweredBatch, Credentials, Gateways, RunPlan};
+use client::{Credentials, Gateways};
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::reading::RunReader;
-use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
+use super::search::{BATCHES_READ_AHEAD, INCOMPLETE, fail_for_want_of_labs, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
 use crate::protein_input::open_fasta;
+use crate::run_flags::RunFlags;
 use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
@@ -60,20 +61,8 @@ pub struct Arguments {
     // See journal/identification.md.
     #[arg(long)]
     restart: bool,
-    /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
-    ///
-    /// The same command then searches only the batches that still lack a lab.
-    // It gains what `search --require-complete` does (journal/whole-runs.md), and was not measured
-    // apart. It is off because in a large mesh some lab is always stalled. Turn it on for results
-    // that are to be published. See journal/identification.md.
-    #[arg(long)]
-    require_complete: bool,
-    /// For how long --require-complete waits for a missing lab.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "require_complete")]
-    time_limit: u32,
-    /// How many batches are in flight at once.
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
-    parallel: u16,
+    #[command(flatten)]
+    run: RunFlags,
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
@@ -168,9 +157,13 @@ fn what_is_searched(
     }
     let options = SearchRequest { deadline_ms: None, ..settings.request.clone() };
     let version = env!("CARGO_PKG_VERSION");
-    Ok(
-        json!({"version": version, "files": files, "options": options, "gateways": credentials.urls}),
-    )
+    Ok(json!({
+        "version": version,
+        "readers": spectra::Revision::CURRENT,
+        "files": files,
+        "options": options,
+        "gateways": credentials.urls,
+    }))
 }
 
 fn identify_into_folder(
@@ -185,7 +178,7 @@ fn identify_into_folder(
     let folder = &arguments.output;
     let cannot_write = || format!("cannot write in {}", folder.display());
     let falls_short =
-        |coverage: &Coverage| arguments.require_complete && !coverage.has_all_wanted();
+        |coverage: &Coverage| arguments.run.require_complete && !coverage.has_all_wanted();
     let is_kept =
         |batch: &IdentifyAnswer| !arguments.restart && !falls_short(&batch.search.coverage);
     if arguments.restart {
@@ -217,7 +210,7 @@ fn identify_into_folder(
         checkpoint.remove().with_context(cannot_write)?;
         return Ok(fail_for_want_of_labs());
     }
-    if arguments.require_complete && !run.summary.has_all_wanted() {
+    if arguments.run.require_complete && !run.summary.has_all_wanted() {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \
              that lack one, and --exclude-labs searches without a lab."
@@ -270,35 +263,28 @@ fn search_files(
     checkpoint: &mut Checkpoint,
     pause: Duration,
 ) -> anyhow::Result<(RunReader, Coverage)> {
-    let plan = RunPlan {
-        options: settings.request.clone(),
-        parallel: arguments.parallel.into(),
-        complete_within: (arguments.require_complete)
-            .then_some(Duration::from_secs(arguments.time_limit.into())),
-    };
-    let mut reader = RunReader::new(checkpoint.done(), arguments.skip_invalid);
+    let plan = arguments.run.plan(settings.request.clone());
+    let mut reader = RunReader::new(checkpoint.sizes(), arguments.skip_invalid);
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
     credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
     let gateways = Gateways::new(credentials)?;
 
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = client::runtime()?;
     let now = std::thread::scope(|threads| {
-        let (sender, mut batches) = mpsc::channel(2);
+        let (sender, mut batches) = mpsc::channel(BATCHES_READ_AHEAD);
         let reading = threads.spawn(|| reader.read(&arguments.files, sender, &progress));
         let searching = async {
             tokio::time::sleep(pause).await;
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
-            let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
+            let mut answers =
+                std::pin::pin!(gateways.identify_run(batches, &plan, &settings.options));
             let mut spectra = 0;
-            while let Some(AnsweredBatch { batch, answer }) = answers.try_next().await? {
-                let targets = &batch.spectra[..batch.places.len()];
-                let assessed = identify::assess_batch(targets, answer, &settings.options);
+            while let Some((batch, assessed)) = answers.try_next().await? {
                 checkpoint
                     .add((batch.file, batch.places[0]), assessed)
                     .context("cannot keep the results")?;
-                spectra += targets.len();
+                spectra += batch.spectra.len();
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());
             }

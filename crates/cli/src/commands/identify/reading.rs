@@ -1,6 +1,6 @@
 //! Reading a run into batches with decoys.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
@@ -11,9 +11,10 @@ use formats::{NamedSpectrum, QueryReader};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 
-/// The same files always give the same batches, which is what lets a run be resumed.
+/// The same files always give the same spectra, which is what lets a run be resumed.
 pub struct RunReader {
-    done: BTreeSet<BatchKey>,
+    /// The batches that were searched before, and how many spectra each has.
+    done: BTreeMap<BatchKey, u32>,
     skips_invalid: bool,
     /// Every spectrum, whether its batch was done before or not.
     pub scans: Vec<Scan>,
@@ -21,11 +22,11 @@ pub struct RunReader {
 }
 
 impl RunReader {
-    pub fn new(done: BTreeSet<BatchKey>, skips_invalid: bool) -> RunReader {
+    pub fn new(done: BTreeMap<BatchKey, u32>, skips_invalid: bool) -> RunReader {
         RunReader { done, skips_invalid, scans: Vec::new(), skipped: 0 }
     }
 
-    /// Sends the batches that are not done yet. Stops early once nobody takes them.
+    /// Sends the spectra that are not done yet. Stops early once nobody takes them.
     pub fn read(
         &mut self,
         files: &[PathBuf],
@@ -36,12 +37,9 @@ impl RunReader {
         for (file, path) in files.iter().enumerate() {
             let source = bytes_read.wrap_read(formats::open(path)?);
             let mut entries = formats::read_queries(source, &path.to_string_lossy())?;
-            while let Some(mut batch) = self.next_batch(file, &mut entries, progress)? {
-                if self.done.contains(&(file, batch.places[0])) {
-                    continue;
-                }
+            let before = self.scans.len();
+            while let Some(mut batch) = self.next_batch(file, before, &mut entries, progress)? {
                 batch.bytes_read = bytes_read.position();
-                batch.spectra = identify::with_decoys(batch.spectra);
                 if batches.blocking_send(batch).is_err() {
                     return Ok(());
                 }
@@ -53,14 +51,21 @@ impl RunReader {
         Ok(())
     }
 
+    fn is_done(&self, file: usize, number: u32) -> bool {
+        let batch = self.done.range((file, 0)..=(file, number)).next_back();
+        batch.is_some_and(|((_, first), spectra)| number < first + spectra)
+    }
+
+    /// A batch has no gaps. `before` is how many of the scans are from earlier files.
     fn next_batch(
         &mut self,
         file: usize,
+        before: usize,
         entries: &mut QueryReader,
         progress: &ProgressBar,
     ) -> anyhow::Result<Option<Batch>> {
-        let mut batch = Batch { file, ..Batch::default() };
-        while !batch.is_full(MAX_IDENTIFY_SPECTRA) {
+        let mut batch = Batch::with_decoys(file);
+        while batch.spectra.len() < MAX_IDENTIFY_SPECTRA {
             match entries.next() {
                 Some(Ok(NamedSpectrum {
                     id,
@@ -71,6 +76,7 @@ impl RunReader {
                     spectrum,
                     acquisition,
                 })) => {
+                    let number = (self.scans.len() - before) as u32;
                     self.scans.push(Scan {
                         file,
                         place,
@@ -80,9 +86,11 @@ impl RunReader {
                         precursor_mz: spectrum.precursor_mz,
                         acquisition,
                     });
-                    batch.places.push(place);
-                    let id = &id[..id.floor_char_boundary(api::MAX_ID_BYTES)];
-                    batch.spectra.push(QuerySpectrum::new(id, spectrum));
+                    if !self.is_done(file, number) {
+                        batch.push(number, String::new(), QuerySpectrum::new(id, spectrum));
+                    } else if !batch.spectra.is_empty() {
+                        break;
+                    }
                 }
                 Some(Err(problem)) if problem.fatal => bail!(problem),
                 Some(Err(problem)) => {

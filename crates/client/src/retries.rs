@@ -1,0 +1,212 @@
+//! Where and when a request that failed is tried again. No sockets and no clock.
+//!
+//! Every request is safe to repeat: searches change nothing, and a deposit of the same bytes gets
+//! the same number.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use api::Problem;
+use http::StatusCode;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+
+/// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
+/// connection can be used again. It doubles after each attempt that ran out of time.
+const TRAVEL_TIME: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// Nodes that can stand in for each other. Moments count from any fixed start.
+#[derive(Clone, Debug)]
+pub struct Nodes {
+    urls: Vec<String>,
+    /// How long to keep trying while nothing succeeds.
+    pub(crate) time_limit: Duration,
+    preferred: usize,
+    last_success: Duration,
+}
+
+/// What one request has been through.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tries {
+    node: usize,
+    failures: usize,
+    timeouts: u32,
+    /// How many of its answers have come late, or were cut short.
+    late_answers: u32,
+    first_failure: Option<Duration>,
+    retry_after: Duration,
+    unfit: BTreeSet<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    /// The node's address, without a final slash.
+    pub url: String,
+    /// How often this request has already run out of time.
+    pub(crate) timeouts: u32,
+    late_answers: u32,
+}
+
+/// Why one attempt failed.
+#[derive(Debug)]
+pub enum AttemptError {
+    Refused(Problem),
+    Unreachable(String),
+    /// Its certificate is not valid, so nothing was sent.
+    Untrusted(String),
+    /// It claimed success, but what came is no answer to the request. A proxy's own page is such.
+    Unintelligible(String),
+    TimedOut,
+    /// An answer came, but after the deadline.
+    Late,
+    /// An answer was begun and not finished, which is what a gateway does in place of a late one.
+    CutShort,
+    /// No other node and no later time would do better.
+    Final(Error),
+}
+
+/// A whole HTTP response.
+pub struct Reply {
+    pub status: StatusCode,
+    /// The seconds in its `Retry-After` header.
+    pub retry_after: Option<u32>,
+    /// Inflated, if it came in gzip.
+    pub body: Vec<u8>,
+    /// From the sending of the request to the last byte of this.
+    pub took: Duration,
+}
+
+impl Nodes {
+    /// `urls` is not empty, and in the order to try them.
+    pub fn new(urls: &[String], time_limit: Duration) -> Nodes {
+        let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
+        Nodes { urls, time_limit, preferred: 0, last_success: Duration::ZERO }
+    }
+
+    /// For a new request, which goes to the node that served last.
+    pub(crate) fn begin(&self) -> Tries {
+        Tries { node: self.preferred, ..Tries::default() }
+    }
+
+    pub(crate) fn attempt(&self, &Tries { node, timeouts, late_answers, .. }: &Tries) -> Attempt {
+        Attempt { url: self.urls[node].clone(), timeouts, late_answers }
+    }
+
+    pub(crate) fn note_success(&mut self, tries: &Tries, now: Duration) {
+        (self.preferred, self.last_success) = (tries.node, now);
+    }
+
+    /// The pause before the next attempt and its cause in words, or the error that ends the request.
+    pub(crate) fn note_failure(
+        &self,
+        tries: &mut Tries,
+        failure: AttemptError,
+        now: Duration,
+    ) -> Result<(Duration, String), Error> {
+        let (nodes, url) = (self.urls.len(), &self.urls[tries.node]);
+        tries.failures += 1;
+        let mut pauses = tries.failures.is_multiple_of(nodes);
+        let mut next = (tries.node + 1) % nodes;
+        // Waiting does not help such a node, but another may serve.
+        let mut rule_out = |error: Error| {
+            tries.unfit.insert(tries.node);
+            if tries.unfit.len() == nodes { Err(error) } else { Ok(error.to_string()) }
+        };
+        let last = match failure {
+            AttemptError::Final(error) => return Err(error),
+            AttemptError::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
+            AttemptError::Untrusted(reason) => {
+                rule_out(Error::Untrusted { url: url.clone(), reason })?
+            }
+            AttemptError::Unintelligible(reason) => {
+                rule_out(Error::Unintelligible { url: url.clone(), reason })?
+            }
+            AttemptError::TimedOut => {
+                tries.timeouts += 1;
+                format!("{url} did not answer in time")
+            }
+            AttemptError::Late => {
+                tries.late_answers += 1;
+                format!(
+                    "{url} answered after the deadline; a slow line needs a higher --deadline-ms"
+                )
+            }
+            AttemptError::CutShort => {
+                tries.late_answers += 1;
+                format!("{url} cut its answer short; a slow line needs a higher --deadline-ms")
+            }
+            AttemptError::Refused(problem) => {
+                let asked = Duration::from_secs(problem.retry_after.unwrap_or(0).into());
+                tries.retry_after = tries.retry_after.max(asked);
+                if problem.status == 429 {
+                    // The limit is on us, not on the node: going elsewhere would dodge it.
+                    (pauses, next) = (true, tries.node);
+                }
+                format!("{url} refused: {problem}")
+            }
+        };
+        tries.node = next;
+        // While other requests get through, this one is only queueing behind them.
+        let first_failure = *tries.first_failure.get_or_insert(now);
+        let waited = now.saturating_sub(first_failure.max(self.last_success));
+        if !pauses {
+            return Ok((Duration::ZERO, last));
+        }
+        if waited >= self.time_limit {
+            return Err(Error::GaveUp { waited, last });
+        }
+        let pause = back_off(tries.failures / nodes, std::mem::take(&mut tries.retry_after));
+        // The clock's last digits keep clients that failed together from coming back together.
+        let jitter = f64::from(now.subsec_micros() % 499) / 1000.0;
+        Ok((pause.mul_f64(1.0 + jitter), last))
+    }
+}
+
+/// Doubles with each round of all nodes up to 3.2 s, and is never less than a node asked for.
+fn back_off(rounds: usize, retry_after: Duration) -> Duration {
+    Duration::from_millis(50 << rounds.min(6)).max(retry_after).min(LONGEST_PAUSE)
+}
+
+impl Attempt {
+    /// When to stop waiting for the reply to a request that has this deadline.
+    pub fn timeout(&self, deadline: Duration) -> Duration {
+        deadline + TRAVEL_TIME * (1 << self.timeouts.min(7))
+    }
+
+    /// A gateway's deadline does not count the way there and back, which may be why answers are late.
+    /// So each late answer takes an eighth off the deadline that it is given, down to half.
+    pub(crate) fn shortened_ms(&self, deadline: Duration) -> Option<i64> {
+        let shortened = deadline * (8 - self.late_answers.min(4)) / 8;
+        (self.late_answers > 0).then_some(shortened.as_millis().max(1) as i64)
+    }
+}
+
+impl Reply {
+    /// An answer that came after the deadline, by this machine's clock, is dropped.
+    pub(crate) fn read_by<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        deadline: Duration,
+    ) -> Result<T, AttemptError> {
+        let answer = self.read(url)?;
+        if self.took > deadline { Err(AttemptError::Late) } else { Ok(answer) }
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(&self, url: &str) -> Result<T, AttemptError> {
+        if self.status.is_success() {
+            return serde_json::from_slice(&self.body)
+                .map_err(|error| AttemptError::Unintelligible(error.to_string()));
+        }
+        // A proxy in front of the node may answer without a problem body.
+        let mut problem = serde_json::from_slice(&self.body).unwrap_or_else(|_| {
+            Problem::new(self.status, format!("{url} gave no reason; check the address in --url"))
+        });
+        problem.retry_after = self.retry_after;
+        Err(match problem.is_transient() {
+            true => AttemptError::Refused(problem),
+            false => AttemptError::Final(problem.into()),
+        })
+    }
+}
