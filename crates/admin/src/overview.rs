@@ -63,6 +63,8 @@ pub struct LabLine {
     pub first_hit_share: Option<f64>,
     /// Grounds for a look, and perhaps for a suspension. They do not make the mesh unhealthy.
     pub warnings: Vec<String>,
+    /// What the lab's own nodes warn of, such as memory that is nearly full. Nor do these.
+    pub node_warnings: Vec<String>,
 }
 
 impl AdminFolder {
@@ -162,6 +164,12 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
     let counts = |seen: &&LastCheckIn| is_recent(seen) || !heard.contains(&seen.node.lab_id());
     let mut complaints: BTreeMap<_, _> =
         last_check_ins.iter().filter(counts).filter_map(complaint).collect();
+    let mut node_warnings = BTreeMap::<_, Vec<_>>::new();
+    for seen in last_check_ins.iter().filter(|seen| is_recent(seen)) {
+        if let (Some(lab), Some(warning)) = (seen.node.lab_id(), &seen.report.warning) {
+            node_warnings.entry(lab).or_default().push(format!("{}: {warning}", seen.node.name));
+        }
+    }
     let is_witness = |seen: &&LastCheckIn| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
     let conduct = Conduct::of(&roster.labs, last_check_ins.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
@@ -177,6 +185,7 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
             suspended: lab.suspended,
             first_hit_share: conduct.first_hit_share(lab.id),
             warnings: if lab.revoked { Vec::new() } else { conduct.warnings(lab) },
+            node_warnings: node_warnings.remove(&lab.id).unwrap_or_default(),
             deposits: lab.deposits,
             retired: lab.retired,
             spectra: lab.spectra,

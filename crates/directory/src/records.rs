@@ -177,6 +177,8 @@ pub struct News {
 pub struct NodeStatus {
     /// What keeps it from doing its job, if anything.
     pub problem: Option<String>,
+    /// At a lab: what will become a problem unless its operator acts.
+    pub warning: Option<String>,
     /// The labs that answer through a gateway or an aggregator.
     pub labs_up: Vec<LabId>,
     /// The labs that a gateway or an aggregator may rule out without asking them, since they last

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use spectra::{Bins, Entry};
 
-use crate::Result;
 use crate::sort::{Sorted, Sorter};
 use crate::writer::{Unlisted, Writer};
+use crate::{Result, Room};
 
 /// Builds one deposit's segments. Dropping it leaves nothing behind.
 pub struct SegmentBuilder {
     writer: Arc<Writer>,
+    room: Room,
     sorter: Sorter,
 }
 
@@ -22,8 +23,8 @@ pub struct Staged {
 }
 
 impl SegmentBuilder {
-    pub(crate) fn new(writer: Arc<Writer>) -> SegmentBuilder {
-        SegmentBuilder { sorter: Sorter::new(writer.tuning.run_bytes), writer }
+    pub(crate) fn new(writer: Arc<Writer>, room: Room) -> SegmentBuilder {
+        SegmentBuilder { sorter: Sorter::new(writer.tuning.run_bytes, room.clone()), writer, room }
     }
 
     /// Adds an entry whose spectrum is valid. A failure is kept for [`Self::finish`] to report.
@@ -31,11 +32,20 @@ impl SegmentBuilder {
         self.sorter.push(0, entry);
     }
 
+    /// Whether further entries are of no use.
+    pub fn has_failed(&self) -> bool {
+        self.sorter.has_failed()
+    }
+
     pub fn finish(mut self) -> Result<Staged> {
         let bins = self.sorter.take_bins();
         let sorted = Sorted::new([self.sorter])?;
         let spectra = sorted.spectra();
-        Ok(Staged { unlisted: self.writer.write_layer(sorted, |_| true, 1)?, spectra, bins })
+        Ok(Staged {
+            unlisted: self.writer.write_layer(sorted, |_| true, 1, &self.room)?,
+            spectra,
+            bins,
+        })
     }
 }
 

@@ -11,6 +11,8 @@ pub enum Error {
     Io { path: PathBuf, source: io::Error },
     #[error("the system gave no memory for the index: {0}")]
     Memory(io::Error),
+    #[error("{0}")]
+    NoRoom(String),
     #[error("a part of the index is damaged ({0}), and must be built again from the deposit log")]
     Damaged(&'static str),
     #[error("entry {index} cannot be indexed: {fault}")]

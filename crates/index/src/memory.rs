@@ -5,6 +5,8 @@ use std::ops::{Deref, DerefMut, Range};
 
 use memmap2::MmapMut;
 
+use crate::room::Claim;
+
 const HUGE_PAGE: usize = 2 << 20;
 /// Memory goes back in steps of this. Hundreds of runs are read at one pace, and each lags by a step.
 const RELEASED: usize = 256 << 10;
@@ -13,6 +15,7 @@ const RELEASED: usize = 256 << 10;
 pub(crate) struct Memory {
     map: MmapMut,
     bytes: Range<usize>,
+    claim: Claim,
 }
 
 impl Memory {
@@ -28,7 +31,19 @@ impl Memory {
             // Only a hint: not every system has huge pages.
             let _ = map.advise_range(memmap2::Advice::HugePage, start, whole);
         }
-        Ok(Memory { map, bytes: start..start + bytes })
+        let mut claim = Claim::default();
+        claim.set(bytes, bytes);
+        Ok(Memory { map, bytes: start..start + bytes, claim })
+    }
+
+    /// Says how much the spectra of the segment that this holds may come to take.
+    pub fn expect_growth(&mut self, spectra: usize, has_sheets: bool) {
+        /// While a spectrum waits in a rebuild. With many replicates, sheets take less than that.
+        const PACKED_BYTES: usize = 200;
+        // Without replicates, rows nearly double as a merge turns them into sheets.
+        let (now, most) = (self.len(), 2 * self.len());
+        let expected = if has_sheets { (spectra * PACKED_BYTES).clamp(now, most) } else { most };
+        self.claim.set(now, expected);
     }
 
     pub fn copy_of(bytes: &[u8]) -> io::Result<Memory> {
@@ -45,6 +60,7 @@ impl Memory {
             // SAFETY: this zeroes the bytes, which `&mut self` allows.
             #[allow(unsafe_code)]
             let _ = unsafe { self.map.unchecked_advise_range(advice, offset, end - start) };
+            self.claim.set(self.len() - end, self.len() - end);
         }
     }
 }

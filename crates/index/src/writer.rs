@@ -10,7 +10,7 @@ use crate::segment::Segment;
 use crate::sort::{Batch, Sorted};
 use crate::stamp::Stamp;
 use crate::stored::Place;
-use crate::{Result, Tuning, cuts};
+use crate::{Result, Room, Tuning, cuts};
 
 /// A layer this large is synced before its inputs go: a power cut would otherwise cost a long
 /// rebuild.
@@ -75,6 +75,7 @@ impl Writer {
         sorted: Sorted,
         is_wanted: impl Fn(u32) -> bool + Sync,
         threads: usize,
+        room: &Room,
     ) -> Result<Unlisted> {
         let (layer, stamp, spectra) = (self.folder.new_layer_id(), Stamp::draw(), sorted.spectra());
         let per_segment = self.tuning.spectra_per_segment(spectra);
@@ -89,6 +90,7 @@ impl Writer {
                 scratch.spectra.retain(&is_wanted);
                 let segment = self.write_segment(layer, stamp, spectra, places, &mut scratch)?;
                 written.lock().unwrap().segments.push(segment);
+                room.check()?;
             }
         };
         let threads = threads.min(MAX_THREADS).min((spectra / per_segment) as usize);

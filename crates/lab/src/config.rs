@@ -48,6 +48,9 @@ pub struct LabConfig {
     /// The most threads that search at once; by default one for each core, up to 16. They start
     /// only when there is work for them.
     pub search_threads: Option<usize>,
+    /// The megabytes of memory that the node may use; by default what its machine has free. The
+    /// limits of a container or of `ulimit` hold either way.
+    pub memory_mb: Option<u64>,
     /// Seconds from one check of the whole index to the next; by default an hour.
     pub scrub_every_s: Option<u64>,
     /// Keeps no copy of the index on the disk. It is then built from the log at every start.

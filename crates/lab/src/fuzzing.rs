@@ -15,7 +15,7 @@ use crate::storage::policy_file;
 
 /// What the nodes of one lab say to each other.
 pub fn lab_messages(bytes: &[u8]) {
-    let Ok(Message::Compare(theirs, _)) = Message::decode(bytes) else { return };
+    let Ok(Message::Compare(theirs, ..)) = Message::decode(bytes) else { return };
     theirs.records.iter().for_each(|record| drop(EncryptedNames::of_node("key").open(record)));
     start_and_handle(Boot::default(), Event::Request(RequestId(0), Request::Compare(*theirs)));
 }

@@ -31,11 +31,18 @@ pub async fn report_forever(
         let problem = hangs
             .or_else(trouble)
             .or_else(|| unsaved().map(|_| "it cannot save its policy".into()));
-        NodeStatus { problem, ..NodeStatus::default() }
+        let warning = driver.storage().memory.warning().borrow().clone();
+        NodeStatus { problem, warning, ..NodeStatus::default() }
     };
     let report_changed = || {
         let reported = trouble();
-        driver.until(move |status| summary(status) != reported)
+        let mut warning = driver.storage().memory.warning();
+        async move {
+            tokio::select! {
+                () = driver.until(move |status| summary(status) != reported) => {}
+                _ = warning.changed() => {}
+            }
+        }
     };
     let on_reply = |news: &News| {
         lab.notices.hear_directory(news);
@@ -124,7 +131,11 @@ impl Monitored for LabMonitor {
     fn warning(&self) -> Option<String> {
         // It can still be searched, and restarting it would not help.
         let lacks_peer = self.lab.driver.status().borrow().lacks_peer;
-        lacks_peer.then(|| LACKS_PEER.to_owned()).or_else(|| self.lab.load.warning())
+        let of_memory = || self.lab.driver.storage().memory.warning().borrow().clone();
+        lacks_peer
+            .then(|| LACKS_PEER.to_owned())
+            .or_else(|| self.lab.load.warning())
+            .or_else(of_memory)
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -147,6 +158,7 @@ impl Monitored for LabMonitor {
         metrics.counter("index_files_repaired", "Damaged files written again.", repaired_files);
         metrics.counter("index_rebuilds", "Rebuilds after damage in memory.", rebuilds);
         metrics.counter("queries_received", "Query spectra received.", queries);
+        self.lab.driver.storage().memory.measure(metrics);
         self.lab.load.measure(metrics);
     }
 }

@@ -13,6 +13,7 @@ mod driver;
 pub mod fuzzing;
 mod health;
 pub mod machine;
+mod memory;
 mod niceness;
 mod peer_service;
 mod replication;
@@ -95,6 +96,7 @@ pub async fn run(
     let scrubs = Arc::new(ScrubCounts::default());
     tokio::spawn(searches.clone().save_forever());
     tokio::spawn(access.clone().save_budgets_forever());
+    tokio::spawn(storage.memory.clone().review_forever());
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));

@@ -71,7 +71,7 @@ impl PeerService {
     async fn answer(&self, link: &mut PeerLink) -> Result<(), LinkError> {
         let storage = self.driver.storage();
         match link.receive(IDLE).await? {
-            Message::Compare(theirs, name_key) => {
+            Message::Compare(theirs, name_key, _) => {
                 storage.names.add_peers_key(name_key);
                 // It may wait for the ledger's write.
                 let answer =
@@ -79,7 +79,8 @@ impl PeerService {
                 let Ok(Response::Compared(own)) = answer.await else {
                     unreachable!("a comparison is always answered")
                 };
-                link.send(Message::Compare(own, storage.names.own_key)).await
+                link.send(Message::Compare(own, storage.names.own_key, storage.memory.capacity()))
+                    .await
             }
             Message::Offer(digest, recorded) => self.keep(link, digest, recorded).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {

@@ -1,11 +1,12 @@
 //! The log and the index, kept in step.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use index::{Index, Staged};
+use index::{Index, Room, SegmentBuilder, Staged};
 use spectra::{Entry, Provenance, Revision, ShortDigest};
 
 use crate::disk::{Disk, RealDisk};
@@ -47,6 +48,11 @@ impl Library {
         Library { log, index, staged: Mutex::default(), prefilled: Mutex::default() }
     }
 
+    /// Limits the memory of the index.
+    pub fn keep_within(&mut self, room: Room) {
+        self.index.keep_within(room);
+    }
+
     /// Makes a deposit durable and builds its segment. After the first `Err` among the entries,
     /// which is handed back as the inner error, nothing of the deposit is kept.
     pub fn stage<E>(
@@ -66,13 +72,28 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
-        let order = self.log.file_count() as u32 + 1;
-        let mut builder = self.index.builder();
-        let (writer, spectra) =
-            match self.write(digest, provenance.revision, entries, |entry| builder.push(entry))? {
-                Ok(written) => written,
-                Err(problem) => return Ok(Err(problem)),
-            };
+        self.stage_with(self.index.builder(), provenance, name, digest, entries)
+    }
+
+    /// The same with a `builder` of this library's index. No entry is read once that has failed.
+    pub fn stage_with<E>(
+        &self,
+        mut builder: SegmentBuilder,
+        provenance: Provenance,
+        name: &str,
+        digest: Digest,
+        entries: impl Iterator<Item = Result<Entry, E>>,
+    ) -> Result<Result<Manifest, E>, Error> {
+        let (order, has_failed) = (self.log.file_count() as u32 + 1, Cell::new(false));
+        let entries = entries.take_while(|_| !has_failed.get());
+        let index = |entry: &Entry| {
+            builder.push(entry);
+            has_failed.set(builder.has_failed());
+        };
+        let (writer, spectra) = match self.write(digest, provenance.revision, entries, index)? {
+            Ok(written) => written,
+            Err(problem) => return Ok(Err(problem)),
+        };
         let segment = builder.finish()?;
         let (name, bins) = (name.to_owned(), segment.bins().clone());
         let manifest = self.commit(writer, Manifest { name, spectra, bins, order, provenance })?;

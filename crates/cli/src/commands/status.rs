@@ -92,7 +92,10 @@ fn print_members(overview: &Overview, all: bool) {
 }
 
 fn print_conduct(labs: &[LabLine]) {
-    for LabLine { name, suspended, warnings, .. } in labs.iter().filter(|lab| !lab.revoked) {
+    for LabLine { name, suspended, warnings, node_warnings, .. } in
+        labs.iter().filter(|lab| !lab.revoked)
+    {
+        node_warnings.iter().for_each(|warning| println!("  Warning from {warning}."));
         warnings.iter().for_each(|warning| println!("  Warning about {name}: {warning}."));
         if *suspended {
             println!(

@@ -45,11 +45,13 @@ impl CheckIns {
     }
 
     fn note(&self, node: &Identity, mut report: NodeStatus, heard: Cursor) {
-        report.problem = report.problem.map(|text| {
-            text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect()
-        });
+        for text in report.problem.iter_mut().chain(&mut report.warning) {
+            *text =
+                text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect();
+        }
         if node.role == Role::Lab {
-            report = NodeStatus { problem: report.problem, ..NodeStatus::default() };
+            let NodeStatus { problem, warning, .. } = report;
+            report = NodeStatus { problem, warning, ..NodeStatus::default() };
         }
         let has_roll_call = report.roll_call.is_some();
         let mut latest = self.latest.lock().expect("noting a report does not panic");

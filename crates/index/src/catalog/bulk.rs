@@ -32,7 +32,7 @@ impl Bulk<'_> {
 
     /// Each thread that reads entries needs one.
     pub fn sorter(&self) -> Sorter {
-        Sorter::new(self.index.writer.tuning.run_bytes)
+        Sorter::new(self.index.writer.tuning.run_bytes, self.index.room.clone())
     }
 
     /// Makes the `deposits` searchable, each a (number, digest, count of spectra) that this
@@ -49,7 +49,8 @@ impl Bulk<'_> {
             return Ok(());
         }
         let is_whole = |number| whole.contains(&number);
-        let unlisted = self.index.writer.write_layer(Sorted::new(sorters)?, is_whole, threads)?;
+        let Index { writer, room, .. } = self.index;
+        let unlisted = writer.write_layer(Sorted::new(sorters)?, is_whole, threads, room)?;
         let held =
             |&(number, digest, spectra)| HeldDeposit { number, spectra: spectra as u32, digest };
         self.index.list(

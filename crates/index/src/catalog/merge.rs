@@ -16,7 +16,7 @@ use crate::sort::Batch;
 use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::writer::Scratch;
-use crate::{Error, Result, Snapshot, cuts};
+use crate::{Error, Result, Room, Snapshot, cuts};
 
 /// The largest merge under way and the smallest take turns, so that neither waits for the other.
 #[derive(Default)]
@@ -32,12 +32,12 @@ impl Index {
     ///
     /// Call it until it says no, and drop older snapshots in between.
     pub fn merge_step(&self) -> Result<bool> {
-        self.step(policy::first_to_merge)
+        self.step(policy::first_to_merge, &self.room)
     }
 
     /// Merges everything into one layer.
     pub fn merge_all(&self) -> Result<()> {
-        while self.step(|sizes| (sizes.len() > 1).then_some(0))? {}
+        while self.step(|sizes| (sizes.len() > 1).then_some(0), &self.room)? {}
         Ok(())
     }
 
@@ -51,12 +51,12 @@ impl Index {
         drop(state);
         match is_left {
             // Another thread may have done the last step meanwhile, so the caller must look again.
-            true => self.step(|_| None).map(|_| true),
+            true => self.step(|_| None, &Room::default()).map(|_| true),
             false => self.remove_leftovers().map(|()| false),
         }
     }
 
-    fn step(&self, policy: Policy) -> Result<bool> {
+    fn step(&self, policy: Policy, room: &Room) -> Result<bool> {
         let mut turns = lock(&self.rewriting);
         if self.snapshot().is_damaged() {
             return Err(Error::Damaged("some bytes in memory have changed"));
@@ -66,7 +66,9 @@ impl Index {
         let mut outputs = snapshot.layers().iter().filter(|layer| layer.is_unfinished());
         turns.is_for_largest ^= true;
         match if turns.is_for_largest { outputs.next() } else { outputs.next_back() } {
-            Some(output) => self.extend(&snapshot, output).map(|()| true),
+            Some(output) => {
+                room.check().and_then(|()| self.extend(&snapshot, output)).map(|()| true)
+            }
             None => Ok(has_begun),
         }
     }

@@ -18,10 +18,11 @@ use crate::folder::{Folder, Name};
 use crate::layer::{Header, HeldDeposit, Layer};
 use crate::recovery::recover;
 use crate::writer::{Unlisted, Writer, must_last};
-use crate::{Error, Result, SegmentBuilder, Snapshot, Staged, Tuning};
+use crate::{Error, Result, Room, SegmentBuilder, Snapshot, Staged, Tuning};
 
 pub struct Index {
     writer: Arc<Writer>,
+    room: Room,
     state: Mutex<State>,
     bulk_ended: Condvar,
     /// Held by whatever rewrites or removes the files of live layers, one segment at a time.
@@ -70,6 +71,12 @@ impl Index {
         folder.remove_leftovers()
     }
 
+    /// The memory that opening the index in `dir` would take.
+    pub fn bytes_to_open(dir: impl AsRef<Path>) -> u64 {
+        let files = std::fs::read_dir(dir).into_iter().flatten().flatten();
+        files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    }
+
     /// An empty index that has no files, and so is gone when its process is.
     pub fn in_memory() -> Index {
         Index::new(Writer::default(), Vec::new())
@@ -77,8 +84,13 @@ impl Index {
 
     fn new(writer: Writer, layers: Vec<Layer>) -> Index {
         let state = State { current: Arc::new(Snapshot::new(layers)), ..State::default() };
-        let (bulk_ended, rewriting) = Default::default();
-        Index { writer: Arc::new(writer), state: Mutex::new(state), bulk_ended, rewriting }
+        let (room, bulk_ended, rewriting) = Default::default();
+        Index { writer: Arc::new(writer), room, state: Mutex::new(state), bulk_ended, rewriting }
+    }
+
+    /// Limits builds and merges. A purge goes on regardless, since it makes room.
+    pub fn keep_within(&mut self, room: Room) {
+        self.room = room;
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -115,7 +127,12 @@ impl Index {
     }
 
     pub fn builder(&self) -> SegmentBuilder {
-        SegmentBuilder::new(self.writer.clone())
+        self.builder_within(self.room.clone())
+    }
+
+    /// The same with a limit of its own.
+    pub fn builder_within(&self, room: Room) -> SegmentBuilder {
+        SegmentBuilder::new(self.writer.clone(), room)
     }
 
     /// Makes a staged deposit searchable, as `number` (from 1, in any order). A repeat is ignored.

@@ -13,7 +13,7 @@ use spectra::{Bins, Entry, Query};
 use crate::cuts::{self, SAMPLE_EVERY};
 use crate::memory::Memory;
 use crate::stored::{ALL_PLACES, Place, Stored};
-use crate::{Error, Result, prefetch};
+use crate::{Error, Result, Room, prefetch};
 
 const READ_AHEAD: usize = 8;
 const USUAL_BYTES: usize = 192;
@@ -109,6 +109,7 @@ impl Run {
 /// One thread's share of the spectra that are to be indexed together.
 pub struct Sorter {
     run_bytes: usize,
+    room: Room,
     batch: Batch,
     runs: Vec<Run>,
     bins: Bins,
@@ -116,9 +117,9 @@ pub struct Sorter {
 }
 
 impl Sorter {
-    pub(crate) fn new(run_bytes: usize) -> Sorter {
+    pub(crate) fn new(run_bytes: usize, room: Room) -> Sorter {
         let (batch, runs, bins) = Default::default();
-        Sorter { run_bytes, batch, runs, bins, failure: None }
+        Sorter { run_bytes, failure: room.check().err(), room, batch, runs, bins }
     }
 
     /// Adds an entry whose spectrum is valid. A failure is reported when the index is built.
@@ -126,6 +127,10 @@ impl Sorter {
         if self.failure.is_none() {
             self.failure = self.try_push(deposit, entry).err();
         }
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failure.is_some()
     }
 
     /// The bins of the entries since the last call.
@@ -155,6 +160,7 @@ impl Sorter {
         self.bins.insert(key, charge);
         if self.batch.bytes.len() >= self.run_bytes {
             self.runs.push(Run::new(&mut self.batch)?);
+            self.room.check().inspect_err(|_| self.runs.clear())?;
         }
         Ok(())
     }

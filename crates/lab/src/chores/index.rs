@@ -11,6 +11,7 @@ use crate::driver::Driver;
 use crate::storage::Storage;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
+const PAUSE_FOR_MEMORY: Duration = Duration::from_secs(5);
 const DEFAULT_SCRUB_EVERY_S: u64 = 3600;
 /// After each segment the scrub rests this many times as long as it worked.
 const SCRUB_REST: u32 = 3;
@@ -42,6 +43,11 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
                 storage.blocking(|disk| disk.library.clear_index()).await;
                 driver.note_index().await;
                 sleep(PAUSE_AFTER_FAILED_MERGE).await;
+            }
+            // The allocator hands back what a burst of deposits has left within a few seconds.
+            Err(error @ index::Error::NoRoom(_)) => {
+                tracing::info!(%error, "a merge waits for memory");
+                sleep(PAUSE_FOR_MEMORY).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "a merge failed; searches go on over the old segments");

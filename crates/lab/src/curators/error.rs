@@ -12,6 +12,8 @@ pub enum DepositError {
     Unreadable(String),
     #[error("this node's disk has failed or is full, so send the file again later ({0})")]
     Disk(String),
+    #[error("{0}")]
+    NoRoom(String),
     #[error(
         "{0}. Nothing was deposited: correct the file, or leave such entries out with \
          --skip-invalid (skip_invalid=true)"
@@ -74,7 +76,9 @@ impl From<DepositError> for Problem {
             DepositError::Removed(_)
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
-            DepositError::Disk(_) | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
+            DepositError::Disk(_) | DepositError::NoRoom(_) | DepositError::Library(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         };
         Problem::new(status, error.to_string())
     }

@@ -27,8 +27,9 @@ impl Staged {
         replaces: Option<&Digest>,
     ) -> Result<Staged, DepositError> {
         let deposit = (digest, request.provenance(replaces));
+        let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
         let (manifest, report) =
-            parse::stage(&disk.library, request, deposit, request.skip_invalid)?;
+            parse::stage(&disk.library, builder, request, deposit, request.skip_invalid)?;
         Ok(Staged { digest, manifest, report })
     }
 }
@@ -81,7 +82,8 @@ pub fn stage(
         None if is_same => {
             // Files that were taken once are taken again, so nobody need recall --skip-invalid.
             let deposit = (digest, record.reading.provenance);
-            let (manifest, report) = parse::stage(&disk.library, request, deposit, true)?;
+            let builder = disk.library.index().builder();
+            let (manifest, report) = parse::stage(&disk.library, builder, request, deposit, true)?;
             Ok(Staged { digest, manifest, report })
         }
         None if !found.is_lost => Err(Refusal::Refilling.into()),

@@ -2,6 +2,7 @@
 
 use api::Answer;
 use formats::{FileError, LibraryItem, LibraryReader};
+use index::SegmentBuilder;
 use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
 use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
 
@@ -81,17 +82,21 @@ pub fn survey(
 /// Makes the file's entries durable here, as the deposit with this digest.
 pub fn stage(
     library: &Library,
+    builder: SegmentBuilder,
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
     skip_invalid: bool,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid)?;
-    let staged = library.stage_as(provenance, &request.name, digest, &mut entries);
+    let staged = library.stage_with(builder, provenance, &request.name, digest, &mut entries);
     let report = entries.report();
     if let Err(library::Error::Empty) = staged {
         let ParseReport { decoys, skipped, problems, .. } = report;
         let first = problems.first().map(|first| format!(": {first}")).unwrap_or_default();
         return Err(DepositError::Empty { name: request.name.clone(), decoys, skipped, first });
+    }
+    if let Err(library::Error::Index(index::Error::NoRoom(reason))) = staged {
+        return Err(DepositError::NoRoom(reason));
     }
     Ok((staged??, report))
 }

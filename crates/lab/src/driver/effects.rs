@@ -156,9 +156,12 @@ impl Effects {
         });
         checking.await;
         if all.len() > 1 {
-            let (all, threads) =
+            let (all, cores) =
                 (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));
-            let build = move |disk: &Storage| disk.library.rebuild_all(&all, threads);
+            let build = move |disk: &Storage| {
+                let threads = cores.min(disk.memory.budget().rebuild_threads(spectra));
+                disk.library.rebuild_all(&all, threads)
+            };
             let built = match spectra < BRIEF_REBUILD {
                 true => self.storage.blocking(build).await,
                 false => self.storage.in_background(build).await,

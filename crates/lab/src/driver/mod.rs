@@ -200,7 +200,11 @@ impl Driver {
         self.handle(&mut self.locked.lock(), Event::Index(contents), Some(snapshot));
         drop(turn);
         // Handing memory back to the system takes milliseconds.
-        self.storage().blocking(move |_| drop(before)).await;
+        let tidy = move |disk: &Storage| {
+            drop(before);
+            disk.memory.review();
+        };
+        self.storage().blocking(tidy).await;
     }
 
     fn handle(self: &Arc<Self>, locked: &mut Locked, event: Event, index: Option<Arc<Snapshot>>) {

@@ -30,8 +30,9 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// "This is what I know. What do you?" Answered in kind. With the key to the sender's names.
-    Compare(Box<SyncMessage>, NameKey),
+    /// "This is what I know. What do you?" Answered in kind. With the key to the sender's names,
+    /// and the bytes of memory that it has for an index.
+    Compare(Box<SyncMessage>, NameKey, u64),
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
     /// With the provenance in its record, if it has one: another reading must then give way.
     Offer(Digest, Option<Provenance>),
@@ -229,8 +230,8 @@ mod tests {
         let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]]));
         let state = SyncMessage { records, withdrawn, ..SyncMessage::default() };
         vec![
-            Message::Compare(Box::default(), [3; 32]),
-            Message::Compare(Box::new(state), [3; 32]),
+            Message::Compare(Box::default(), [3; 32], 0),
+            Message::Compare(Box::new(state), [3; 32], 1 << 33),
             Message::Offer([1; 32], Some(Provenance::default())),
             Message::Chunk(vec![200; 40].into()),
         ]

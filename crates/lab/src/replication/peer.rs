@@ -78,9 +78,11 @@ impl Peer {
 
     /// Returns the name on the peer's certificate, and its answer.
     pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), String> {
-        let names = &self.storage.names;
-        let error = match self.request(Message::Compare(Box::new(own), names.own_key)).await {
-            Ok((link, Message::Compare(theirs, name_key))) => {
+        let Storage { names, memory, .. } = &*self.storage;
+        let question = Message::Compare(Box::new(own), names.own_key, memory.capacity());
+        let error = match self.request(question).await {
+            Ok((link, Message::Compare(theirs, name_key, capacity))) => {
+                memory.note_peer(&self.address, Some(capacity));
                 let name = link.peer.clone();
                 names.add_peers_key(name_key);
                 self.put_back(link);
@@ -89,6 +91,7 @@ impl Peer {
             Ok(_) => LinkError::Unexpected,
             Err(error) => error,
         };
+        memory.note_peer(&self.address, None);
         Err(format!("{}: {error}", self.address))
     }
 

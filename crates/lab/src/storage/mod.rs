@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use directory::{NewDeposit, Reading};
-use library::{Digest, Library, Manifest};
+use index::Index;
+use library::{Digest, INDEX_FOLDER, Library, Manifest};
 use net::Endpoint;
 use spectra::LabId;
 use tokio::task::spawn_blocking;
@@ -22,6 +23,7 @@ use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
 use self::policy_file::PolicyFile;
 use crate::config::LabConfig;
+use crate::memory::MemoryWatch;
 use crate::niceness;
 
 /// The largest file that a deposit may have.
@@ -33,6 +35,7 @@ pub struct Storage {
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
     pub watch: DiskWatch,
+    pub memory: Arc<MemoryWatch>,
 }
 
 impl Storage {
@@ -44,16 +47,21 @@ impl Storage {
         endpoint: &Endpoint,
         (id, lab): (LabId, &str),
     ) -> anyhow::Result<Storage> {
+        let memory = MemoryWatch::new(config.memory_mb);
         let open_library = || {
             owner::claim_folder(data_dir, lab)?;
             anyhow::Ok(match library {
                 Some(library) => library,
                 None if config.index_in_memory => Library::open_with_index_in_memory(data_dir)?,
-                None => Library::open(data_dir)?,
+                None => {
+                    drop_index_that_does_not_fit(&data_dir.join(INDEX_FOLDER), &memory)?;
+                    Library::open(data_dir)?
+                }
             })
         };
-        let library = open_library()
+        let mut library = open_library()
             .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
+        library.keep_within(memory.room_for_accepted());
         let key = &endpoint.config().key;
         let key =
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
@@ -61,7 +69,14 @@ impl Storage {
         let policy_file = PolicyFile::of(config, certificate, data_dir);
         let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
         let names = EncryptedNames::of_node(&key);
-        Ok(Storage { library, names, ledger_file, policy_file, watch: DiskWatch::default() })
+        Ok(Storage {
+            library,
+            names,
+            ledger_file,
+            policy_file,
+            watch: DiskWatch::default(),
+            memory,
+        })
     }
 
     /// What the directory is told of a file.
@@ -106,4 +121,12 @@ impl Storage {
             Err(_) => std::future::pending().await,
         }
     }
+}
+
+/// Reading it would kill the node at every start. Without it, the node says what is wrong, serves
+/// its peers, takes withdrawals, and builds the index again as soon as that fits.
+fn drop_index_that_does_not_fit(folder: &Path, memory: &MemoryWatch) -> index::Result<()> {
+    let Err(reason) = memory.check_room_for(Index::bytes_to_open(folder)) else { return Ok(()) };
+    tracing::error!(reason, "the index does not fit, and is dropped; the log keeps every deposit");
+    Index::remove(folder)
 }

@@ -1,0 +1,123 @@
+//! How much of a node's memory its index may take. No I/O.
+//!
+//! A new deposit must pass two tests. The index, as large as it may ever get, must fit the node's
+//! *capacity*, which follows from the limits alone. So whatever was accepted fits again after a merge,
+//! a restart or a rebuild. And some memory must be free at this moment, whoever has taken the rest.
+
+use std::ops::Range;
+
+use index::MemoryUse;
+
+use super::limits::Limit;
+
+/// For searches, uploads, merges and the allocator's leftovers. A small node keeps half its limit.
+const WORKING_BYTES: u64 = 512 << 20;
+/// Of the rest, one part in this many is for what grows with the index: its tables, and the ledger.
+const TABLES_SHARE: u64 = 8;
+/// A new deposit must leave this much free, in a small node and in a large one,
+const FREE_AFTER_NEW: Range<u64> = 80 << 20..256 << 20;
+/// and other work less. So a node can still index what its peer has just accepted. The least is
+/// what a build can take between two looks at the memory.
+const FREE_AFTER_RECORDED: Range<u64> = 72 << 20..176 << 20;
+/// What one more thread of a rebuild takes.
+const THREAD_BYTES: u64 = 128 << 20;
+/// In a library without replicates.
+const MOST_BYTES_PER_SPECTRUM: u64 = 400;
+
+pub struct Budget {
+    pub limits: Vec<Limit>,
+    pub index: MemoryUse,
+}
+
+impl Limit {
+    fn working(&self) -> u64 {
+        WORKING_BYTES.min(self.bytes / 2)
+    }
+
+    fn capacity(&self) -> u64 {
+        (self.bytes - self.working()) / TABLES_SHARE * (TABLES_SHARE - 1)
+    }
+
+    /// What is free beyond a `margin`, which grows with the limit.
+    fn spare(&self, margin: Range<u64>) -> u64 {
+        let working = self.working();
+        let margin = (margin.end * working / WORKING_BYTES).max(margin.start).min(working);
+        self.bytes.saturating_sub(self.used + margin)
+    }
+
+    pub fn describe(&self) -> String {
+        let [used, bytes] = [self.used, self.bytes].map(|bytes| bytes / 1_000_000);
+        format!("{used} of the {bytes} MB of {} are in use", self.source)
+    }
+}
+
+impl Budget {
+    pub fn capacity(&self) -> u64 {
+        self.limits.iter().map(Limit::capacity).min().unwrap_or(u64::MAX)
+    }
+
+    /// The limit that is nearest to refusing deposits, and how near. From 1 on, it does.
+    pub fn fullest(&self) -> Option<(f64, Limit)> {
+        let MemoryUse { mapped, expected } = self.index;
+        let share = |limit: &Limit| {
+            let of_what_is_free = match limit.spare(FREE_AFTER_NEW) {
+                0 => 1.0,
+                spare => mapped as f64 / (mapped as f64 + spare as f64),
+            };
+            (of_what_is_free.max(expected as f64 / limit.capacity().max(1) as f64), *limit)
+        };
+        self.limits.iter().map(share).max_by(|a, b| a.0.total_cmp(&b.0))
+    }
+
+    /// The limit that leaves no room for so many `bytes` of deposits that the lab has already.
+    pub fn lacking(&self, bytes: u64) -> Option<&Limit> {
+        self.limits.iter().find(|limit| limit.spare(FREE_AFTER_RECORDED) <= bytes)
+    }
+
+    /// The most threads that may index so many `spectra` together.
+    pub fn rebuild_threads(&self, spectra: u64) -> usize {
+        let threads = |limit: &Limit| {
+            let most = spectra.saturating_mul(MOST_BYTES_PER_SPECTRUM);
+            let beside = limit.spare(FREE_AFTER_NEW).saturating_sub(most);
+            beside.max(limit.working() + limit.capacity().min(most) / 16) / THREAD_BYTES
+        };
+        self.limits.iter().map(threads).min().map_or(usize::MAX, |threads| threads.max(1) as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    fn budget(limit: u64, used: u64, mapped: u64, expected: u64) -> Budget {
+        let limits = vec![Limit { source: "its machine", bytes: limit * MB, used: used * MB }];
+        Budget { limits, index: MemoryUse { mapped: mapped * MB, expected: expected * MB } }
+    }
+
+    fn is_full(budget: &Budget) -> bool {
+        budget.fullest().unwrap().0 >= 1.0
+    }
+
+    #[test]
+    fn an_index_that_could_outgrow_the_limit_is_full_though_memory_is_free() {
+        assert!(!is_full(&budget(1024, 250, 220, 440)));
+        assert!(is_full(&budget(1024, 250, 230, 460)));
+    }
+
+    #[test]
+    fn a_machine_that_others_have_filled_refuses_new_deposits_before_recorded_ones() {
+        let crowded = |free: u64| budget(64_000, 64_000 - free, 10, 20);
+        assert!(!is_full(&crowded(300)));
+        assert!(is_full(&crowded(200)) && crowded(200).lacking(0).is_none());
+        assert!(crowded(150).lacking(0).is_some() && crowded(300).lacking(150 * MB).is_some());
+    }
+
+    #[test]
+    fn a_rebuild_has_fewer_threads_where_memory_is_short() {
+        assert_eq!(budget(250, 10, 0, 0).rebuild_threads(200_000), 1);
+        assert_eq!(budget(5000, 10, 0, 0).rebuild_threads(20_000_000), 5);
+        assert!(budget(16_000, 10, 0, 0).rebuild_threads(20_000_000) > 16);
+    }
+}

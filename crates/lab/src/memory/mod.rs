@@ -1,0 +1,151 @@
+//! A node's memory: it warns before that is full, and then refuses what would not fit.
+//!
+//! Every node of a lab holds all its deposits, so the one with the least capacity decides.
+
+mod budget;
+mod limits;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use index::{MemoryUse, Room};
+use net::Metrics;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::budget::Budget;
+
+/// The warning begins at the first share, and ends below the second, so that no merge repeats it.
+const WARN_FROM: (f64, f64) = (0.7, 0.6);
+/// Other programs and the limits themselves change without a deposit.
+const CHECK_EVERY: Duration = Duration::from_secs(60);
+const ADVICE: &str = "give the node more memory, or withdraw deposits";
+
+pub struct MemoryWatch {
+    setting: Option<u64>,
+    /// As of the last review.
+    capacity: AtomicU64,
+    /// The capacity of each peer that answers, by its address.
+    peers: Mutex<BTreeMap<String, u64>>,
+    warning: watch::Sender<Option<String>>,
+}
+
+/// How near the lab is to refusing deposits, and what says so. From a share of 1 on, it does.
+struct Fullness {
+    share: f64,
+    reason: String,
+}
+
+impl MemoryWatch {
+    pub fn new(memory_mb: Option<u64>) -> Arc<MemoryWatch> {
+        let setting = memory_mb.map(|megabytes| megabytes.saturating_mul(1_000_000));
+        let (capacity, peers, warning) = Default::default();
+        let own = MemoryWatch { setting, capacity, peers, warning };
+        own.review();
+        Arc::new(own)
+    }
+
+    pub fn budget(&self) -> Budget {
+        let index = MemoryUse::of_this_process();
+        Budget { limits: limits::read(Path::new("/"), self.setting, index.mapped), index }
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.capacity.load(Relaxed)
+    }
+
+    /// A peer that does not answer has no `capacity`: it may be gone for good.
+    pub fn note_peer(&self, address: &str, capacity: Option<u64>) {
+        match capacity {
+            Some(capacity) => self.peers.lock().insert(address.to_owned(), capacity),
+            None => self.peers.lock().remove(address),
+        };
+    }
+
+    pub fn room_for_new_deposit(self: &Arc<Self>) -> Room {
+        let own = self.clone();
+        Room::new(move || match own.fullness(&own.budget()) {
+            Fullness { share: 1.0.., reason } => Err(format!(
+                "the lab's memory has no room for this deposit, so nothing was saved ({reason}). \
+                 Searches go on. Its operator must {ADVICE}"
+            )),
+            _ => Ok(()),
+        })
+    }
+
+    /// For the deposits that this node or a peer has accepted, and for their merges.
+    pub fn room_for_accepted(self: &Arc<Self>) -> Room {
+        let own = self.clone();
+        Room::new(move || own.check_room_for(0))
+    }
+
+    pub fn check_room_for(&self, bytes: u64) -> Result<(), String> {
+        self.budget().lacking(bytes).map_or(Ok(()), |limit| {
+            Err(format!("the node's memory is too small ({}); {ADVICE}", limit.describe()))
+        })
+    }
+
+    fn fullness(&self, budget: &Budget) -> Fullness {
+        let own = budget.fullest().map(|(share, limit)| Fullness {
+            share,
+            reason: format!("{}, and merges and rebuilds need room too", limit.describe()),
+        });
+        let peers = self.peers.lock();
+        let of_peers = peers.values().map(|&capacity| Fullness {
+            share: budget.index.expected as f64 / capacity.max(1) as f64,
+            reason: "another node of the lab has less memory than this one".to_owned(),
+        });
+        let fullest = of_peers.chain(own).max_by(|a, b| a.share.total_cmp(&b.share));
+        fullest.unwrap_or(Fullness { share: 0.0, reason: String::new() })
+    }
+
+    /// It counts as changed only when it begins or ends.
+    pub fn warning(&self) -> watch::Receiver<Option<String>> {
+        self.warning.subscribe()
+    }
+
+    /// Brings the warning up to date. To be called when the index has changed.
+    pub fn review(&self) {
+        let budget = self.budget();
+        self.capacity.store(budget.capacity(), Relaxed);
+        let Fullness { share, reason } = self.fullness(&budget);
+        self.warning.send_if_modified(|warning| {
+            let had_warned = warning.is_some();
+            let percent = (share.min(1.0) * 100.0) as u32;
+            *warning = (share >= if had_warned { WARN_FROM.1 } else { WARN_FROM.0 }).then(|| {
+                format!(
+                    "the lab's memory for deposits is {percent}% full ({reason}), and it refuses \
+                     those that do not fit; {ADVICE}"
+                )
+            });
+            if let Some(warning) = warning.as_ref().filter(|_| !had_warned) {
+                tracing::warn!("{warning}");
+            }
+            had_warned != warning.is_some()
+        });
+    }
+
+    pub async fn review_forever(self: Arc<Self>) {
+        loop {
+            self.review();
+            tokio::time::sleep(CHECK_EVERY).await;
+        }
+    }
+
+    pub fn measure(&self, metrics: &mut Metrics) {
+        let budget = self.budget();
+        let share = self.fullness(&budget).share;
+        metrics.gauge("memory_full_share", "At 1, no further deposit fits the memory.", share);
+        if let Some((_, limit)) = budget.fullest() {
+            metrics.gauge(
+                "memory_limit_bytes",
+                "The node's tightest limit of memory.",
+                limit.bytes,
+            );
+            metrics.gauge("memory_used_bytes", "What is in use under that limit.", limit.used);
+        }
+    }
+}
