@@ -13,7 +13,7 @@ use crate::ions::PROTON;
 /// query. No two residues do, so it does not find a relative of the query's peptide.
 pub const DECOY_SHIFT: f64 = 54.04695;
 /// Preparation drops these peaks from the query, and could no longer find them in the decoy.
-const PRECURSOR_REGION: f64 = 1.5;
+pub(crate) const PRECURSOR_REGION: f64 = 1.5;
 
 /// `None` for a spectrum of unknown charge, whose mass is unknown too.
 pub fn decoy_of(query: &QuerySpectrum) -> Option<QuerySpectrum> {

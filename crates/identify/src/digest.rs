@@ -98,12 +98,12 @@ pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Res
     Ok(())
 }
 
-fn base_count(residues: &[u8]) -> usize {
+pub(crate) fn base_count(residues: &[u8]) -> usize {
     residues.iter().filter(|it| b"ACGTUN".contains(it)).count()
 }
 
 /// A genome may have a few letters for uncertain bases, such as R and Y.
-fn is_nucleic(bases: usize, letters: usize) -> bool {
+pub(crate) fn is_nucleic(bases: usize, letters: usize) -> bool {
     letters > LENGTHS.end() * 2 && letters - bases <= letters / 50
 }
 
@@ -115,7 +115,7 @@ fn names_of(header: &str) -> (&str, &str) {
 
 /// In order. Trypsin seldom cuts before P, and a first M is often removed. So a peptide may end
 /// at such a site, and to pass one is no missed cleavage.
-fn spans_of(residues: &[u8], is_semi_tryptic: bool) -> Vec<Range<usize>> {
+pub(crate) fn spans_of(residues: &[u8], is_semi_tryptic: bool) -> Vec<Range<usize>> {
     let follows_a_site = |at: usize| matches!(residues[at - 1], b'K' | b'R');
     let is_an_end = |at: usize| {
         at == 0 || at == residues.len() || follows_a_site(at) || at == 1 && residues[0] == b'M'

@@ -4,7 +4,7 @@ use formats::Composition;
 use spectra::FragmentTolerance;
 
 pub(crate) const PROTON: f64 = 1.007_276_467;
-const WATER: f64 = 18.010_564_684;
+pub(crate) const WATER: f64 = 18.010_564_684;
 /// Labs choose the labels, and a gateway weighs 2,000 of them just before a deadline.
 const MAX_RESIDUES: usize = 256;
 const MAX_MODIFICATIONS: usize = 32;

@@ -8,6 +8,7 @@
 //!    holds a winning target against its close variants.
 //! 3. [`q_values`] counts the decoys that won over a whole run.
 //! 4. [`Proteins`] finds the peptides in a FASTA file, and groups the proteins.
+//! 5. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
 
 mod competition;
 mod decoy;
@@ -19,6 +20,7 @@ mod prepared;
 mod proteins;
 mod q_value;
 mod residue_order;
+mod shifted;
 mod variant;
 mod warnings;
 
@@ -30,6 +32,7 @@ pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};
 pub use q_value::{error_of_confident, q_values};
+pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
 pub use warnings::warnings;
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.

@@ -38,6 +38,21 @@ impl Library {
         Library(entries)
     }
 
+    #[allow(dead_code, reason = "for the example planted_variants")]
+    pub fn add(&mut self, entries: impl Iterator<Item = spectra::Entry>) {
+        self.0.extend(entries.map(|spectra::Entry { peptide, spectrum, .. }| Entry {
+            spectrum: Query::prepare(&spectrum),
+            peptide,
+            is_foreign: false,
+        }));
+        self.0.par_sort_by_key(|entry| (entry.spectrum.charge, entry.spectrum.key));
+    }
+
+    #[allow(dead_code, reason = "for the example planted_variants")]
+    pub fn peptides(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|entry| entry.peptide.as_str())
+    }
+
     /// A wrong label is that of the next other peptide, so that it passes a lab's check of the mass.
     pub fn mislabel(&mut self, share: f64, seed: u64) {
         let mut random = StdRng::seed_from_u64(seed);

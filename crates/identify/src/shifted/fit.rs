@@ -1,0 +1,122 @@
+//! How well a peptide explains a spectrum if one residue takes up the difference of their masses.
+
+use api::QuerySpectrum;
+
+use super::MAX_SHIFT;
+use super::explanation::{Residue, UNEXPLAINED, explanations};
+use super::fragments::{Fragments, strongest_peaks};
+use crate::evidence::ISOTOPE_STEP;
+use crate::ions::{PROTON, WATER};
+
+const UNSEEN_BOND: f64 = -0.4;
+const ISOTOPE_ERROR: f64 = -0.7;
+const AMMONIA: f64 = 17.026_549;
+/// Where the peaks of one b or y ion lie.
+const SATELLITES: [f64; 5] = [0.0, ISOTOPE_STEP, 2.0 * ISOTOPE_STEP, -AMMONIA, -WATER];
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Fit {
+    /// What the bonds earn.
+    pub of_ions: f64,
+    /// That, less what the change and an isotope error cost.
+    pub evidence: f64,
+    /// Exactly 0 if the masses agree.
+    pub shift: f64,
+    pub isotope_error: i8,
+    /// From 0. The bonds earn as much for all from `sites.0` to `sites.1`.
+    pub site: usize,
+    pub sites: (usize, usize),
+    pub shifted_ions: u32,
+}
+
+impl Fit {
+    /// At the best site and isotope error. `None` if the masses are too far apart.
+    pub fn best(peptide: &[Residue], fragments: &Fragments) -> Option<Fit> {
+        let (prefixes, mass) = ladder(peptide);
+        let ions_at = |b: f64, y: f64| [fragments.weight_at(b), fragments.weight_at(y)];
+        let plain = Vec::from_iter(prefixes.iter().map(|&b| ions_at(b, mass - b)));
+        let fits = fragments.isotope_errors.iter().filter_map(|&isotope_error| {
+            let shift = fragments.mass - f64::from(isotope_error) * ISOTOPE_STEP - mass;
+            let shift = if shift.abs() <= fragments.mass_tolerance { 0.0 } else { shift };
+            let moved =
+                Vec::from_iter(prefixes.iter().map(|b| ions_at(b + shift, mass - b + shift)));
+
+            // With the first site every b ion has the shift. Each next site hands it to a y ion.
+            let bonds = plain.iter().zip(&moved);
+            let mut earned = vec![bonds.clone().map(|(p, m)| of_bond(m[0], p[1])).sum::<f64>()];
+            for (at, (p, m)) in bonds.enumerate() {
+                earned.push(earned[at] + (of_bond(p[0], m[1]) - of_bond(m[0], p[1])));
+            }
+            let most = earned.iter().copied().fold(f64::MIN, f64::max);
+            let cost = |site| {
+                let changes = explanations(peptide, site, shift, fragments.mass_tolerance);
+                changes.map(|it| it.cost).min().unwrap_or(UNEXPLAINED)
+            };
+            let sites = (0..peptide.len()).filter(|&it| earned[it] + f64::from(UNEXPLAINED) > most);
+            let (site, evidence) = sites
+                .map(|it| (it, earned[it] - if shift == 0.0 { 0.0 } else { cost(it).into() }))
+                .max_by(|a, b| a.1.total_cmp(&b.1))?;
+            let is_as_good = |other: &usize| earned[*other] >= earned[site];
+            let first = (0..site).rev().take_while(is_as_good).last().unwrap_or(site);
+            let last = (site..peptide.len()).take_while(is_as_good).last().unwrap_or(site);
+            let shifted =
+                moved.iter().enumerate().filter_map(|(at, it)| it[usize::from(at < site)]);
+            (shift.abs() <= MAX_SHIFT).then(|| Fit {
+                of_ions: earned[site],
+                evidence: evidence + if isotope_error == 0 { 0.0 } else { ISOTOPE_ERROR },
+                shift,
+                isotope_error,
+                site,
+                sites: (first, last),
+                shifted_ions: shifted.count() as u32,
+            })
+        });
+        fits.max_by(|a, b| a.evidence.total_cmp(&b.evidence))
+    }
+
+    /// The spectrum as `peptide` itself would have given it: the shifted ions are moved back.
+    pub fn undo_in(
+        &self,
+        query: &QuerySpectrum,
+        peptide: &[Residue],
+        fragments: &Fragments,
+    ) -> QuerySpectrum {
+        let (prefixes, mass) = ladder(peptide);
+        let with_site = |(at, b): (usize, &f64)| if at < self.site { mass - b } else { *b };
+        let ions = Vec::from_iter(prefixes.iter().enumerate().map(with_site));
+        let moved_back = |mz: f64| {
+            let mut charges = (1..fragments.charge.clamp(2, 4)).map(f64::from);
+            let charge = charges.find(|charge| {
+                let (own, most) =
+                    ((mz - PROTON) * charge - self.shift, fragments.tolerance_at(mz) * charge);
+                ions.iter().any(|ion| SATELLITES.iter().any(|it| (ion + it - own).abs() <= most))
+            });
+            mz - charge.map_or(0.0, |charge| self.shift / charge)
+        };
+        let peaks = strongest_peaks(query).into_iter();
+        let (mz, intensity) = peaks.map(|(mz, intensity)| (moved_back(mz), intensity)).unzip();
+        let precursor_mz = mass / f64::from(fragments.charge) + PROTON;
+        QuerySpectrum { id: String::new(), precursor_mz, charge: query.charge, mz, intensity }
+    }
+}
+
+/// The mass before each bond, and the whole peptide's.
+pub(super) fn ladder(peptide: &[Residue]) -> (Vec<f64>, f64) {
+    let mut sum = 0.0;
+    let mut prefixes = Vec::from_iter(peptide.iter().map(|residue| {
+        sum += residue.mass;
+        sum
+    }));
+    prefixes.pop();
+    (prefixes, sum + WATER)
+}
+
+/// What a bond earns, given the weights of its b and its y ion.
+fn of_bond(b: Option<f64>, y: Option<f64>) -> f64 {
+    match (b, y) {
+        (None, None) => UNSEEN_BOND,
+        (Some(b), None) => 0.5 + b / 2.0,
+        (None, Some(y)) => 1.0 + y,
+        (Some(b), Some(y)) => 1.25 + y + b / 2.0,
+    }
+}

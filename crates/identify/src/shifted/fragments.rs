@@ -1,0 +1,104 @@
+//! A spectrum's strongest fragments, as neutral masses and without their isotope peaks.
+
+use api::QuerySpectrum;
+use spectra::{FragmentTolerance, SearchOptions};
+
+use crate::decoy::PRECURSOR_REGION;
+use crate::evidence::ISOTOPE_STEP;
+use crate::ions::{PROTON, neutral_mass, position_of};
+
+const MAX_FRAGMENTS: usize = 60;
+/// Of these, a third or so are isotope peaks.
+const MAX_PEAKS: usize = 150;
+/// Below lie reporter ions and immonium ions.
+const LOWEST_MZ: f64 = 140.0;
+const PRECURSOR_PPM: f64 = 20.0;
+/// In m/z. Two peaks of one ion are measured more alike than either is accurate.
+const ISOTOPE_TOLERANCE: f64 = 0.01;
+
+pub(super) struct Fragments {
+    /// The precursor's, and how far off it may be.
+    pub mass: f64,
+    pub mass_tolerance: f64,
+    pub charge: u8,
+    pub isotope_errors: Vec<i8>,
+    /// Each mass with a weight from 0 to 1, the lightest first. A peak without an isotope peak
+    /// counts as singly charged.
+    pub weighted: Vec<(f64, f64)>,
+    tolerance: FragmentTolerance,
+}
+
+/// The m/z and intensity of the strongest fragments, by rising m/z.
+pub(super) fn strongest_peaks(query: &QuerySpectrum) -> Vec<(f64, f64)> {
+    let mut peaks = Vec::from_iter(query.mz.iter().copied().zip(query.intensity.iter().copied()));
+    peaks.retain(|&(mz, intensity)| {
+        mz >= LOWEST_MZ && intensity > 0.0 && (mz - query.precursor_mz).abs() > PRECURSOR_REGION
+    });
+    keep_strongest(&mut peaks, MAX_PEAKS);
+    peaks
+}
+
+fn keep_strongest(peaks: &mut Vec<(f64, f64)>, count: usize) {
+    peaks.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.total_cmp(&b.0)));
+    peaks.truncate(count);
+    peaks.sort_by(|a, b| a.0.total_cmp(&b.0));
+}
+
+impl Fragments {
+    pub fn of(query: &QuerySpectrum, options: &SearchOptions) -> Option<Fragments> {
+        let charge = u8::try_from(query.charge?).ok().filter(|&it| it > 0)?;
+        let peaks = strongest_peaks(query);
+        let (mut is_taken, mut weighted) = (vec![false; peaks.len()], Vec::new());
+        for (first, &(mz, mut intensity)) in peaks.iter().enumerate() {
+            if is_taken[first] {
+                continue;
+            }
+            // The heavier a fragment, the more its second isotope peak may exceed its first.
+            let next = |from: usize, charge: f64| {
+                let (wanted, most) =
+                    (peaks[from].0 + ISOTOPE_STEP / charge, 1.0 + mz * charge / 500.0);
+                (from + 1..peaks.len())
+                    .take_while(|&at| peaks[at].0 <= wanted + ISOTOPE_TOLERANCE)
+                    .find(|&at| {
+                        peaks[at].0 >= wanted - ISOTOPE_TOLERANCE
+                            && peaks[at].1 <= most * peaks[from].1
+                    })
+            };
+            let mut charges = (1..=charge.min(3)).rev().map(f64::from);
+            let own = charges.find(|&it| next(first, it).is_some()).unwrap_or(1.0);
+            for heavier in std::iter::successors(next(first, own), |&at| next(at, own)) {
+                is_taken[heavier] = true;
+                intensity += peaks[heavier].1;
+            }
+            weighted.push(((mz - PROTON) * own, intensity));
+        }
+        keep_strongest(&mut weighted, MAX_FRAGMENTS);
+        let base = weighted.iter().map(|it| it.1).reduce(f64::max)?;
+        weighted.iter_mut().for_each(|it| it.1 = (it.1 / base).sqrt());
+        let mass = neutral_mass(query.precursor_mz, charge);
+        Some(Fragments {
+            mass,
+            mass_tolerance: mass * PRECURSOR_PPM / 1e6,
+            charge,
+            isotope_errors: options.isotope_errors.to_vec(),
+            weighted,
+            tolerance: options.fragment,
+        })
+    }
+
+    /// In Da, for a singly charged fragment.
+    pub fn tolerance_at(&self, mass: f64) -> f64 {
+        f64::from(self.tolerance.reach(position_of(mass))) / 1000.0
+    }
+
+    /// The weight of the strongest fragment of this mass, if there is one.
+    pub fn weight_at(&self, mass: f64) -> Option<f64> {
+        let strongest = |mass: f64| {
+            let tolerance = self.tolerance_at(mass);
+            let first = self.weighted.partition_point(|it| it.0 < mass - tolerance);
+            let near = self.weighted[first..].iter().take_while(|it| it.0 <= mass + tolerance);
+            near.map(|it| it.1).reduce(f64::max)
+        };
+        strongest(mass).or_else(|| (self.charge >= 3).then(|| strongest(mass / 2.0))?)
+    }
+}

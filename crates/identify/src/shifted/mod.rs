@@ -1,0 +1,149 @@
+//! Finding the library's peptide from which a spectrum differs by one substitution or modification.
+//!
+//! Labs see only standard searches. The client guesses the shift from the peptides of a FASTA file,
+//! takes it out of the spectrum, and asks whether a lab holds what is left.
+//! `journal/variants.md` has the measurements.
+
+mod explanation;
+mod fit;
+mod fragments;
+mod parents;
+
+use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
+use spectra::SearchOptions;
+
+use self::explanation::{Residue, explanations};
+use self::fit::Fit;
+use self::fragments::Fragments;
+pub use self::parents::Parents;
+use crate::evidence::to_millionths;
+use crate::{ions, peptide_key};
+
+const MAX_SHIFT: f64 = 250.0;
+/// How many shifts of one spectrum are searched at most, and the evidence that each needs.
+const MAX_GUESSES: usize = 3;
+const EVIDENCE_OF_A_GUESS: f64 = 3.0;
+/// What a cosine of 1 adds to the evidence of the ions.
+const COSINE_WEIGHT: f64 = 12.0;
+/// The share of the next peptide's evidence that counts against a match.
+const RIVAL_WEIGHT: f64 = 0.4;
+const CONFIDENT_MARGIN: f64 = 11.0;
+/// With fewer, the spectrum may be that of the library's peptide, isolated along with another ion.
+const MIN_SHIFTED_IONS: u32 = 1;
+/// In 0.001 m/z, at 1,000 m/z. With a wider tolerance some shift fits any peptide.
+const MAX_REACH: u32 = 50;
+
+/// A library's peptide, and what would have to change in it to give a spectrum.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Candidate {
+    /// Its score is that of the spectrum without the shift.
+    pub hit: Hit,
+    /// The spectrum's mass less the peptide's: that of the first explanation, or else as measured.
+    pub delta_mass: f64,
+    /// The likeliest residue, from 1.
+    pub site: usize,
+    /// The first and the last residue that the ions allow as well.
+    pub sites: (usize, usize),
+    /// Every change there that has this mass, the likeliest first.
+    pub explanations: Vec<String>,
+    /// The b and y ions that were found with the shift.
+    pub shifted_ions: u32,
+    pub isotope_error: i8,
+    pub margin: f64,
+    /// A peptide of the FASTA file that explains the ions as well with no shift.
+    pub unshifted: Option<String>,
+    pub is_confident: bool,
+}
+
+/// The options for searching a [`ShiftTrial`]'s spectra, given those of the identification.
+pub fn shift_request(request: &SearchRequest) -> Result<SearchRequest, Problem> {
+    if request.options()?.fragment.reach(1_000_000) > MAX_REACH {
+        return Err(Problem::bad_request(
+            "variants need fragments within 0.05 Da; an ion trap's spectra cannot place a shift",
+        ));
+    }
+    // A guess has its parent's own m/z.
+    Ok(SearchRequest { isotope_errors: Some(vec![0]), ..request.clone() })
+}
+
+/// One spectrum, and the shifts that it may have.
+pub struct ShiftTrial {
+    fragments: Fragments,
+    /// The parents that fit it best, with their sequences. The best comes first.
+    fits: Vec<(Fit, String)>,
+    /// In Da, one for each of the spectra to search.
+    pub shifts: Vec<f64>,
+}
+
+impl ShiftTrial {
+    /// The trial, and the spectra to search. `None` if no parent fits, or the charge is unknown.
+    pub fn new(
+        query: &QuerySpectrum,
+        parents: &Parents,
+        options: &SearchOptions,
+    ) -> Option<(ShiftTrial, Vec<QuerySpectrum>)> {
+        let fragments = Fragments::of(query, options)?;
+        let likeliest = parents.likeliest(&fragments).into_iter();
+        let mut fits =
+            Vec::from_iter(likeliest.filter_map(|it| Some((Fit::best(&it, &fragments)?, it))));
+        fits.sort_by(|a, b| b.0.evidence.total_cmp(&a.0.evidence));
+
+        let (mut shifts, mut spectra) = (Vec::<f64>::new(), Vec::new());
+        for (fit, parent) in fits.iter().filter(|it| it.0.evidence >= EVIDENCE_OF_A_GUESS) {
+            let is_new = shifts.iter().all(|it| (it - fit.shift).abs() > fragments.mass_tolerance);
+            if fit.shift != 0.0 && is_new && shifts.len() < MAX_GUESSES {
+                shifts.push(fit.shift);
+                spectra.push(fit.undo_in(query, parent, &fragments));
+            }
+        }
+        let sequence =
+            |parent: Vec<Residue>| parent.iter().map(|it| char::from(it.letter)).collect();
+        let fits = fits.into_iter().map(|(fit, parent)| (fit, sequence(parent))).collect();
+        (!spectra.is_empty()).then_some((ShiftTrial { fragments, fits, shifts }, spectra))
+    }
+
+    /// `results` are those of the trial's spectra. `None` if the best hit needs no shift.
+    pub fn judge(&self, results: &[SpectrumResult]) -> Option<Candidate> {
+        let weighed = results.iter().flat_map(|result| &result.hits).filter_map(|hit| {
+            let parts = ions::composition_of(&hit.peptide)?;
+            let residues = Residue::all_of(&parts)?;
+            let fit = Fit::best(&residues, &self.fragments)?;
+            Some((fit.evidence + COSINE_WEIGHT * hit.score, fit, hit, parts, residues))
+        });
+        let mut weighed = Vec::from_iter(weighed);
+        weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (evidence, fit, hit, parts, residues) =
+            weighed.first().filter(|it| it.1.shift != 0.0)?;
+
+        // A parent that no lab holds is a rival too, by its ions alone.
+        let sequence = peptide_key(&parts.sequence);
+        let held = weighed.iter().map(|it| (it.0, &it.3.sequence));
+        let all = held.chain(self.fits.iter().map(|(fit, sequence)| (fit.evidence, sequence)));
+        let rivals = all.filter(|it| peptide_key(it.1) != sequence).map(|it| it.0);
+        let margin = to_millionths(evidence - RIVAL_WEIGHT * rivals.fold(0.0, f64::max));
+        let unshifted =
+            self.fits.iter().find(|it| it.0.shift == 0.0 && it.0.evidence >= fit.evidence);
+        let is_outdone = unshifted.is_some_and(|it| it.0.of_ions > fit.of_ions + 1.0);
+
+        let sites = fit.sites.0..=fit.sites.1;
+        let mut changes = Vec::from_iter(sites.flat_map(|site| {
+            let found = explanations(residues, site, fit.shift, self.fragments.mass_tolerance);
+            found.map(move |change| (site, change))
+        }));
+        changes.sort_by_key(|(site, change)| (*site != fit.site, change.cost));
+        Some(Candidate {
+            hit: (*hit).clone(),
+            delta_mass: changes.first().map_or(fit.shift, |it| it.1.mass),
+            site: fit.site + 1,
+            sites: (fit.sites.0 + 1, fit.sites.1 + 1),
+            explanations: changes.iter().map(|(site, it)| it.describe(parts, *site)).collect(),
+            shifted_ions: fit.shifted_ions,
+            isotope_error: fit.isotope_error,
+            margin,
+            unshifted: unshifted.map(|it| it.1.clone()),
+            is_confident: margin >= CONFIDENT_MARGIN
+                && fit.shifted_ions >= MIN_SHIFTED_IONS
+                && !is_outdone,
+        })
+    }
+}
