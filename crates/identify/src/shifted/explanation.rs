@@ -31,11 +31,13 @@ const LETTERS: &str = "GASPVTCLNDQKEMHFRYW";
 const GENETIC_CODE: &[u8; 64] = b"FFLLSSSSYY**CC*WLLLLPPPPHHQQRRRRIIIMTTTTNNKKSSRRVVVVAAAADDEEGGGG";
 
 /// The evidence that each kind of change costs.
-const MODIFICATION: u8 = 2;
-const ONE_BASE: u8 = 3;
-const SEVERAL_BASES: u8 = 4;
-const RAGGED_END: u8 = 3;
-pub(super) const UNEXPLAINED: u8 = 6;
+const MODIFICATION: f64 = 2.0;
+const ONE_BASE: f64 = 3.0;
+const SEVERAL_BASES: f64 = 4.0;
+const RAGGED_END: f64 = 3.0;
+/// At the edge of the tolerance. It parts K to R from a dimethyl, which is 0.025 Da heavier.
+const MASS_ERROR: f64 = 2.0;
+pub(super) const UNEXPLAINED: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Residue {
@@ -47,7 +49,7 @@ pub(super) struct Residue {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Change {
     pub mass: f64,
-    pub cost: u8,
+    pub cost: f64,
     kind: Kind,
 }
 
@@ -135,6 +137,9 @@ pub(super) fn explanations(
             let kind = Kind::GetsNeighbour(new.letter);
             found.push(Change { mass: new.mass, cost: RAGGED_END, kind });
         }
+    }
+    for change in &mut found {
+        change.cost += MASS_ERROR * ((change.mass - shift) / tolerance).powi(2);
     }
     found.into_iter()
 }

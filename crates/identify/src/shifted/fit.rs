@@ -50,11 +50,11 @@ impl Fit {
             let most = earned.iter().copied().fold(f64::MIN, f64::max);
             let cost = |site| {
                 let changes = explanations(peptide, site, shift, fragments.mass_tolerance);
-                changes.map(|it| it.cost).min().unwrap_or(UNEXPLAINED)
+                changes.map(|it| it.cost).fold(UNEXPLAINED, f64::min)
             };
-            let sites = (0..peptide.len()).filter(|&it| earned[it] + f64::from(UNEXPLAINED) > most);
+            let sites = (0..peptide.len()).filter(|&it| earned[it] + UNEXPLAINED > most);
             let (site, evidence) = sites
-                .map(|it| (it, earned[it] - if shift == 0.0 { 0.0 } else { cost(it).into() }))
+                .map(|it| (it, earned[it] - if shift == 0.0 { 0.0 } else { cost(it) }))
                 .max_by(|a, b| a.1.total_cmp(&b.1))?;
             let is_as_good = |other: &usize| earned[*other] >= earned[site];
             let first = (0..site).rev().take_while(is_as_good).last().unwrap_or(site);

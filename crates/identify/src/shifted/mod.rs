@@ -27,9 +27,10 @@ const EVIDENCE_OF_A_GUESS: f64 = 3.0;
 const COSINE_WEIGHT: f64 = 12.0;
 /// The share of the next peptide's evidence that counts against a match.
 const RIVAL_WEIGHT: f64 = 0.4;
-const CONFIDENT_MARGIN: f64 = 11.0;
+const CONFIDENT_MARGIN: f64 = 12.5;
 /// With fewer, the spectrum may be that of the library's peptide, isolated along with another ion.
-const MIN_SHIFTED_IONS: u32 = 1;
+/// One is enough if some change has the very mass of the shift.
+const MIN_SHIFTED_IONS: u32 = 3;
 /// In 0.001 m/z, at 1,000 m/z. With a wider tolerance some shift fits any peptide.
 const MAX_REACH: u32 = 50;
 
@@ -130,7 +131,9 @@ impl ShiftTrial {
             let found = explanations(residues, site, fit.shift, self.fragments.mass_tolerance);
             found.map(move |change| (site, change))
         }));
-        changes.sort_by_key(|(site, change)| (*site != fit.site, change.cost));
+        changes.sort_by(|a, b| {
+            a.1.cost.total_cmp(&b.1.cost).then((b.0 == fit.site).cmp(&(a.0 == fit.site)))
+        });
         Some(Candidate {
             hit: (*hit).clone(),
             delta_mass: changes.first().map_or(fit.shift, |it| it.1.mass),
@@ -142,7 +145,7 @@ impl ShiftTrial {
             margin,
             unshifted: unshifted.map(|it| it.1.clone()),
             is_confident: margin >= CONFIDENT_MARGIN
-                && fit.shifted_ions >= MIN_SHIFTED_IONS
+                && fit.shifted_ions >= if changes.is_empty() { MIN_SHIFTED_IONS } else { 1 }
                 && !is_outdone,
         })
     }
