@@ -25,6 +25,7 @@ pub mod run;
 mod sequences;
 mod summary;
 mod text;
+mod variant_run;
 mod whole_run;
 
 pub use credentials::{Credentials, RetryListener};

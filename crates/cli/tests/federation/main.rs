@@ -23,3 +23,4 @@ mod refusals;
 mod routing;
 mod selection;
 mod slow_lab;
+mod variants;

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use super::histogram::Histogram;
-use super::{Identification, Psm};
+use super::{Identification, Psm, Variant, VariantSearch};
 
 const PEPTIDES_SHOWN: usize = 200;
 const HEAD: &str = r#"<!doctype html>
@@ -48,7 +48,25 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     let settings =
         run.settings.to_json().into_iter().map(|(name, value)| [name, value.to_string()]);
     table(out, ["Setting", "Value"], settings)?;
-    peptides(run, out)
+    peptides(run, out)?;
+    run.variants.iter().try_for_each(|it| variants(it, out))
+}
+
+fn variants(search: &VariantSearch, out: &mut dyn Write) -> io::Result<()> {
+    writeln!(
+        out,
+        "<h2>Candidate variants</h2><p>The first {PEPTIDES_SHOWN} confident ones at most; variants.tsv \
+         has all. They have no error rate, so check the spectrum of each before you report it."
+    )?;
+    if !search.summary.has_all_wanted() {
+        writeln!(out, r#"<pre class="warning">{}</pre>"#, escape(&search.summary.to_string()))?;
+    }
+    let confident = search.found.iter().filter(|it| it.candidate.is_confident);
+    let rows = confident.take(PEPTIDES_SHOWN).map(|Variant { id, candidate: it, .. }| {
+        let (shift, site) = (format!("{:+.4}", it.delta_mass), it.site.to_string());
+        [id.clone(), it.hit.peptide.clone(), shift, site, it.explanations.join("; ")]
+    });
+    table(out, ["Spectrum", "Library's peptide", "Shift, Da", "Site", "Explanations"], rows)
 }
 
 fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {

@@ -6,6 +6,7 @@ pub(crate) mod html;
 mod mztab;
 mod pin;
 mod tsv;
+mod variants;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -21,9 +22,11 @@ use serde_json::{Value, json};
 use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
+pub use self::variants::{Variant, VariantSearch};
 use crate::RunSummary;
 
 const PROTEINS_FILE: &str = "proteins.tsv";
+const VARIANTS_FILE: &str = "variants.tsv";
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -110,11 +113,13 @@ pub struct Counts {
 
 /// A whole run, with its q-values.
 pub struct Identification {
-    settings: Settings,
+    pub settings: Settings,
     spectra: Vec<AssessedScan>,
     proteins: Proteins,
     pub summary: RunSummary,
     pub warnings: Vec<String>,
+    /// Set it before the proteins are inferred, so that its peptides get theirs.
+    pub variants: Option<VariantSearch>,
 }
 
 impl Identification {
@@ -173,7 +178,14 @@ impl Identification {
             true => identify::warnings(&run, &settings.options, settings.fdr),
             false => Vec::new(),
         };
-        Ok(Identification { settings, spectra, proteins: Proteins::default(), summary, warnings })
+        Ok(Identification {
+            settings,
+            spectra,
+            proteins: Proteins::default(),
+            summary,
+            warnings,
+            variants: None,
+        })
     }
 
     /// Groups rest on the identified spectra or, in a run too small to have any, the confident ones.
@@ -185,6 +197,9 @@ impl Identification {
             if let Some(sequence) = sequence_of(&psm.target.peptide) {
                 *sequences.entry(sequence).or_default() |= is_accepted;
             }
+        }
+        for variant in self.variants.iter().flat_map(|it| &it.found) {
+            sequence_of(&variant.candidate.hit.peptide).map(|it| sequences.entry(it).or_default());
         }
         self.proteins = Proteins::infer(fasta, &sequences)?;
         if !has_identified && !self.proteins.groups.is_empty() {
@@ -207,6 +222,12 @@ impl Identification {
         Ok(())
     }
 
+    /// The file and the place of each spectrum that has a confident match.
+    pub fn confident_places(&self) -> BTreeSet<(usize, u32)> {
+        let scans = self.psms().filter(Psm::is_confident).map(|psm| &psm.spectrum.scan);
+        scans.map(|scan| (scan.file, scan.place)).collect()
+    }
+
     pub fn counts(&self) -> Counts {
         let is_identified = |each: &&Peptide| each.best().spectrum.q_values.peptide_identified;
         Counts {
@@ -227,6 +248,9 @@ impl Identification {
             object[name] = count.clone();
         }
         object["warnings"] = json!(self.warnings);
+        if let Some(variants) = &self.variants {
+            object["variants"] = variants.to_json();
+        }
         object["settings"] = self.settings.to_json().into();
         object
     }
@@ -242,9 +266,11 @@ impl Identification {
             ("report.html", html::write),
             ("summary.json", |run, out| writeln!(out, "{}", run.to_json())),
         ];
-        if self.settings.fasta.is_some() {
-            outputs.push((PROTEINS_FILE, tsv::proteins));
-        }
+        let optional: [(bool, &str, Writer); 2] = [
+            (self.settings.fasta.is_some(), PROTEINS_FILE, tsv::proteins),
+            (self.variants.is_some(), VARIANTS_FILE, variants::write),
+        ];
+        outputs.extend(optional.iter().filter(|it| it.0).map(|&(_, name, write)| (name, write)));
         let mut drafts = Vec::new();
         for (name, write) in outputs {
             let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(name))?);
@@ -254,9 +280,11 @@ impl Identification {
             draft.sync_all()?;
             drafts.push(draft);
         }
-        // An earlier run's proteins would pass for this one's.
-        if self.settings.fasta.is_none() && folder.join(PROTEINS_FILE).exists() {
-            fs::remove_file(folder.join(PROTEINS_FILE))?;
+        // An earlier run's tables would pass for this one's.
+        for (is_written, name, _) in optional {
+            if !is_written && folder.join(name).exists() {
+                fs::remove_file(folder.join(name))?;
+            }
         }
         drafts.into_iter().try_for_each(AtomicWriteFile::commit)
     }

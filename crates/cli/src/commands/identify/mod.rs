@@ -1,6 +1,7 @@
 //! `spectramesh identify`: from a run to peptides and proteins, with q-values.
 
 mod reading;
+mod variants;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::reading::RunReader;
+use self::variants::VariantPlan;
 use super::search::{BATCHES_READ_AHEAD, INCOMPLETE, fail_for_want_of_labs, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
@@ -45,6 +47,12 @@ pub struct Arguments {
     /// Proteins to find the peptides in, gzipped or not.
     #[arg(long, value_name = "FILE")]
     fasta: Option<PathBuf>,
+    /// Also look for peptides that differ from a library's by one substitution or modification.
+    // It found about 180 of 248 planted variants, which a plain search cannot find. It is off because
+    // it needs a FASTA file, takes up to three more spectra of the budget for each, and gives no error
+    // rate. Turn it on for a strain that no lab may hold. See journal/variants.md.
+    #[arg(long, requires = "fasta")]
+    variants: bool,
     /// The false discovery rate up to which a confident match is identified [default: 0.01].
     #[arg(long, value_name = "RATE")]
     fdr: Option<f64>,
@@ -112,6 +120,25 @@ impl Arguments {
         let (files, fasta) = (self.files.clone(), self.fasta.clone());
         Ok(Settings { files, fasta, fdr, request, options })
     }
+
+    fn proteins(&self, request: &SearchRequest) -> anyhow::Result<Option<GivenProteins>> {
+        let Some(path) = &self.fasta else { return Ok(None) };
+        let variants = self.variants.then(|| {
+            let request = identify::shift_request(request).map_err(|it| anyhow!(it.detail))?;
+            let parents = identify::Parents::read(open_fasta(path, "--fasta")?)
+                .with_context(|| format!("cannot use {} for --variants", path.display()))?;
+            anyhow::Ok(VariantPlan { parents, plan: self.run.plan(request) })
+        });
+        Ok(Some(GivenProteins {
+            variants: variants.transpose()?,
+            fasta: open_fasta(path, "--fasta")?,
+        }))
+    }
+}
+
+struct GivenProteins {
+    fasta: Box<dyn BufRead>,
+    variants: Option<VariantPlan>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -120,7 +147,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
-    let fasta = arguments.fasta.as_deref().map(|path| open_fasta(path, "--fasta")).transpose()?;
+    let proteins = arguments.proteins(&settings.request)?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut settings.request, &credentials)?;
@@ -130,7 +157,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
     let outcome =
-        identify_into_folder(&arguments, settings, credentials, &search, fasta, earlier, after);
+        identify_into_folder(&arguments, settings, credentials, &search, proteins, earlier, after);
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
             eprintln!("The results so far are saved. Run the same command again to continue.");
@@ -171,7 +198,7 @@ fn identify_into_folder(
     settings: Settings,
     credentials: Credentials,
     search: &serde_json::Value,
-    fasta: Option<impl BufRead>,
+    proteins: Option<GivenProteins>,
     earlier: Option<EarlierSearch>,
     after: Option<EarlierSearch>,
 ) -> anyhow::Result<ExitCode> {
@@ -198,7 +225,8 @@ fn identify_into_folder(
     if let Some(after) = after {
         after.check_counts(&request, &run.summary.coverage, &credentials)?;
     }
-    if let Some(fasta) = fasta {
+    if let Some(GivenProteins { fasta, variants }) = proteins {
+        run.variants = variants.map(|it| it.search(&run, credentials.clone())).transpose()?;
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
@@ -210,7 +238,12 @@ fn identify_into_folder(
         checkpoint.remove().with_context(cannot_write)?;
         return Ok(fail_for_want_of_labs());
     }
-    if arguments.run.require_complete && !run.summary.has_all_wanted() {
+    let of_variants = run.variants.as_ref().map(|it| &it.summary).filter(|it| it.spectra > 0);
+    if of_variants.is_some_and(|it| !it.has_any_lab) {
+        return Ok(fail_for_want_of_labs());
+    }
+    let is_whole = of_variants.into_iter().chain([&run.summary]).all(|it| it.has_all_wanted());
+    if arguments.run.require_complete && !is_whole {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \
              that lack one, and --exclude-labs searches without a lab."
@@ -341,6 +374,15 @@ fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
     );
     if let Some(groups) = counts.protein_groups {
         eprintln!("There are {groups} protein groups.");
+    }
+    if let Some(variants) = &run.variants {
+        let (shifts, confident) = (variants.summary.spectra, variants.confident());
+        eprintln!(
+            "{shifts} shifts were tried, and variants.tsv has {confident} confident candidates."
+        );
+        if shifts > 0 {
+            eprint!("{}", variants.summary);
+        }
     }
     eprintln!("The report is {}.", arguments.output.join("report.html").display());
     if arguments.json {
