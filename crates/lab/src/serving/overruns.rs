@@ -25,6 +25,27 @@ pub fn thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// The processor time that this thread has used since some moment.
+pub struct CpuStopwatch {
+    started: Instant,
+    cpu_before: Duration,
+}
+
+impl CpuStopwatch {
+    pub fn start(now: Instant) -> CpuStopwatch {
+        CpuStopwatch { started: now, cpu_before: thread_cpu_time() }
+    }
+
+    pub fn used(&self) -> Duration {
+        thread_cpu_time() - self.cpu_before
+    }
+
+    /// The processor's clock takes a system call, and cannot be ahead of the other.
+    pub fn has_passed(&self, limit: Duration, now: Instant) -> bool {
+        now - self.started > limit && self.used() > limit
+    }
+}
+
 /// The researchers whose searches have overrun lately, and when.
 #[derive(Default)]
 pub struct Overruns(Mutex<HashMap<String, Instant>>);

@@ -20,7 +20,8 @@ use super::worker_pool::{SearchCost, WorkerPool};
 
 /// The arriving thread begins no further part of a job after this much CPU time,
 const INLINE_CPU: Duration = Duration::from_millis(5);
-/// and gives up a single part after this long. It has the lab's sockets to serve too.
+/// and gives up a single part after this much. It has the lab's sockets to serve too. By the wall
+/// clock, a lab that is short of CPU would throw away work that it then has to do again.
 const LONGEST_INLINE_PART: Duration = Duration::from_millis(40);
 /// A costly job is not worth a thread if it cannot have more candidates than this.
 const TRIVIAL_CANDIDATES: u64 = 16_000;

@@ -16,7 +16,7 @@ use spectra::{HitRef, SearchOptions};
 use super::cancellation::Cancellations;
 use super::capacity_report::Effort;
 use super::long_replies::{LongReplies, LongReply};
-use super::overruns::{allowance, thread_cpu_time};
+use super::overruns::{CpuStopwatch, allowance};
 
 /// The way up. Each unfinished job holds a reference, so their count says whether any is left.
 pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
@@ -191,7 +191,8 @@ impl SearchJob {
         &self.requests[0].params.options
     }
 
-    /// Searches some of the query entries, and sends the replies if they were the last.
+    /// Searches some of the query entries, and sends the replies if they were the last. The
+    /// `time_limit` is one of processor time.
     pub fn search(
         &self,
         searcher: &mut Searcher,
@@ -212,24 +213,24 @@ impl SearchJob {
             }
         }
 
-        let stop_at =
-            time_limit.map_or(last_expiry, |time_limit| last_expiry.min(started + time_limit));
+        let cpu = CpuStopwatch::start(started);
+        let is_out_of_time = |now| time_limit.is_some_and(|limit| cpu.has_passed(limit, now));
+        let may_go_on = |now| now < last_expiry && !self.is_cancelled() && !is_out_of_time(now);
         let pin = self.requests[0].targets[0].pin;
         let without = &self.context.retired.first_ascending(pin.retired as usize);
         let scope = Scope { after: pin.after, through: pin.deposits, without, only: None };
         if self.requests[0].params.work.is_lookup() {
-            let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
+            let keep_going = || may_go_on(Instant::now());
             match self.count(scope, keep_going) {
                 Ok(count) => self.reply_with_count(count),
-                Err(_) if stop_at < last_expiry => return Err(Unfinished::OutOfTime),
+                Err(_) if is_out_of_time(Instant::now()) => return Err(Unfinished::OutOfTime),
                 Err(_) => self.refuse(Reason::Deadline),
             }
             return Ok(());
         }
         let mut found = vec![Hits::default(); self.requests.len()];
         let queries = entries.len() as f64 * relative_cost(self.options());
-        let (allowed, cpu_before) =
-            (allowance(queries, self.context.snapshot.spectra()), thread_cpu_time());
+        let allowed = allowance(queries, self.context.snapshot.spectra());
         let mut has_overrun = false;
         let outcome = searcher.search(
             &self.context.snapshot,
@@ -238,11 +239,8 @@ impl SearchJob {
             &entries,
             &mut || {
                 let now = Instant::now();
-                // The second clock takes a system call.
-                has_overrun |= !self.is_costly()
-                    && now - started > allowed
-                    && thread_cpu_time() - cpu_before > allowed;
-                now < stop_at && !has_overrun && !self.is_cancelled()
+                has_overrun |= !self.is_costly() && cpu.has_passed(allowed, now);
+                !has_overrun && may_go_on(now)
             },
             |entry, hit| {
                 let (owner, number) = owners[entry];
@@ -257,11 +255,11 @@ impl SearchJob {
         if has_overrun || self.is_replaced.load(Relaxed) {
             return Err(Unfinished::Overran);
         }
-        if outcome.is_err() && stop_at < last_expiry {
+        if outcome.is_err() && is_out_of_time(Instant::now()) {
             return Err(Unfinished::OutOfTime);
         }
         if outcome.is_ok() && !self.is_costly() {
-            self.context.effort.add(entries.len(), thread_cpu_time() - cpu_before);
+            self.context.effort.add(entries.len(), cpu.used());
         }
 
         let mut progress = self.progress.lock();
