@@ -94,7 +94,6 @@ impl Row {
     }
 
     /// Any of its bytes, whichever fields they belong to.
-    #[cfg(target_arch = "x86_64")]
     #[inline(always)]
     pub fn read<T: Pod>(&self, offset: usize) -> T {
         let bytes: &[u8; size_of::<Row>()] = bytemuck::cast_ref(self);

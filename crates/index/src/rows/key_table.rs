@@ -5,7 +5,7 @@ use super::record::RowLabel;
 use crate::prefetch;
 use crate::sheet::Damaged;
 
-/// Keys that are compared at once. A bucket seldom has more.
+/// Keys that are searched without a branch. A bucket seldom has more.
 const STRIDE: usize = 16;
 
 /// About six bytes a spectrum.
@@ -85,16 +85,22 @@ impl Keys {
     }
 
     #[inline]
-    pub fn prefetch_keys(&self, key: u32) {
-        prefetch::whole(self.first_stride(key).1);
+    pub fn prefetch_keys(&self, [low, high]: [u32; 2]) {
+        let address =
+            |key| self.keys.as_ptr().addr() + *self.start(key) as usize * size_of::<u32>();
+        let (first, last) = (address(low), address(high) + (STRIDE - 1) * size_of::<u32>());
+        [first, first.midpoint(last), last].into_iter().for_each(prefetch::line);
     }
 
     /// How many keys are below `key`.
-    #[inline]
+    #[inline(always)]
     pub fn rank(&self, key: u32) -> usize {
         let (start, stride) = self.first_stride(key);
-        let below = stride.iter().map(|&held| u32::from(held < key)).sum::<u32>() as usize;
-        if below < STRIDE { start + below } else { self.rank_in_crowd(start, key) }
+        if stride[STRIDE - 1] < key {
+            return self.rank_in_crowd(start, key);
+        }
+        let step = |below: usize, by: usize| below + by * usize::from(stride[below + by - 1] < key);
+        start + [8, 4, 2, 1].into_iter().fold(0, step)
     }
 
     /// Gallops, so that it reads only lines near the bucket.

@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use spectra::score::Match;
 use spectra::{HitRef, Peaks, precursor_key};
 
+use crate::prefetch;
 use crate::row::Row;
 use crate::sheet::Damaged;
 use crate::stored::Stored;
@@ -88,14 +89,26 @@ impl<'a> Record<'a> {
     /// Its texts, once they and its label have passed their checksum.
     #[inline]
     fn annotation(self) -> Result<Annotation<'a>, Damaged> {
-        let annotation = Annotation::read(self.annotations, self.label.annotation);
-        annotation
-            .filter(|&read| self.label.checksum_with(read) == self.label.checksum)
-            .ok_or(Damaged)
+        let read = Annotation::read(self.annotations, self.label.annotation).ok_or(Damaged)?;
+        if self.label.checksum_with(read) == self.label.checksum { Ok(read) } else { Err(Damaged) }
     }
 
     pub fn peptide(self) -> Result<&'a [u8], Damaged> {
         Ok(self.annotation()?.peptide)
+    }
+
+    /// For a record whose label has arrived.
+    #[inline]
+    pub fn prefetch_peptide(self) {
+        const USUAL_ANNOTATION: usize = 23;
+        let start = self.annotations.as_ptr().addr() + self.label.annotation as usize;
+        [start, start + USUAL_ANNOTATION].into_iter().for_each(prefetch::line);
+    }
+
+    /// Only to tell replicates apart. [`Self::hit`] checks it.
+    #[inline]
+    pub fn unchecked_peptide(self) -> Result<&'a [u8], Damaged> {
+        Ok(Annotation::read(self.annotations, self.label.annotation).ok_or(Damaged)?.peptide)
     }
 
     pub fn stored(self, peaks: Peaks) -> Result<Stored<'a>, Damaged> {

@@ -10,8 +10,11 @@ mod avx2;
 mod avx512;
 mod portable;
 mod reach;
+mod sieve;
 #[cfg(test)]
 mod tests;
+
+use std::ops::Range;
 
 use spectra::score::{self, Match};
 use spectra::{FragmentTolerance, PackedQuery};
@@ -20,16 +23,8 @@ use crate::Simd;
 use crate::row::Row;
 use reach::Reach;
 pub(crate) use reach::bits;
-
-pub(crate) const BOUND_ROWS: usize = 16;
-
-#[derive(Default)]
-pub(crate) struct UpperBounds {
-    /// For each row a score that it cannot exceed.
-    pub ceilings: [u32; BOUND_ROWS],
-    /// A bit for each row whose ceiling is high enough.
-    pub passed: u16,
-}
+use sieve::{LANES, lanes_at};
+pub(crate) use sieve::{Rows, SIEVE_ROWS, Sieve};
 
 /// Holds one query at a time. It gives the same scores on every processor.
 pub(crate) struct Scorer {
@@ -77,26 +72,31 @@ impl Scorer {
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.load(&mut self.reach, query, tolerance),
         }
-        // One part in 10,000 covers 32-bit arithmetic and estimated roots.
+        // One part in 10,000 covers 32-bit arithmetic.
         self.scale = 1_000_100.0 / (self.reach.squared_norm.max(1) as f32).sqrt();
     }
 
-    /// Bounds up to [`BOUND_ROWS`] rows. `meanwhile` is called once for every two, to spread
+    /// Bounds the query's `own` rows. `meanwhile` is called once for every two, to spread
     /// requests to memory among the arithmetic.
     #[inline]
-    pub fn upper_bounds(
+    pub fn bound(
         &self,
-        rows: &[Row],
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         at_least: u32,
         meanwhile: impl FnMut(),
-    ) -> UpperBounds {
-        assert!(rows.len() <= BOUND_ROWS);
+    ) {
+        for first in own.clone().step_by(LANES) {
+            *lanes_at(&mut sieve.scales, first) = [self.scale; LANES];
+            *lanes_at(&mut sieve.thresholds, first) = [at_least as f32; LANES];
+        }
         match &self.lookup {
-            Lookup::Portable(table) => table.upper_bounds(rows, self.scale, at_least, meanwhile),
+            Lookup::Portable(table) => table.bound(sieve, rows, own, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx2(tables) => tables.upper_bounds(rows, self.scale, at_least, meanwhile),
+            Lookup::Avx2(tables) => tables.bound(sieve, rows, own, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx512(tables) => tables.upper_bounds(rows, self.scale, at_least, meanwhile),
+            Lookup::Avx512(tables) => tables.bound(sieve, rows, own, meanwhile),
         }
     }
 

@@ -1,10 +1,11 @@
 //! The scorer for any processor: a table from a cell to the query peaks that reach it.
 
-use spectra::score::PERFECT;
+use std::ops::Range;
+
 use spectra::{FragmentTolerance, MAX_PEAKS, MAX_POSITION, PackedQuery};
 
-use super::UpperBounds;
 use super::reach::{Reach, SLOTS};
+use super::{Rows, Sieve};
 use crate::row::{Row, cell_of};
 
 /// Distant cells share an entry. That can only raise a ceiling, and the table stays in the
@@ -80,28 +81,21 @@ impl Table {
     }
 
     #[inline(always)]
-    pub fn upper_bounds(
+    pub fn bound(
         &self,
-        rows: &[Row],
-        scale: f32,
-        at_least: u32,
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         mut meanwhile: impl FnMut(),
-    ) -> UpperBounds {
-        let mut bounded = UpperBounds::default();
-        for (nth, (row, ceiling)) in rows.iter().zip(&mut bounded.ceilings).enumerate() {
+    ) {
+        for nth in own {
             if nth % 2 == 0 {
                 meanwhile();
             }
-            let mut dot = 0;
-            for (&cell, &weight) in row.cells.iter().zip(&row.weights) {
-                dot += i32::from(self.weight_at(cell)) * i32::from(weight);
-            }
-            let bound =
-                (dot as f32 * scale / (row.squared_norm().max(1) as f32).sqrt() + 0.75) as u32;
-            *ceiling = if row.is_outsize() { PERFECT } else { bound };
-            bounded.passed |= u16::from(*ceiling >= at_least) << nth;
+            let peaks = rows.all[nth].cells.iter().zip(&rows.all[nth].weights);
+            let product = |(&cell, &weight)| u32::from(self.weight_at(cell)) * u32::from(weight);
+            (sieve.dots[nth], sieve.last_dots[nth]) = (peaks.map(product).sum(), 0);
         }
-        bounded
     }
 
     /// The greedy dot product, and its number of pairs.

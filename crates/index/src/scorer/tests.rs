@@ -1,3 +1,4 @@
+use bytemuck::Zeroable;
 use proptest::prelude::*;
 use spectra::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
 
@@ -70,8 +71,12 @@ proptest! {
                 let (row, right) = (Row::pack(library), score::cosine(&query, library, tolerance));
                 prop_assert_eq!(&row.peaks(), library);
                 prop_assert_eq!(scorer.score(&row), right);
-                let rows = [Row::pack(&Peaks::default()), row, row];
-                let UpperBounds { ceilings, passed } = scorer.upper_bounds(&rows, right.millionths, || ());
+                let (empty, mut sieve) = (Row::pack(&Peaks::default()), Sieve::zeroed());
+                let mut rows = Rows { count: 3, ..Rows::default() };
+                rows.all[..3].copy_from_slice(&[&empty, &row, &row]);
+                sieve.begin(&rows);
+                scorer.bound(&mut sieve, &rows, 0..3, right.millionths, || ());
+                let (passed, ceilings) = (sieve.finish(&rows), [0, 1, 2].map(|nth| sieve.ceiling(nth)));
                 prop_assert!(ceilings[0] == 0 && ceilings[1] >= right.millionths);
                 prop_assert_eq!(passed >> 1, 0b11);
                 prop_assert_eq!(ceilings[1], ceilings[2]);

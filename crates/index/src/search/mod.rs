@@ -18,9 +18,6 @@ use scan::Scan;
 use crate::scorer::Scorer;
 use crate::{IndexQuery, Scope, Simd, Snapshot};
 
-/// Hits that have waited for a whole frame are asked for this many queries before they are emitted.
-const EMIT_AHEAD: usize = 8;
-
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);
 
@@ -80,33 +77,36 @@ impl Searcher {
                 kernel.search(snapshot, scope, options, index_queries, &mut cancel_check, finish)
             }
             Method::Fast { kernel, scan } => {
-                // The sheets hold most of the lab, so their hits spare the scan most work. It too
-                // is quicker if the queries are in order.
-                let mut places: Vec<_> = (0..index_queries.len()).collect();
-                places.sort_by_cached_key(|&place| index_queries[place].precursor());
-                let sorted: Vec<_> = places.iter().map(|&place| index_queries[place]).collect();
-                let mut best: Vec<_> = sorted.iter().map(|_| Ranking::default()).collect();
-                let mut raised = sorted.clone();
+                // The rows are the lab's newest few spectra, and few queries have a hit there.
+                let (mut hits, mut own) = (Vec::new(), vec![0..0; index_queries.len()]);
                 let cancel_check = &mut cancel_check;
+                scan.search(
+                    snapshot,
+                    scope,
+                    options,
+                    index_queries,
+                    cancel_check,
+                    |place, hit| {
+                        hits.push(hit);
+                        own[place] = hits.len() - own[place].len() - 1..hits.len();
+                    },
+                )?;
                 kernel.search(
                     snapshot,
                     scope,
                     options,
-                    &sorted,
+                    index_queries,
                     cancel_check,
-                    &mut |nth, hits| {
-                        let threshold = &mut raised[nth].threshold;
-                        *threshold = hits.threshold(options.k.into()).max(*threshold);
-                        best[nth] = std::mem::take(hits);
+                    &mut |place, best| {
+                        hits[std::mem::take(&mut own[place])]
+                            .iter()
+                            .for_each(|&hit| _ = best.offer(hit, options));
+                        best.drain().for_each(|hit| emit(place, hit));
                     },
                 )?;
-                scan.search(snapshot, scope, options, &raised, cancel_check, |nth, hit| {
-                    best[nth].offer(hit, options);
-                })?;
-                for (nth, place) in places.into_iter().enumerate() {
-                    best.get(nth + 2 * EMIT_AHEAD).inspect(|later| later.prefetch_hits());
-                    best.get(nth + EMIT_AHEAD).inspect(|later| later.prefetch_peptides());
-                    best[nth].drain().for_each(|hit| emit(place, hit));
+                // These queries have no candidate in the sheets.
+                for (place, own) in own.into_iter().enumerate() {
+                    hits[own].iter().for_each(|&hit| emit(place, hit));
                 }
                 Ok(())
             }

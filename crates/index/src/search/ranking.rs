@@ -5,8 +5,6 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 use spectra::{Distinct, HitRef, SearchOptions};
 
-use crate::prefetch;
-
 #[derive(Default)]
 pub(crate) struct Ranking<'a> {
     /// Best first, each with its peptide's first bytes, which nearly always tell peptides apart.
@@ -56,21 +54,6 @@ impl<'a> Ranking<'a> {
     #[inline]
     pub fn threshold(&self, k: usize) -> u32 {
         self.hits.get(k - 1).map_or(0, |(_, last)| last.score)
-    }
-
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.hits.len()
-    }
-
-    #[inline]
-    pub fn prefetch_hits(&self) {
-        self.hits.iter().for_each(prefetch::start);
-    }
-
-    #[inline]
-    pub fn prefetch_peptides(&self) {
-        self.hits.iter().for_each(|(_, hit)| prefetch::whole(hit.peptide));
     }
 
     /// Empties the list, best first, and keeps its memory.

@@ -15,13 +15,13 @@ mod search;
 
 use std::arch::x86_64::*;
 use std::mem::offset_of;
+use std::ops::Range;
 
 use bytemuck::{Zeroable, cast};
-use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, PackedQuery};
 
 use super::reach::Reach;
-use super::{BOUND_ROWS, UpperBounds};
+use super::{LANES, Rows, Sieve, lanes_at};
 use crate::row::Row;
 use search::{BySlot, Split};
 
@@ -73,15 +73,15 @@ impl Tables {
     }
 
     #[inline]
-    pub fn upper_bounds(
+    pub fn bound(
         &self,
-        rows: &[Row],
-        scale: f32,
-        at_least: u32,
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         meanwhile: impl FnMut(),
-    ) -> UpperBounds {
+    ) {
         // SAFETY: `detect` found the instructions.
-        unsafe { self.bound_and_compare(rows, scale, at_least, meanwhile) }
+        unsafe { self.bound_all(sieve, rows, own, meanwhile) }
     }
 
     /// The greedy dot product, and its number of pairs.
@@ -113,55 +113,27 @@ impl Tables {
     }
 
     #[target_feature(enable = "avx2,bmi1,bmi2")]
-    fn bound_and_compare(
+    fn bound_all(
         &self,
-        rows: &[Row],
-        scale: f32,
-        at_least: u32,
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         mut meanwhile: impl FnMut(),
-    ) -> UpperBounds {
-        // The last two peaks of all the rows together fill one more search.
-        let (mut last_cells, mut last_weights) = ([0u32; BOUND_ROWS], [0u16; BOUND_ROWS]);
-        let (mut dots, mut facts) = ([[0; 2]; BOUND_ROWS / 2], [0; BOUND_ROWS]);
-        for (turn, two) in rows.chunks(2).take(BOUND_ROWS / 2).enumerate() {
+    ) {
+        // The last two peaks of sixteen rows together fill one search.
+        for first in own.clone().step_by(LANES) {
+            let cells: [u32; LANES] = *lanes_at(&mut sieve.last_cells, first);
+            let weights: [u16; LANES] = *lanes_at(&mut sieve.last_weights, first);
+            let [found] = self.find([cast(cells)]);
+            let last = self.products(found, cast(weights));
+            *lanes_at::<_, LANES>(&mut sieve.last_dots, first) = cast(last);
+        }
+        for first in own.step_by(2) {
             meanwhile();
-            // An odd row out is its own partner.
-            let (a, b) = (&two[0], &two[two.len() - 1]);
-            for (nth, row) in [(2 * turn, a), (2 * turn + 1, b)] {
-                last_cells[nth] = row.read(offset_of!(Row, cells) + 2 * 48);
-                last_weights[nth] = row.read(offset_of!(Row, weights) + 48);
-                facts[nth] = row.facts;
-            }
-            dots[turn] = self.bound_first_48(a, b);
+            *lanes_at(&mut sieve.dots, first) =
+                self.bound_first_48(rows.all[first], rows.all[first + 1]);
         }
-        let [found] = self.find([cast(last_cells)]);
-        let last = self.products(found, cast(last_weights));
-
-        let (dots, facts): ([__m256i; 2], [__m256i; 2]) = (cast(dots), cast(facts));
-        let (mut ceilings, mut failed) = ([_mm256_setzero_si256(); 2], 0);
-        let at_least = _mm256_set1_epi32(at_least.min(i32::MAX as u32) as i32);
-        for half in 0..2 {
-            ceilings[half] =
-                ceilings_of(_mm256_add_epi32(dots[half], last[half]), facts[half], scale);
-            let is_below = _mm256_castsi256_ps(_mm256_cmpgt_epi32(at_least, ceilings[half]));
-            failed |= _mm256_movemask_ps(is_below) << (8 * half);
-        }
-        UpperBounds { ceilings: cast(ceilings), passed: (!failed & ((1 << rows.len()) - 1)) as u16 }
     }
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-fn ceilings_of(dots: __m256i, facts: __m256i, scale: f32) -> __m256i {
-    let norms = _mm256_and_si256(facts, _mm256_set1_epi32(Row::NORM_MASK as i32));
-    let norms = _mm256_cvtepi32_ps(_mm256_max_epu32(norms, _mm256_set1_epi32(1)));
-    let scales = _mm256_div_ps(_mm256_set1_ps(scale), _mm256_sqrt_ps(norms));
-    let bounds =
-        _mm256_add_ps(_mm256_mul_ps(_mm256_cvtepi32_ps(dots), scales), _mm256_set1_ps(0.75));
-    let perfect = _mm256_set1_ps(PERFECT as f32);
-    let bounds = _mm256_min_ps(bounds, perfect);
-    // The sign of its facts marks an outsize row.
-    _mm256_cvttps_epi32(_mm256_blendv_ps(bounds, perfect, _mm256_castsi256_ps(facts)))
 }
 
 /// Two vectors that are packed into one take turns, a quarter at a time. This undoes that.

@@ -13,13 +13,13 @@ mod pair;
 
 use std::arch::x86_64::*;
 use std::mem::offset_of;
+use std::ops::Range;
 
 use bytemuck::{Zeroable, cast};
-use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use super::reach::Reach;
-use super::{BOUND_ROWS, UpperBounds, lanes};
+use super::{LANES, Rows, Sieve, lanes, lanes_at};
 use crate::row::Row;
 
 const LAST_LINE: usize = size_of::<Row>() - 64;
@@ -91,15 +91,15 @@ impl Tables {
     }
 
     #[inline]
-    pub fn upper_bounds(
+    pub fn bound(
         &self,
-        rows: &[Row],
-        scale: f32,
-        at_least: u32,
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         meanwhile: impl FnMut(),
-    ) -> UpperBounds {
+    ) {
         // SAFETY: `detect` found the instructions.
-        unsafe { self.bound_and_compare(rows, scale, at_least, meanwhile) }
+        unsafe { self.bound_all(sieve, rows, own, meanwhile) }
     }
 
     /// The greedy dot product, and its number of pairs.
@@ -172,45 +172,26 @@ impl Tables {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi,bmi1,bmi2")]
-    fn bound_and_compare(
+    fn bound_all(
         &self,
-        rows: &[Row],
-        scale: f32,
-        at_least: u32,
+        sieve: &mut Sieve,
+        rows: &Rows<'_>,
+        own: Range<usize>,
         mut meanwhile: impl FnMut(),
-    ) -> UpperBounds {
+    ) {
         let tables = *self;
-        // The last two peaks of all the rows together fill one more vector.
-        let (mut last_cells, mut last_weights) = ([0u32; BOUND_ROWS], [0u16; BOUND_ROWS]);
-        let (mut dots, mut facts) = ([[0; 2]; BOUND_ROWS / 2], [0; BOUND_ROWS]);
-        for (turn, two) in rows.chunks(2).take(BOUND_ROWS / 2).enumerate() {
-            meanwhile();
-            // An odd row out is its own partner.
-            let (a, b) = (&two[0], &two[two.len() - 1]);
-            for (nth, row) in [(2 * turn, a), (2 * turn + 1, b)] {
-                last_cells[nth] = row.read(offset_of!(Row, cells) + 2 * 48);
-                last_weights[nth] = row.read(offset_of!(Row, weights) + 48);
-                facts[nth] = row.facts;
-            }
-            dots[turn] = tables.bound_first_48(a, b);
+        // The last two peaks of sixteen rows together fill one search.
+        for first in own.clone().step_by(LANES) {
+            let cells: [u32; LANES] = *lanes_at(&mut sieve.last_cells, first);
+            let weights: [u16; LANES] = *lanes_at(&mut sieve.last_weights, first);
+            let [last] = tables.products([cast(cells)], [_mm512_cvtepu8_epi16(cast(weights))]);
+            *lanes_at::<_, LANES>(&mut sieve.last_dots, first) = cast(last);
         }
-        let [last] =
-            tables.products([cast(last_cells)], [_mm512_cvtepu8_epi16(cast(last_weights))]);
-        let dots = _mm512_add_epi32(cast(dots), last);
-
-        // The estimate of a root is within 2^-14, which `scale` allows for.
-        let norms = _mm512_and_si512(cast(facts), _mm512_set1_epi32(Row::NORM_MASK as i32));
-        let norms = _mm512_max_epu32(norms, _mm512_set1_epi32(1));
-        let scales =
-            _mm512_mul_ps(_mm512_rsqrt14_ps(_mm512_cvtepi32_ps(norms)), _mm512_set1_ps(scale));
-        let ceilings = _mm512_fmadd_ps(_mm512_cvtepi32_ps(dots), scales, _mm512_set1_ps(0.75));
-        let has_ceiling = _mm512_cmpge_epi32_mask(cast(facts), _mm512_setzero_si512());
-        let ceilings =
-            _mm512_mask_cvttps_epu32(_mm512_set1_epi32(PERFECT as i32), has_ceiling, ceilings);
-        let is_row = ((1u32 << rows.len()) - 1) as u16;
-        let passed =
-            _mm512_mask_cmpge_epu32_mask(is_row, ceilings, _mm512_set1_epi32(at_least as i32));
-        UpperBounds { ceilings: cast(ceilings), passed }
+        for first in own.step_by(2) {
+            meanwhile();
+            *lanes_at(&mut sieve.dots, first) =
+                tables.bound_first_48(rows.all[first], rows.all[first + 1]);
+        }
     }
 }
 

@@ -1,180 +1,163 @@
-//! Where a frame's candidates lie, and a reader that runs ahead of the scan.
+//! Where a frame's candidates lie.
 
 use std::ops::{Range, RangeInclusive};
 
 use spectra::SearchOptions;
 
-use crate::prefetch;
 use crate::row::Row;
 use crate::rows::{BLOCK_ROWS, Block, Keys, Table};
-use crate::scorer::BOUND_ROWS;
 use crate::segment::Segment;
+use crate::stored::{Place, keys_in, place_of};
 use crate::window::Windows;
-use crate::{IndexQuery, Snapshot};
+use crate::{IndexQuery, Snapshot, prefetch};
 
-/// Rows that have been asked for and not yet read: enough to cover one trip to memory, and at
-/// most twice this.
-const ROWS_AHEAD: usize = 40;
-const QUEUE: usize = 256;
-
-/// The rows of one segment and one charge that lie in one window of a query.
+/// The rows of one block that lie in one window of a query. There is at least one.
 pub(super) struct Span<'a> {
-    pub index_query: usize,
+    pub index_query: u32,
+    /// The place of the first of the rows in their block.
+    pub first: u32,
+    pub rows: &'a [Row],
+    pub block: Block<'a>,
     pub segment: &'a Segment,
+}
+
+/// The rows of one segment and one charge.
+struct Stretch<'a> {
+    /// Those that it answers for, to the last.
+    first: Place,
+    last: Place,
+    keys: &'a Keys,
+    segment: &'a Segment,
     table: &'a Table,
     body: &'a [u8],
-    keys: &'a Keys,
-    /// The window's first key, and the first beyond it.
-    window: [u32; 2],
-    /// Among the segment's rows of this charge.
-    pub places: Range<usize>,
 }
 
-impl<'a> Span<'a> {
-    /// Takes up to `most` rows of one block from the front of `places`.
-    #[inline]
-    pub fn take(&self, places: &mut Range<usize>, most: usize) -> (Block<'a>, Range<usize>) {
-        let (block, first) = (places.start / BLOCK_ROWS, places.start % BLOCK_ROWS);
-        let count = places.len().min(BLOCK_ROWS - first).min(most);
-        places.start += count;
-        (self.table.block(self.keys.first_block + block, self.body), first..first + count)
-    }
+/// Where a query's window meets a stretch: from a key to before another, and later the same in rows.
+#[derive(Clone, Copy)]
+struct Overlap {
+    index_query: u32,
+    stretch: u32,
+    ends: [u32; 2],
 }
 
-#[derive(Default)]
-pub(super) struct Locator {
+/// Each of its steps asks for what the next will read, for all the queries.
+pub(super) struct Locator<'a> {
+    snapshot: &'a Snapshot,
+    stretches: Vec<Stretch<'a>>,
+    /// Each layer's stretches, which are in order of place.
+    layers: Vec<Range<usize>>,
     windows: Windows,
+    overlaps: Vec<Overlap>,
 }
 
-impl Locator {
-    /// Replaces `spans` with those of the queries at `places`, in order of query. None is empty.
-    pub fn locate<'a>(
+impl<'a> Locator<'a> {
+    pub fn new(snapshot: &'a Snapshot) -> Locator<'a> {
+        let (mut stretches, mut layers) = (Vec::with_capacity(16), Vec::new());
+        for layer in snapshot.row_layers() {
+            let start = stretches.len();
+            for (segment, places) in layer {
+                stretches.extend(segment.charges().iter().filter_map(|&charge| {
+                    let ((table, body), held) = (segment.rows()?, keys_in(places, charge)?);
+                    let [first, last] =
+                        [*held.start(), *held.end()].map(|key| place_of(charge, key));
+                    Some(Stretch {
+                        first,
+                        last,
+                        keys: table.keys_of(charge)?,
+                        segment,
+                        table,
+                        body,
+                    })
+                }));
+            }
+            layers.push(start..stretches.len());
+        }
+        Locator { snapshot, stretches, layers, windows: Windows::default(), overlaps: Vec::new() }
+    }
+
+    /// Replaces `spans` with those of the queries at `places`, in order of query.
+    pub fn locate(
         &mut self,
-        snapshot: &'a Snapshot,
         options: &SearchOptions,
         index_queries: &[IndexQuery<'_>],
         places: Range<usize>,
         spans: &mut Vec<Span<'a>>,
     ) {
+        self.find_overlaps(options, index_queries, places);
+        let Locator { stretches, overlaps, .. } = self;
+        for &Overlap { stretch, ends, .. } in &*overlaps {
+            stretches[stretch as usize].keys.prefetch_keys(ends);
+        }
+        // Whether there are rows is a coin's toss, so it moves a count and takes no branch.
+        let mut kept = 0;
+        for next in 0..overlaps.len() {
+            let overlap = overlaps[next];
+            let keys = stretches[overlap.stretch as usize].keys;
+            let ends = [keys.rank(overlap.ends[0]) as u32, keys.rank(overlap.ends[1]) as u32];
+            overlaps[kept] = Overlap { ends, ..overlap };
+            kept += usize::from(ends[0] < ends[1]);
+        }
         spans.clear();
-        spans.reserve(places.len() * snapshot.layers().len());
-        for index_query in places {
-            let query = index_queries[index_query].query;
-            let mut add = |charge, keys: RangeInclusive<u32>| {
-                for (segment, keys) in snapshot.row_segments(charge, &keys) {
-                    let window = [*keys.start(), keys.end().saturating_add(1)];
-                    let Some((table, body)) = segment.rows() else { continue };
-                    let Some(keys) = table.keys_of(charge) else { continue };
-                    window.into_iter().for_each(|key| keys.prefetch_bucket(key));
-                    spans.push(Span {
-                        index_query,
-                        segment,
-                        table,
-                        body,
-                        keys,
-                        window,
-                        places: 0..0,
-                    });
-                }
-            };
+        spans.reserve(kept + kept / 8);
+        for &Overlap { index_query, stretch, ends } in &overlaps[..kept] {
+            let Stretch { keys, segment, table, body, .. } = stretches[stretch as usize];
+            let [mut start, end] = ends.map(|end| end as usize);
+            while start < end {
+                let block = table.block(keys.first_block + start / BLOCK_ROWS, body);
+                let first = start % BLOCK_ROWS;
+                let rows = &block.rows()[first..BLOCK_ROWS.min(first + end - start)];
+                spans.push(Span { index_query, first: first as u32, rows, block, segment });
+                start += rows.len();
+            }
+        }
+        // The first request for a page waits for the page tables. Here those waits overlap.
+        for span in spans {
+            let rows = span.rows.as_ptr_range();
+            [rows.start.addr(), rows.end.addr() - 1].into_iter().for_each(prefetch::line);
+        }
+    }
+
+    fn find_overlaps(
+        &mut self,
+        options: &SearchOptions,
+        index_queries: &[IndexQuery<'_>],
+        places: Range<usize>,
+    ) {
+        self.overlaps.clear();
+        self.overlaps.reserve(places.len() * self.layers.len() + 1);
+        let mut windows = std::mem::take(&mut self.windows);
+        for place in places {
+            let query = index_queries[place].query;
             let (key, charge) = (query.key(), query.charge());
             if charge != 0 && options.isotope_errors.len() == 1 {
                 // One window overlaps no other.
-                options.windows(key, charge).for_each(|keys| add(charge, keys));
+                if let Some(keys) = options.windows(key, charge).next() {
+                    self.add_window(place as u32, charge, keys);
+                }
             } else {
-                let windows = self.windows.of(options, key, charge, snapshot.charges());
-                windows.for_each(|(charge, keys)| add(charge, keys));
+                for (charge, keys) in windows.of(options, key, charge, self.snapshot.charges()) {
+                    self.add_window(place as u32, charge, keys);
+                }
             }
         }
-        for span in &*spans {
-            span.window.into_iter().for_each(|key| span.keys.prefetch_keys(key));
-        }
-        // Whether a span is empty is a coin's toss, so it moves a count and takes no branch.
-        let mut kept = 0;
-        for next in 0..spans.len() {
-            let span = &spans[next];
-            let places = span.keys.rank(span.window[0])..span.keys.rank(span.window[1]);
-            let has_rows = !places.is_empty();
-            spans[kept] = Span { places, ..*span };
-            kept += usize::from(has_rows);
-        }
-        spans.truncate(kept);
-    }
-}
-
-/// Asks for a row or two at a time, throughout the scan's work. A core has room for only a few dozen
-/// requests, so asking for a whole window at once would leave it idle.
-pub(super) struct ReadAhead<'a> {
-    /// Those that are not yet wholly queued, and what is left of the first.
-    spans: &'a [Span<'a>],
-    places: Range<usize>,
-    /// The addresses of rows, from `asked` to `queued`. The counts only rise.
-    queue: [usize; QUEUE],
-    read: usize,
-    asked: usize,
-    queued: usize,
-}
-
-impl<'a> ReadAhead<'a> {
-    pub fn new(spans: &'a [Span<'a>]) -> ReadAhead<'a> {
-        let places = spans.first().map_or(0..0, |span| span.places.clone());
-        let mut ahead =
-            ReadAhead { spans, places, queue: [0; QUEUE], read: 0, asked: 0, queued: 0 };
-        for _ in 0..ROWS_AHEAD / 2 {
-            ahead.top_up();
-            ahead.gain();
-        }
-        ahead
+        self.windows = windows;
     }
 
-    /// Queues enough for one sift, so that [`Self::advance`] needs no branch.
-    #[inline]
-    pub fn top_up(&mut self) {
-        if self.queued < self.asked + BOUND_ROWS {
-            self.refill();
-        }
-    }
-
-    fn refill(&mut self) {
-        while self.queued + BOUND_ROWS < self.asked + QUEUE
-            && let Some(span) = self.spans.first()
-        {
-            let (block, rows) = span.take(&mut self.places, BOUND_ROWS);
-            let first = block.rows()[rows.start..].as_ptr().addr();
-            for nth in 0..BOUND_ROWS {
-                self.queue[(self.queued + nth) % QUEUE] = first + nth * size_of::<Row>();
-            }
-            // A sift takes rows in twos, and this must keep in step.
-            self.queue[(self.queued + rows.len()) % QUEUE] = first;
-            self.queued += rows.len().next_multiple_of(2);
-            if self.places.is_empty() {
-                self.spans = &self.spans[1..];
-                self.places = self.spans.first().map_or(0..0, |span| span.places.clone());
+    #[inline(always)]
+    fn add_window(&mut self, index_query: u32, charge: u8, keys: RangeInclusive<u32>) {
+        let (low, high) = (place_of(charge, *keys.start()), place_of(charge, *keys.end()));
+        for layer in &self.layers {
+            let own = &self.stretches[layer.clone()];
+            let mut next = own.partition_point(|stretch| stretch.last < low);
+            while let Some(Stretch { first, last, keys, .. }) = own.get(next)
+                && *first <= high
+            {
+                let ends = [low.max(*first) as u32, (high.min(*last) as u32).saturating_add(1)];
+                ends.into_iter().for_each(|key| keys.prefetch_bucket(key));
+                let stretch = (layer.start + next) as u32;
+                self.overlaps.push(Overlap { index_query, stretch, ends });
+                next += 1;
             }
         }
-    }
-
-    /// The scan reads two rows. This asks for one, and for another if the lead is short.
-    #[inline(always)]
-    pub fn advance(&mut self) {
-        self.read += 2;
-        self.ask(true);
-        self.ask(self.asked < self.read + ROWS_AHEAD);
-    }
-
-    /// The scan does other work, in which the lead can grow.
-    #[inline(always)]
-    pub fn gain(&mut self) {
-        let has_room = self.asked + 2 <= self.queued.min(self.read + 2 * ROWS_AHEAD);
-        self.ask(has_room);
-        self.ask(has_room);
-    }
-
-    /// Asking again for an old row is harmless, and cheaper than a branch.
-    #[inline(always)]
-    fn ask(&mut self, for_next: bool) {
-        self.asked += usize::from(for_next);
-        let row = self.queue[self.asked.wrapping_sub(1) % QUEUE];
-        (0..size_of::<Row>()).step_by(64).for_each(|offset| prefetch::line(row + offset));
     }
 }
