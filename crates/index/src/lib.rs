@@ -34,7 +34,7 @@ mod window;
 mod writer;
 
 pub use builder::{SegmentBuilder, Staged};
-pub use catalog::{Bulk, Index, Scrubbed};
+pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
 pub use error::{Error, Result};
 pub use index_query::{IndexQuery, Scope};
 pub use room::{MemoryUse, Room};

@@ -1,5 +1,9 @@
 //! Work that gives way to searches, this lab's or those of others on the same machine.
 
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
 /// It leaves the work a tenth of a core that a search wants too. More would starve a rebuild, during
 /// which the lab answers nobody: niceness 19 leaves 1.4%, and the idle policy 0.3%.
 #[cfg(target_os = "linux")]
@@ -20,6 +24,10 @@ pub fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     };
     std::thread::scope(|scope| scope.spawn(work).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+pub fn thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 #[cfg(all(test, target_os = "linux"))]

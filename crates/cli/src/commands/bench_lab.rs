@@ -76,6 +76,11 @@ pub struct Arguments {
     /// Time queries for this long while deposits arrive and are withdrawn. This uses up a kept lab.
     #[arg(long, value_name = "SECONDS", help_heading = "Further figures")]
     arrivals: Option<u64>,
+    /// Time the lab as it takes 1,000 spectra a minute for this many hours, which are not waited for.
+    /// This uses up a kept lab.
+    #[arg(long, conflicts_with = "arrivals", help_heading = "Further figures")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    hours: Option<u32>,
 
     /// Write the library, 2,000 prepared queries and their answers here, for other tools to try.
     #[arg(long, value_name = "DIR")]
@@ -118,6 +123,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         at_once: arguments.at_once,
         deposit_rate: arguments.deposit_rate,
         arrivals: arguments.arrivals.map(Duration::from_secs),
+        hours: arguments.hours,
         export: arguments.export,
     };
     let report = bench_lab::run(&options, |stage| eprintln!("{stage}..."))?;

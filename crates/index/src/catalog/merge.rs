@@ -35,6 +35,11 @@ impl Index {
         self.step(policy::first_to_merge, &self.room)
     }
 
+    /// The same, but a large layer is rewritten much sooner. See [`MergeBudget`](super::MergeBudget).
+    pub fn eager_merge_step(&self) -> Result<bool> {
+        self.step(policy::first_to_merge_eagerly, &self.room)
+    }
+
     /// Merges everything into one layer.
     pub fn merge_all(&self) -> Result<()> {
         while self.step(|sizes| (sizes.len() > 1).then_some(0), &self.room)? {}

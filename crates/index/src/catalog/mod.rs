@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 pub use bulk::Bulk;
+pub use policy::MergeBudget;
 pub use scrub::Scrubbed;
 
 use crate::folder::{Folder, Name};

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use index::{Index, MergeBudget};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
+use crate::niceness::thread_cpu_time;
 use crate::storage::Storage;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
@@ -28,13 +30,26 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
     let damage = Arc::new(Notify::new());
     let alarm = damage.clone();
     storage.library.index().on_damage(move || alarm.notify_one());
+    let has_sheets = || driver.searchable().borrow().snapshot.has_sheets();
+    let (start, mut budget) = (Instant::now(), MergeBudget::default());
     loop {
         searchable.mark_unchanged();
-        match storage.in_background(|disk| disk.library.index().merge_step()).await {
-            Ok(true) => driver.note_index().await,
+        let now = start.elapsed();
+        let wait = budget.wait(now);
+        let step = if wait.is_zero() { Index::eager_merge_step } else { Index::merge_step };
+        // It has a new thread, whose clock starts at zero.
+        let timed =
+            storage.in_background(move |disk| (step(disk.library.index()), thread_cpu_time()));
+        let (outcome, cpu) = timed.await;
+        match outcome {
+            Ok(true) => {
+                budget.spend(cpu, now);
+                driver.note_index().await;
+            }
             Ok(false) => tokio::select! {
                 _ = searchable.changed() => {}
                 () = damage.notified() => {}
+                () = sleep(wait), if !wait.is_zero() && has_sheets() => {}
             },
             // The machine installs again whatever the index lacks.
             Err(error @ index::Error::Damaged(_)) => {

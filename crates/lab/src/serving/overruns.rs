@@ -6,7 +6,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::niceness::thread_cpu_time;
 
 /// For this long after an overrun, all its researcher's searches count as costly.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
@@ -19,10 +20,6 @@ const QUERY_ALLOWANCE: (f64, f64) = (4e-4, 5e-11);
 pub fn allowance(queries: f64, lab_spectra: u64) -> Duration {
     let each = QUERY_ALLOWANCE.0 + QUERY_ALLOWANCE.1 * lab_spectra as f64;
     LEAST_ALLOWANCE + Duration::from_secs_f64(queries * each)
-}
-
-pub fn thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// The processor time that this thread has used since some moment.

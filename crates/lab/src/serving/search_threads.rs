@@ -14,9 +14,10 @@ use std::time::Duration;
 use index::Searcher;
 use parking_lot::Mutex;
 
-use super::overruns::{Overruns, thread_cpu_time};
+use super::overruns::Overruns;
 use super::search_job::{SearchJob, Unfinished};
 use super::worker_pool::{SearchCost, WorkerPool};
+use crate::niceness::thread_cpu_time;
 
 /// The arriving thread begins no further part of a job after this much CPU time,
 const INLINE_CPU: Duration = Duration::from_millis(5);

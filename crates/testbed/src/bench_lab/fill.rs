@@ -74,6 +74,17 @@ fn fill(options: &Options, lab: u32, folder: &Path) -> Result<Option<Growth>> {
     Ok((!recent.is_empty()).then_some(growth))
 }
 
+pub(super) fn install(
+    library: &Library,
+    source: &LabSource,
+    number: u32,
+    spectra: u32,
+) -> Result<()> {
+    let entries = (0..spectra).map(|index| anyhow::Ok(source.entry(number, index)));
+    library.stage(NAME, digest(number), entries)??;
+    Ok(library.install(&digest(number), number)?)
+}
+
 /// Takes in one deposit, and merges what is then due, as a lab's node does.
 pub(super) fn deposit(
     library: &Library,
@@ -82,10 +93,7 @@ pub(super) fn deposit(
     spectra: u32,
     growth: &mut Growth,
 ) -> Result<()> {
-    let entries = (0..spectra).map(|index| anyhow::Ok(source.entry(number, index)));
-    library.stage(NAME, digest(number), entries)??;
-    library.install(&digest(number), number)?;
-
+    install(library, source, number, spectra)?;
     let (index, began) = (library.index(), Instant::now());
     let bytes_before = index.snapshot().bytes();
     loop {

@@ -1,5 +1,6 @@
 //! `bench lab`: what one query costs one lab, on one core, with every answer checked.
 
+mod ageing;
 mod deposits;
 mod export;
 mod fill;
@@ -19,7 +20,7 @@ use index::{Scope, Searcher, Snapshot};
 use library::Library;
 use spectra::SearchOptions;
 
-pub use report::{Arrivals, ConcurrentLabs, Growth, Report, Scaling};
+pub use report::{Ageing, Arrivals, ConcurrentLabs, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};
 
@@ -57,6 +58,8 @@ pub struct Options {
     pub at_once: Option<usize>,
     pub deposit_rate: bool,
     pub arrivals: Option<Duration>,
+    /// The lab then takes deposits for so many hours, which are not waited for.
+    pub hours: Option<u32>,
     /// Writes the library, some queries and their answers here.
     pub export: Option<PathBuf>,
 }
@@ -83,6 +86,7 @@ impl Options {
             at_once: None,
             deposit_rate: false,
             arrivals: None,
+            hours: None,
             export: None,
         }
     }
@@ -192,10 +196,14 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         progress("timing deposits");
         report.deposited_spectra_per_s_per_core = Some(deposits::rate(options, scratch.path())?);
     }
-    if let Some(duration) = options.arrivals {
+    // Old snapshots would keep merged segments in memory.
+    drop(labs);
+    if let Some(hours) = options.hours {
+        progress("timing through hours of deposits");
+        fill::disown(&folders[0])?;
+        ageing::run(options, &libraries[0], &bounded_probes, hours, &mut report)?;
+    } else if let Some(duration) = options.arrivals {
         progress("timing while deposits and withdrawals arrive");
-        // Old snapshots would keep merged segments in memory.
-        drop(labs);
         fill::disown(&folders[0])?;
         deposits::arrivals(options, &libraries[0], &bounded_probes, duration, &mut report)?;
     }

@@ -41,6 +41,8 @@ pub struct Report {
     pub deposited_spectra_per_s_per_core: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub arrivals: Option<Arrivals>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ageing: Option<Ageing>,
     pub checked: usize,
     pub wrong: usize,
 }
@@ -81,6 +83,23 @@ pub struct Arrivals {
     pub most_segments: usize,
 }
 
+/// Queries with a threshold in a lab that takes 1,000 spectra a minute, as a multiple of their time
+/// when it last had one layer.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Ageing {
+    pub hours: u32,
+    /// After every ten minutes.
+    pub ratios: Vec<f64>,
+    pub mean_ratio: f64,
+    /// Of those, and of the moments before the largest layer was rewritten.
+    pub worst_ratio: f64,
+    pub rewrites: u32,
+    /// Outside the largest layer.
+    pub most_recent_spectra: u64,
+    /// Of a core.
+    pub merge_share: f64,
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut line = |name: &str, value: String| writeln!(f, "{name:<28}{value}");
@@ -117,6 +136,13 @@ impl fmt::Display for Report {
         }
         if let Some(Arrivals { us_per_query, ratio, .. }) = self.arrivals {
             line("while deposits arrive", format!("{us_per_query:.2} us, {ratio:.2} times quiet"))?;
+        }
+        if let Some(Ageing { hours, mean_ratio, worst_ratio, merge_share, .. }) = self.ageing {
+            line(
+                &format!("over {hours} h of deposits"),
+                format!("{mean_ratio:.3} times one layer, at worst {worst_ratio:.3}"),
+            )?;
+            line("merging meanwhile", format!("{:.1}% of a core", 100.0 * merge_share))?;
         }
         line("wrong answers", format!("{} of {}", self.wrong, self.checked))
     }
