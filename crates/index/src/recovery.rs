@@ -14,6 +14,11 @@ use crate::segment::Segment;
 use crate::stored::ALL_PLACES;
 use crate::{Error, Result};
 
+/// A disk is quickest with several reads under way, and checksums need not wait for it.
+const READERS: usize = 4;
+/// So many are not worth a second thread.
+const FEW_FILES: usize = 16;
+
 /// Removes every file that the layers do not use.
 pub(crate) fn recover(
     folder: &Folder,
@@ -98,7 +103,14 @@ fn read_layer(
             }),
         )
     };
-    let segments = unbroken_run(segments.iter().filter_map(read));
+    let segments = std::thread::scope(|scope| {
+        let read_all = move |names: &[Name]| Vec::from_iter(names.iter().filter_map(read));
+        let mut shares = segments.chunks(segments.len().div_ceil(READERS).max(FEW_FILES));
+        let own = shares.next().unwrap_or_default();
+        let others = Vec::from_iter(shares.map(|share| scope.spawn(move || read_all(share))));
+        let others = others.into_iter().flat_map(|other| other.join().expect("it does not panic"));
+        unbroken_run(read_all(own).into_iter().chain(others))
+    });
     Some(Layer::new(header, segments))
 }
 

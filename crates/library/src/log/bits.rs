@@ -126,8 +126,24 @@ impl<'a> BitReader<'a> {
         self.skip(width).map(|()| value)
     }
 
-    #[inline]
+    /// Nearly every code lies in one word, and is read from that at once.
+    #[inline(always)]
     pub fn take_scaled(&mut self, scale: u32) -> Option<u64> {
+        let Some(&bytes) = self.bytes[self.position / 8..].first_chunk() else {
+            return self.take_any_scaled(scale);
+        };
+        let word = u64::from_le_bytes(bytes) >> (self.position % 8);
+        let excess = (word | 1 << MAX_STEP).trailing_zeros();
+        let width = scale + excess.saturating_sub(1);
+        if excess + width >= MAX_STEP {
+            return self.take_any_scaled(scale);
+        }
+        self.position += (excess + 1 + width) as usize;
+        Some(word >> (excess + 1) & ((1 << width) - 1) | u64::from(excess > 0) << width)
+    }
+
+    #[cold]
+    fn take_any_scaled(&mut self, scale: u32) -> Option<u64> {
         let excess = self.peek().trailing_zeros();
         if scale + excess > 64 {
             return None;
