@@ -55,6 +55,8 @@ impl Name {
 #[derive(Default)]
 pub(crate) struct Folder {
     path: Option<PathBuf>,
+    /// The files lie in memory, and are searched where they are.
+    pub is_shared: bool,
     next_id: AtomicU64,
     /// Files that are of no more use, and are not yet gone. Any of them may hold a withdrawn deposit.
     leftovers: Mutex<BTreeSet<Name>>,
@@ -78,8 +80,8 @@ impl Folder {
         Ok((Folder { path: Some(path.to_owned()), next_id, ..Folder::default() }, layers))
     }
 
-    pub fn is_absent(&self) -> bool {
-        self.path.is_none()
+    pub fn is_in_memory(&self) -> bool {
+        self.path.is_none() || self.is_shared
     }
 
     pub fn new_layer_id(&self) -> u64 {
@@ -99,6 +101,9 @@ impl Folder {
     pub fn read(&self, name: Name) -> Result<Memory> {
         let read = self.with_file(name, |path| {
             let mut file = File::open(path)?;
+            if self.is_shared {
+                return Memory::shared_with(&file).map(Some);
+            }
             let mut memory = Memory::zeroed(file.metadata()?.len() as usize)?;
             file.read_exact(&mut memory).map(|()| Some(memory))
         });

@@ -1,5 +1,6 @@
 //! Memory that comes straight from the system, in huge pages if it has them, and goes straight back.
 
+use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 
@@ -34,6 +35,16 @@ impl Memory {
         let mut claim = Claim::default();
         claim.set(bytes, bytes);
         Ok(Memory { map, bytes: start..start + bytes, claim })
+    }
+
+    /// The bytes of a file that lies in memory itself, without a second copy.
+    pub fn shared_with(file: &File) -> io::Result<Memory> {
+        // SAFETY: the file is in a folder of this process alone, which never changes a finished one.
+        #[allow(unsafe_code)]
+        let map = unsafe { memmap2::MmapOptions::new().map_copy(file)? };
+        let mut claim = Claim::default();
+        claim.set(map.len(), map.len());
+        Ok(Memory { bytes: 0..map.len(), map, claim })
     }
 
     /// Says how much the spectra of the segment that this holds may come to take.

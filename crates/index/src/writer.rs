@@ -66,6 +66,9 @@ impl Writer {
         let has_sheets = as_dense_as >= self.tuning.fragment_index_rows;
         let segment = Segment::build(stamp, spectra, places, has_sheets, bytes, &self.alarm)?;
         self.folder.write(segment.file(layer), segment.bytes(), must_last(layer_spectra))?;
+        if self.folder.is_shared {
+            return Segment::parse(self.folder.read(segment.file(layer))?, stamp, &self.alarm);
+        }
         Ok(segment)
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use library::Library;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,9 +60,22 @@ pub struct LabConfig {
     // 50 million spectra on 8 cores. Turn it on if the disk is short. See journal/index-damage.md.
     #[serde(default)]
     pub index_in_memory: bool,
+    /// With `index_in_memory`: a folder on a `tmpfs`, in which the index outlasts the process.
+    // A restart then needs no rebuild. It is off because searches are slow unless the `tmpfs` is
+    // mounted with huge pages. Turn it on with `index_in_memory`. See journal/restarts.md.
+    pub shared_memory_dir: Option<PathBuf>,
 }
 
 impl LabConfig {
+    /// Blocks.
+    pub fn open_library(&self, data_dir: &Path) -> Result<Library, library::Error> {
+        match (self.index_in_memory, &self.shared_memory_dir) {
+            (true, Some(shared_memory)) => Library::open_with_index_in(data_dir, shared_memory),
+            (true, None) => Library::open_with_index_in_memory(data_dir),
+            (false, _) => Library::open(data_dir),
+        }
+    }
+
     /// Where a node with this `certificate` keeps the lab's policy.
     pub fn policy_path(&self, certificate: &Path) -> PathBuf {
         self.policy_file.clone().unwrap_or_else(|| certificate.with_file_name("policy.toml"))

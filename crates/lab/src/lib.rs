@@ -62,6 +62,10 @@ pub async fn run(
         config.peers.is_empty() || config.peer_listen.is_some(),
         "a lab's node with `peers` needs `peer_listen` too"
     );
+    ensure!(
+        config.index_in_memory || config.shared_memory_dir.is_none(),
+        "a lab's node with `shared_memory_dir` needs `index_in_memory = true` too"
+    );
     let curators = Curators::from_hex(&config.curator_token_hashes)?;
     let revocations = HeldRevocations::open(data_dir, &endpoint, directory)?;
     // Before the disk is touched: a second copy of a running node must stop here.

@@ -15,6 +15,7 @@ mod format;
 pub mod fuzzing;
 mod library;
 mod log;
+mod shared_memory;
 #[cfg(test)]
 mod tests;
 

@@ -21,6 +21,8 @@ pub const INDEX_FOLDER: &str = "index";
 pub struct Library {
     pub(crate) log: Log,
     index: Index,
+    /// On the folder of an index in shared memory.
+    pub(crate) index_lock: Option<File>,
     /// Segments of deposits that are durable and wait for their numbers.
     pub(crate) staged: Mutex<HashMap<Digest, Staged>>,
     /// Deposits that this process has prefilled and not yet installed. It need not read them back.
@@ -44,8 +46,14 @@ impl Library {
         Ok(Library::new(Log::open(disk, folder)?, Index::open(folder.join(INDEX_FOLDER))?))
     }
 
-    fn new(log: Log, index: Index) -> Library {
-        Library { log, index, staged: Mutex::default(), prefilled: Mutex::default() }
+    pub(crate) fn new(log: Log, index: Index) -> Library {
+        Library {
+            log,
+            index,
+            index_lock: None,
+            staged: Mutex::default(),
+            prefilled: Mutex::default(),
+        }
     }
 
     /// Limits the memory of the index.

@@ -55,7 +55,18 @@ impl Index {
     }
 
     pub fn open_tuned(dir: impl AsRef<Path>, tuning: Tuning) -> Result<Index> {
-        let (folder, files) = Folder::open(dir.as_ref())?;
+        Index::open_folder(dir.as_ref(), tuning, false)
+    }
+
+    /// For a `dir` in shared memory, which nobody else may write to. Its files are searched in place,
+    /// so the index takes its memory once, and outlasts the process.
+    pub fn open_shared(dir: impl AsRef<Path>) -> Result<Index> {
+        Index::open_folder(dir.as_ref(), Tuning::default(), true)
+    }
+
+    fn open_folder(dir: &Path, tuning: Tuning, is_shared: bool) -> Result<Index> {
+        let (mut folder, files) = Folder::open(dir)?;
+        folder.is_shared = is_shared;
         let writer = Writer { tuning, folder, ..Writer::default() };
         let layers = recover(&writer.folder, &files, &writer.alarm);
         Ok(Index::new(writer, layers))
@@ -95,7 +106,7 @@ impl Index {
     }
 
     pub fn is_in_memory(&self) -> bool {
-        self.writer.folder.is_absent()
+        self.writer.folder.is_in_memory()
     }
 
     /// Has `listener` called when a search meets damage. [`Self::merge_step`] then reports it.

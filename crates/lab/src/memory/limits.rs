@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 
 /// Control groups of version 2 and of version 1: the controller in `/proc/self/cgroup`, the files
-/// with a limit, and the field of `memory.stat` that counts what the kernel cannot simply drop.
-const CONTROL_GROUPS: [(&str, &[&str], &str); 2] = [
-    ("", &["memory.max", "memory.high"], "anon"),
-    ("memory", &["memory.limit_in_bytes"], "total_rss"),
+/// with a limit, and the fields of `memory.stat` that count what the kernel cannot simply drop.
+const CONTROL_GROUPS: [(&str, &[&str], [&str; 2]); 2] = [
+    ("", &["memory.max", "memory.high"], ["anon", "shmem"]),
+    ("memory", &["memory.limit_in_bytes"], ["total_rss", "total_shmem"]),
 ];
 /// A line of `/proc/self/limits`, the line of `/proc/self/status` that it bounds, and its name.
 const PROCESS_LIMITS: [(&str, &str, &str); 3] = [
@@ -36,7 +36,8 @@ pub fn read(root: &Path, setting: Option<u64>, index: u64) -> Vec<Limit> {
     let total = kibibytes(&machine, "MemTotal:");
     let mut limits = Vec::from_iter(match setting {
         Some(bytes) => {
-            let used = kibibytes(&status, "RssAnon:").unwrap_or(index);
+            let used = kibibytes(&status, "RssAnon:").unwrap_or(index)
+                + kibibytes(&status, "RssShmem:").unwrap_or(0);
             Some(Limit { source: "the setting `memory_mb`", bytes, used })
         }
         None => total.zip(kibibytes(&machine, "MemAvailable:")).map(|(bytes, free)| Limit {
@@ -48,7 +49,7 @@ pub fn read(root: &Path, setting: Option<u64>, index: u64) -> Vec<Limit> {
     limits.extend(PROCESS_LIMITS.iter().filter_map(|&(limit, used, source)| {
         Some(Limit { source, bytes: field(&of_process, limit)?, used: kibibytes(&status, used)? })
     }));
-    for (controller, files, used) in CONTROL_GROUPS {
+    for (controller, files, [private, shared]) in CONTROL_GROUPS {
         let Some(own) = own_group(&groups, controller) else { continue };
         // A container may see its own group at the top, under whatever name the host has for it.
         limits.extend(own.ancestors().filter_map(|group| {
@@ -56,7 +57,8 @@ pub fn read(root: &Path, setting: Option<u64>, index: u64) -> Vec<Limit> {
             let bytes =
                 files.iter().filter_map(|file| text(&folder.join(file)).trim().parse().ok());
             let bytes = bytes.min().filter(|&bytes| total.is_none_or(|total| bytes < total))?;
-            let used = field(&text(&folder.join("memory.stat")), used).unwrap_or(index);
+            let stat = text(&folder.join("memory.stat"));
+            let used = field(&stat, private).unwrap_or(index) + field(&stat, shared).unwrap_or(0);
             Some(Limit { source: "its container or service", bytes, used })
         }));
     }

@@ -52,10 +52,10 @@ impl Storage {
             owner::claim_folder(data_dir, lab)?;
             anyhow::Ok(match library {
                 Some(library) => library,
-                None if config.index_in_memory => Library::open_with_index_in_memory(data_dir)?,
+                None if config.index_in_memory => config.open_library(data_dir)?,
                 None => {
                     drop_index_that_does_not_fit(&data_dir.join(INDEX_FOLDER), &memory)?;
-                    Library::open(data_dir)?
+                    config.open_library(data_dir)?
                 }
             })
         };

@@ -107,7 +107,8 @@ pub fn prefill_own_lab(
     config: &NodeConfig,
 ) -> Result<Option<Library>, LaunchError> {
     let path = config_path.with_file_name(ORDER);
-    if !is_in_memory(config) || !path.exists() {
+    let RoleConfig::Lab(own) = &config.role else { return Ok(None) };
+    if !own.index_in_memory || !path.exists() {
         return Ok(None);
     }
     // The order is read under the lock, since a second node on this folder may have carried it out.
@@ -125,7 +126,7 @@ pub fn prefill_own_lab(
     }
     let began = Instant::now();
     empty(&config.data_dir)?;
-    let library = Library::open_with_index_in_memory(&config.data_dir)?;
+    let library = own.open_library(&config.data_dir)?;
     let work = || {
         // On Linux this holds for one thread, and for those that it starts.
         #[cfg(target_os = "linux")]

@@ -1,0 +1,44 @@
+//! An index that takes no room on the disk, and still outlasts its process.
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::Path;
+
+use index::Index;
+
+use crate::{Error, Library};
+
+impl Library {
+    /// Opens the library in `folder`, with its index in a folder of its own under `shared_memory`.
+    pub fn open_with_index_in(folder: &Path, shared_memory: &Path) -> Result<Library, Error> {
+        let Library { log, .. } = Library::open_with_index_in_memory(folder)?;
+        let name = blake3::hash(fs::canonicalize(folder)?.as_os_str().as_encoded_bytes());
+        let own = shared_memory.join(format!("spectramesh-{}", &name.to_hex()[..16]));
+        let lock = claim(&own).map_err(|source| index::Error::Io { path: own.clone(), source })?;
+        let index = Index::open_shared(own)?;
+        // The library's folder may have been emptied or restored, and its index must go with it.
+        if !index.deposits().iter().all(|(_, digest)| log.holds(digest)) {
+            index.clear();
+        }
+        let mut library = Library::new(log, index);
+        library.index_lock = Some(lock);
+        Ok(library)
+    }
+}
+
+/// Everybody may make folders in `/dev/shm`, so one that is there already must be our own.
+fn claim(folder: &Path) -> io::Result<fs::File> {
+    match DirBuilder::new().mode(0o700).create(folder) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let found = fs::symlink_metadata(folder)?;
+    if found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o077 != 0 {
+        return Err(io::Error::other("other users can reach it, so remove it"));
+    }
+    // Nodes in containers may have one path for different folders.
+    let lock = fs::File::open(folder)?;
+    lock.try_lock().map_err(|_| io::Error::other("another node is using it"))?;
+    Ok(lock)
+}
