@@ -317,3 +317,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 |---|---|---|
 | The upload in `client/tests/failover.rs`, under the same names | `Upload` has two new fields, which are empty there. No assertion changed | Not yet checked |
 | `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now`, under the same name | Its `z.mgf` stands for a new file, but its one peak at 200.10 made it the very entry of scan 1, at 200.1. It is now rightly held, so it has scan 11. No assertion changed | Not yet checked |
+
+## The scan in stages
+
+- `scores_are_exact_and_ceilings_are_sound` (same name): it calls `Sieve` in place of `upper_bounds`, which is gone. Its rows and assertions are unchanged. Not yet checked.

@@ -83,7 +83,7 @@ impl Library {
         self.stage_with(self.index.builder(), provenance, name, digest, entries)
     }
 
-    /// The same with a `builder` of this library's index. No entry is read once that has failed.
+    /// The same with a `builder` of this library's index. Reading stops once that has failed.
     pub fn stage_with<E>(
         &self,
         mut builder: SegmentBuilder,

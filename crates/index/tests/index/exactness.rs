@@ -105,6 +105,29 @@ proptest! {
     }
 }
 
+/// The scan takes rows in portions that ignore where a query ends, and the sheets' kernel passes over
+/// a query that has no candidate there.
+#[test]
+fn a_long_frame_is_exact_where_only_the_rows_have_some_charges() {
+    let mut chemistry = Chemistry::new(2);
+    let mut deposits = [chemistry.deposit(3000), chemistry.deposit(150), chemistry.deposit(30)];
+    deposits[0].iter_mut().for_each(|entry| entry.spectrum.charge = Some(2));
+    deposits[1].iter_mut().step_by(2).for_each(|entry| entry.spectrum.charge = Some(3));
+    let dir = tempfile::tempdir().unwrap();
+    let tuning = Tuning { fragment_index_rows: 1000, ..Tuning::default() };
+    let index = Index::open_tuned(dir.path(), tuning).unwrap();
+    (1..).zip(&deposits).for_each(|(number, entries)| install(&index, number, entries));
+    let query = |nth: u32| (spectra::Query { charge: 2 + (nth % 2) as u8, ..chemistry.query() }, 0);
+    let (queries, options) = (Vec::from_iter((0..600).map(query)), SearchOptions::default());
+    let (brute_force, scope) = (BruteForce::new(&deposits), Scope::EVERYTHING);
+    let expected = queries.iter().map(|(query, _)| brute_force.search(scope, &options, query));
+    let expected = Vec::from_iter(expected);
+    assert!(expected.iter().skip(1).step_by(2).any(|hits| !hits.is_empty()));
+    for mut searcher in searchers() {
+        assert!(search(&mut searcher, &index.snapshot(), scope, &options, &queries) == expected);
+    }
+}
+
 /// A gateway is trusted with the order of a query's peaks, but a lab must not crash on its word.
 #[test]
 fn a_query_with_peaks_out_of_order_does_no_harm() {

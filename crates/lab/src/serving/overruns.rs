@@ -58,3 +58,17 @@ impl Overruns {
         self.0.lock().get(researcher).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_off_the_core_does_not_count() {
+        let (cpu, limit) = (CpuStopwatch::start(Instant::now()), Duration::from_millis(40));
+        std::thread::sleep(2 * limit);
+        assert!(!cpu.has_passed(limit, Instant::now()));
+        while cpu.used() <= limit {}
+        assert!(cpu.has_passed(limit, Instant::now()));
+    }
+}

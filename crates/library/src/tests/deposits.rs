@@ -104,6 +104,42 @@ fn an_index_in_memory_is_rebuilt_in_one_layer_without_the_deposit_that_fails() {
 }
 
 #[test]
+fn an_index_in_shared_memory_outlasts_its_process_but_not_its_log() {
+    let (folder, shared) = (tempdir().unwrap(), tempdir().unwrap());
+    let open = || Library::open_with_index_in(folder.path(), shared.path());
+    let library = open().unwrap();
+    for seed in [1, 2] {
+        stage(&library, seed, 300).unwrap();
+        library.install(&digest(seed), seed.into()).unwrap();
+    }
+    library.index().merge_all().unwrap();
+    let peaks = library.index().snapshot().peaks_of(2, 7).unwrap();
+    assert!(open().is_err(), "a second node must not share it");
+    drop(library);
+
+    assert_eq!(open().unwrap().index().snapshot().peaks_of(2, 7), Some(peaks));
+    assert!(!folder.path().join("index").exists());
+    fs::remove_file(folder.path().join("log").join(crate::hex(&digest(2)) + ".deposit")).unwrap();
+    assert_eq!(searchable(&open().unwrap()), 0);
+    let own = fs::read_dir(shared.path()).unwrap().next().unwrap().unwrap().path();
+    assert_eq!(fs::read_dir(own).unwrap().count(), 0);
+}
+
+#[test]
+fn a_deposit_without_room_is_not_read_to_its_end_and_leaves_nothing() {
+    let folder = tempdir().unwrap();
+    let mut library = Library::open(folder.path()).unwrap();
+    library.keep_within(index::Room::new(|| Err("full".into())));
+    let mut unread = entries(1, 300).into_iter().map(Ok::<_, ()>);
+    let outcome = library.stage("run.mgf", digest(1), &mut unread);
+    assert!(matches!(outcome, Err(Error::Index(index::Error::NoRoom(_)))));
+    assert!(unread.len() >= 298 && !library.holds(&digest(1)));
+    for name in ["log", "drafts", "index"] {
+        assert_eq!(fs::read_dir(folder.path().join(name)).unwrap().count(), 0);
+    }
+}
+
+#[test]
 fn a_number_never_silently_changes_its_content() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();

@@ -117,6 +117,16 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
 }
 
 #[test]
+fn a_part_that_passes_its_time_limit_is_as_if_not_begun() {
+    let (context, replies) = lab(Index::in_memory());
+    let (job, mut searcher) = (job(&context, [request(1)]), Searcher::default());
+    let outcome = job.search(&mut searcher, 0..200, Some(Duration::from_micros(1)));
+    assert_eq!(outcome, Err(Unfinished::OutOfTime));
+    job.search(&mut searcher, 0..200, Some(Duration::from_secs(60))).unwrap();
+    assert_exact(&context, &replies.try_recv().unwrap()[0]);
+}
+
+#[test]
 fn jobs_that_queue_for_threads_are_each_answered_once() {
     let (context, replies) = lab(Index::in_memory());
     let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
