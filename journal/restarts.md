@@ -1,0 +1,20 @@
+# A large lab's restart
+
+## The problem
+
+In the second full-size run, 20 labs were killed. Nineteen were back after 13 to 60 s, and the largest, of 48.7 million spectra, not after 90 ([full-size-run.md](full-size-run.md)). The aim is 30 s.
+
+Those labs had no room on the disk for their index, so each start was a rebuild from the log. That took about 6 µs a spectrum there, or 290 s of CPU for the largest.
+Even with all 8 cores of its machine that is 36 s, and the other labs there need more than half of them.
+
+## Options
+
+1. **Keep the index on the disk,** as a lab does by default. The machines of that run had 2 GiB of disk free, and the largest index has 8 GB.
+2. **Rebuild more quickly.** With four cores it would have to take 2.4 µs a spectrum on the slowest processor. No stage has over an eighth of the time, so we did not get near that.
+3. **Rebuild without giving way.** That takes the cores from the seven other labs of the machine, and a good batch needs those too.
+4. **Let the index outlast the process,** which we built. With `shared_memory_dir`, its files lie on a `tmpfs` and are mapped, not copied. A start maps them and checks them.
+
+The fourth is off by default. An ordinary `/dev/shm` has no huge pages, and a mapped file can be damaged from outside, which a private copy cannot. It does not outlast a power cut.
+An index that has a deposit which the log lacks is dropped at the start, since the data folder may have been emptied or restored.
+
+Two smaller changes help every lab. The index's files are read by four threads, and a code of the log is read from one word in place of two reads of 128 bits.
