@@ -1,21 +1,13 @@
 #!/usr/bin/env python3
 """CLI-8: "The Python package and the web page read files by the same rules". The commands read arrays with zstd, and so must the package."""
-import base64, importlib.metadata, json, os, re, subprocess, sys, tempfile
+import base64, json, os, re, subprocess, sys, tempfile
 from pathlib import Path
 sys.dont_write_bytecode = True
 ROOT = Path(__file__).resolve().parents[1]
-sys.path.append(str(ROOT / "python/src"))
 from client_kit import need
 from spectramesh.spectra import Spectrum, entries_of
 
 BINARY = os.environ.get("SPECTRAMESH", ROOT / "target/release/spectramesh")
-
-if sys.version_info < (3, 14) and not any(importlib.metadata.distributions(name="backports.zstd")):
-    # The package is run from its source, so nothing has installed what it depends on.
-    installed = tempfile.TemporaryDirectory()
-    pip = subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--target", installed.name, "backports.zstd"])
-    need("the package's dependency is installed", pip.returncode == 0)
-    sys.path.insert(0, installed.name)
 
 
 def framed(found):

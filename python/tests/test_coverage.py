@@ -1,7 +1,6 @@
 """No output calls a run complete, or even, that was not. The gateway's answers are altered to stage that."""
 
 import dataclasses
-import itertools
 import warnings
 
 import pandas
@@ -36,15 +35,14 @@ def identify(mesh, monkeypatch):
     """Identifies two batches, and has `change` alter the answer to the second."""
 
     def with_change(change):
-        post, calls = Gateways.post, itertools.count()
+        run = Gateways.run
 
         def altered(*arguments):
-            answer = post(*arguments)
-            if next(calls) == 1:
-                change(answer)
-            return answer
+            first, second = run(*arguments)
+            change(second)
+            return first, second
 
-        monkeypatch.setattr(Gateways, "post", altered)
+        monkeypatch.setattr(Gateways, "run", altered)
         return spectramesh.Client(mesh.url, mesh.token, parallel=1).identify([SPECTRUM] * 101, deadline_ms=PATIENT)
 
     return with_change

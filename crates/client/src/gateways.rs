@@ -1,6 +1,7 @@
 //! Searching through any of a mesh's gateways.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::{
     Coverage, LookupAnswer, LookupRequest, QuerySpectrum, SearchAnswer, SearchRequest,
@@ -13,6 +14,8 @@ use crate::retired::FetchedLists;
 use crate::retries::AttemptError;
 use crate::run::{Body, Request};
 use crate::{Batch, Credentials, Error};
+
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A researcher's connection to the mesh. Clones share their connections.
 #[derive(Clone)]
@@ -98,6 +101,27 @@ impl Gateways {
                 return Err(AttemptError::Unintelligible(reason));
             }
             Ok(answer)
+        });
+        attempt.await
+    }
+
+    /// Has a gateway cut proteins into the sequences to look up.
+    pub async fn digest(&self, request: &api::DigestRequest) -> Result<api::Digest, Error> {
+        self.post("digest", request, DIGEST_TIMEOUT).await
+    }
+
+    /// For a request that has no deadline.
+    pub(crate) async fn post<T: serde::de::DeserializeOwned>(
+        &self,
+        endpoint: &str,
+        request: &impl serde::Serialize,
+        timeout: Duration,
+    ) -> Result<T, Error> {
+        let body = &to_json(request);
+        let attempt = self.failover.call(|attempt| async move {
+            let post = self.failover.http.post(format!("{}/v1/{endpoint}", attempt.url));
+            let post = post.header(CONTENT_TYPE, "application/json").body(body.clone());
+            send(post.timeout(timeout)).await?.read(&attempt.url)
         });
         attempt.await
     }

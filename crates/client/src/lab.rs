@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use api::{
@@ -206,7 +205,10 @@ fn chunks_of(file: File) -> impl Stream<Item = io::Result<Vec<u8>>> {
     futures::stream::try_unfold((file, 0), |(file, offset)| async move {
         let read = move || {
             let mut chunk = vec![0; CHUNK_BYTES];
-            let length = file.read_at(&mut chunk, offset)?;
+            #[cfg(unix)]
+            let length = std::os::unix::fs::FileExt::read_at(&file, &mut chunk, offset)?;
+            #[cfg(windows)]
+            let length = std::os::windows::fs::FileExt::seek_read(&file, &mut chunk, offset)?;
             chunk.truncate(length);
             Ok((length > 0).then_some((chunk, (file, offset + length as u64))))
         };

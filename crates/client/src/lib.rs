@@ -1,5 +1,7 @@
 //! The Rust client: searches through gateways and deposits at labs, failing over and retrying.
 //!
+//! Without the feature `native` it has no sockets, threads or clock, and its user drives [`run::Run`].
+//!
 //! ```no_run
 //! # async fn example(request: api::SearchRequest) -> Result<(), spectramesh_client::Error> {
 //! use spectramesh_client::{Credentials, Gateways};
@@ -10,30 +12,45 @@
 //! # Ok(()) }
 //! ```
 
+#[cfg(feature = "native")]
 mod credentials;
 mod error;
+#[cfg(feature = "native")]
 mod failover;
+#[cfg(feature = "native")]
 mod gateways;
 pub mod identification;
+#[cfg(feature = "native")]
 mod lab;
+#[cfg(feature = "native")]
 pub mod proteins;
+#[cfg(feature = "native")]
 mod renumbering;
 pub mod report;
+#[cfg(feature = "native")]
 mod retired;
 pub mod retries;
 pub mod run;
+#[cfg(feature = "native")]
 mod sequences;
 mod summary;
 mod text;
+#[cfg(feature = "native")]
 mod variant_run;
+#[cfg(feature = "native")]
 mod whole_run;
 
+#[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
 pub use error::Error;
+#[cfg(feature = "native")]
 pub use gateways::Gateways;
+#[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
+#[cfg(feature = "native")]
 pub use sequences::SequenceRun;
 pub use summary::RunSummary;
 pub use text::printable;
-pub use whole_run::runtime;
+#[cfg(feature = "native")]
+pub use whole_run::{BATCHES_READ_AHEAD, runtime};

@@ -39,6 +39,15 @@ impl Gateways {
         Ok(())
     }
 
+    /// `GET /v1/retired`, as it is.
+    pub async fn retired_list(&self, request: &RetiredRequest) -> Result<RetiredList, Error> {
+        let attempt = self.failover.call(|attempt| async move {
+            let get = self.failover.http.get(format!("{}/v1/retired", attempt.url));
+            exchange(&attempt.url, get.query(request).timeout(TIMEOUT)).await
+        });
+        attempt.await
+    }
+
     async fn retired(&self, request: &RetiredRequest) -> Result<Option<Arc<[u32]>>, Error> {
         let fetched = || self.fetched_lists.lock().expect("keeping a list does not panic");
         if let Some((version, list)) = fetched().get(&request.lab)
@@ -46,11 +55,7 @@ impl Gateways {
         {
             return Ok(Some(list.clone()));
         }
-        let attempt = self.failover.call(|attempt| async move {
-            let get = self.failover.http.get(format!("{}/v1/retired", attempt.url));
-            exchange(&attempt.url, get.query(request).timeout(TIMEOUT)).await
-        });
-        let list: Arc<[u32]> = match attempt.await {
+        let list: Arc<[u32]> = match self.retired_list(request).await {
             Ok(RetiredList { retired }) => retired.into(),
             Err(Error::Rejected(problem)) if problem.status == 404 => return Ok(None),
             Err(error) => return Err(error),

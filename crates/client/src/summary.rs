@@ -6,7 +6,6 @@ use std::fmt;
 use api::{Coverage, Declined, SearchAnswer, Status};
 use serde::Serialize;
 
-use crate::renumbering::join_eras;
 use crate::text::printable;
 
 /// Thousands of labs may decline the same search.
@@ -141,6 +140,15 @@ impl RunSummary {
             }
         }
     }
+}
+
+/// The `era` of a run whose batches were of several: all their names, with commas between them.
+fn join_eras(one: Option<&str>, other: Option<&str>) -> Option<String> {
+    Some(Vec::from_iter(eras_in(one, other)?).join(","))
+}
+
+pub(crate) fn eras_in(one: Option<&str>, other: Option<&str>) -> Option<BTreeSet<String>> {
+    Some(one?.split(',').chain(other?.split(',')).map(str::to_owned).collect())
 }
 
 /// The coverage in words, naming every lab that is missing.

@@ -15,6 +15,8 @@ use crate::retries::AttemptError;
 use crate::run::{Run, Step};
 use crate::{AnsweredBatch, Batch, Error, Gateways, RunPlan};
 
+/// A reader should go on by so many batches while the answers are being written.
+pub const BATCHES_READ_AHEAD: usize = 16;
 const PAUSE: Duration = Duration::from_millis(250);
 const ASSESSED_AT_ONCE: usize = 8;
 

@@ -147,9 +147,19 @@ class Hit:
     contact: str | None
 
     @classmethod
-    def _of(cls, hit: Mapping[str, Any], contacts: Mapping[str, str]) -> Hit:
-        values = {"usi": None, **hit, "contact": contacts.get(hit["lab"])}
-        return cls(*(values[column.name] for column in fields(cls)))
+    def _of(cls, hit: Mapping[str, Any], batch: Mapping[str, Any]) -> Hit:
+        values = {"usi": None, **hit, "contact": batch.get("contacts", {}).get(hit["lab"])}
+        # A run has half a million hits, and a frozen class's own constructor sets each field slowly.
+        made = object.__new__(cls)
+        object.__setattr__(made, "__dict__", values)
+        return made
+
+    @classmethod
+    def _put_into(cls, batch: dict[str, Any]) -> dict[str, Any]:
+        """Makes objects of a batch's hits, while later batches are still under way."""
+        for found in batch["results"]:
+            found["hits"] = [cls._of(hit, batch) for hit in found["hits"]]
+        return batch
 
 
 @dataclass(frozen=True)
@@ -177,7 +187,7 @@ class Answer:
     def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str], options: Mapping[str, Any]) -> Answer:
         coverages = [Coverage._of(batch) for batch in batches]
         results = [
-            Result(found["id"], [Hit._of(hit, batch.get("contacts", {})) for hit in found["hits"]], coverage)
+            Result(found["id"], found["hits"], coverage)
             for batch, coverage in zip(batches, coverages)
             for found in batch["results"]
         ]

@@ -6,29 +6,21 @@ import gzip
 import json
 import os
 import warnings
-from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
-from .answer import Answer, Coverage
+from . import _native
+from .answer import Answer, Coverage, Hit
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
-from .spectra import entries_of
 
-BATCH_SPECTRA = 200
-BATCH_PEAKS = 250_000
 BATCH_SEQUENCES = 2000
-DIGEST_TIMEOUT_MS = 60_000
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
-#: Counting the q-values of the longest run takes a gateway far less.
-Q_VALUES_TIMEOUT_MS = 60_000
 RESTORED = "the directory may have been restored since, and have given numbers again"
-RECORDS_TIMEOUT_MS = 30_000
 
 
 class Client:
@@ -36,7 +28,7 @@ class Client:
 
     `url` is a gateway's address, or a list of them to fail over between. `ca` is a PEM file with
     the mesh's certificate authority. `patience` is for how many seconds to keep trying while
-    nothing succeeds, and `parallel` is how many batches are in flight at once.
+    nothing succeeds, and `parallel` is the most batches that are in flight at once.
     """
 
     def __init__(
@@ -46,11 +38,10 @@ class Client:
         *,
         ca: str | os.PathLike[str] | None = None,
         patience: float = 30,
-        parallel: int = 4,
+        parallel: int = 64,
     ) -> None:
         urls = [url] if isinstance(url, str) else url
-        self._gateways = Gateways(urls, token, os.fspath(ca) if ca else None, patience)
-        self._parallel = parallel
+        self._gateways = Gateways(urls, token, os.fspath(ca) if ca else None, patience, parallel)
 
     @classmethod
     def from_mesh(cls, directory: str | os.PathLike[str]) -> Client:
@@ -104,7 +95,7 @@ class Client:
             "after": _counts(after),
         }
         options = _with_earlier_options(options, as_of)
-        return self._search_all("search", spectra, BATCH_SPECTRA, options, skip_invalid, as_of, after)[0]
+        return self._search_all("search", spectra, options, skip_invalid, as_of, after)[0]
 
     def identify(
         self,
@@ -147,11 +138,10 @@ class Client:
         options = _with_earlier_options(options, as_of)
         if options["isotope_errors"] is None:
             options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
-        answer, batches = self._search_all("identify", spectra, BATCH_SPECTRA // 2, options, skip_invalid, as_of, after)
+        answer, batches = self._search_all("identify", spectra, options, skip_invalid, as_of, after)
         assessments = [assessment for batch in batches for assessment in batch["assessments"]]
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
-        counted = self._gateways.post("q-values", {"winners": winners, "fdr": fdr}, Q_VALUES_TIMEOUT_MS)
-        return Identifications._of(answer, assessments, counted["results"])
+        return Identifications._of(answer, assessments, json.loads(_native.q_values(json.dumps(winners), fdr)))
 
     def lookup(self, peptide: str, *, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
@@ -182,7 +172,7 @@ class Client:
         request = {"fasta": _text_of(fasta), "background": background and _text_of(background), "semi_tryptic": semi_tryptic}
         peptides = [
             ProteinPeptide(protein["accession"], it["start"], it["end"], it["sequence"], it.get("background"))
-            for protein in self._gateways.post("digest", request, DIGEST_TIMEOUT_MS)["proteins"]
+            for protein in self._gateways.post("digest", request)["proteins"]
             for it in protein["peptides"]
         ]
         found = self._lookup_all([peptide.sequence for peptide in peptides], deadline_ms)
@@ -213,7 +203,7 @@ class Client:
         if lab not in coverage.retired_omitted:
             return list(coverage.retired.get(lab, ()))
         omitted = coverage.retired_omitted[lab]
-        whole = self._gateways.get("retired", {"lab": lab, "version": omitted["version"]}, RECORDS_TIMEOUT_MS)
+        whole = self._gateways.get("retired", {"lab": lab, "version": omitted["version"]})
         # The rest lie beyond the count that the lab was covered at.
         return sorted(whole["retired"])[: omitted["count"]]
 
@@ -248,13 +238,12 @@ class Client:
         if earlier.coverage.era is None or now.era is None:
             return [lab for lab, count in counts.items() if count]
         eras = f"{earlier.coverage.era},{now.era}".split(",")
-        return list(self._gateways.post("renumbered", {"eras": eras, "counts": dict(counts)}, RECORDS_TIMEOUT_MS)["labs"])
+        return list(self._gateways.post("renumbered", {"eras": eras, "counts": dict(counts)})["labs"])
 
     def _search_all(
         self,
         endpoint: str,
         spectra: Any,
-        batch_size: int,
         options: Mapping[str, Any],
         skip_invalid: bool,
         as_of: Answer | Mapping[str, int] | None,
@@ -266,14 +255,8 @@ class Client:
             warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
-        answers = []
-        in_flight: deque[Future[Any]] = deque()
-        with ThreadPoolExecutor(self._parallel) as pool:
-            for batch in _batches(spectra, batch_size, skipped if skip_invalid else None):
-                if len(in_flight) == self._parallel:
-                    answers.append(in_flight.popleft().result())
-                in_flight.append(pool.submit(self._gateways.post, endpoint, {"spectra": batch, **given}))
-            answers += [future.result() for future in in_flight]
+        batches = self._gateways.run(endpoint, spectra, given, skipped if skip_invalid else None)
+        answers = list(map(Hit._put_into, batches))
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
@@ -315,20 +298,3 @@ def _with_earlier_options(options: Mapping[str, Any], earlier: Answer | Mapping[
         if any(options[unit] is not None for unit in units):
             replaced += units
     return {name: saved.get(name) if value is None and name not in replaced else value for name, value in options.items()}
-
-
-def _batches(spectra: Any, size: int, skipped: list[str] | None) -> Iterator[list[dict[str, Any]]]:
-    batch, peaks = [], 0
-    for entry in entries_of(spectra):
-        if isinstance(entry, SpectrumError):
-            if skipped is None:
-                raise SpectrumError(f"{entry}; skip_invalid=True leaves such spectra out")
-            skipped.append(str(entry))
-            continue
-        batch.append(vars(entry))
-        peaks += len(entry.mz)
-        if len(batch) == size or peaks >= BATCH_PEAKS:
-            yield batch
-            batch, peaks = [], 0
-    if batch:
-        yield batch

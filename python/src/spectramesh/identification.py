@@ -1,4 +1,4 @@
-"""Identified peptides. A gateway makes the decoys and counts the q-values, as the command line does."""
+"""Identified peptides. The command's own code makes the decoys and counts the q-values."""
 
 from __future__ import annotations
 

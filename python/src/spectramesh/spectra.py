@@ -2,24 +2,21 @@
 
 from __future__ import annotations
 
-import codecs
-import contextlib
-import gzip
-import io
 import math
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from . import mgf, mzml
+from . import _native
 from .errors import SpectrumError
 
 MAX_PRECURSOR_MZ = 40_000
 MAX_ID_BYTES = 1024
-PIECE_BYTES = 128 << 10
 #: The least number that a 32-bit float rounds to infinity.
 INFINITE_INTENSITY = 2.0**128 - 2.0**103
+#: Terms of mzML.
+MS_LEVEL, CHARGE, SELECTED_ION_MZ, OLD_MZ, WINDOW_TARGET = "MS:1000511", "MS:1000041", "MS:1000744", "MS:1000040", "MS:1000827"
 
 
 @dataclass(frozen=True)
@@ -35,21 +32,16 @@ class Spectrum:
 
 def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
     """Each MS2 spectrum of a path, of one spectrum or of many, or what is wrong with it."""
-    prefix = ""
     if isinstance(source, (str, os.PathLike)):
-        prefix, source = f"{source}, ", _read(source)
-    elif isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks"):
+        yield from (SpectrumError(it) if isinstance(it, str) else Spectrum(*it) for it in _native.Reader(source))
+        return
+    if isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks"):
         source = [source]
-    place = 0
-    for entry in filter(_is_ms2, source):
-        if isinstance(entry, mgf.StrayLine):
-            yield SpectrumError(f"{prefix}before spectrum {place}: {entry}")
-            continue
+    for place, entry in enumerate(filter(_is_ms2, source)):
         try:
             yield _convert(entry, f"index={place}")
         except (TypeError, ValueError) as fault:
-            yield SpectrumError(f"{prefix}spectrum {place}: {fault}")
-        place += 1
+            yield SpectrumError(f"spectrum {place}: {fault}")
 
 
 def _term(terms: Mapping[str, Any], accession: str, name: str) -> Any:
@@ -67,14 +59,12 @@ def _is_ms2(entry: Any) -> bool:
     if not _is_from_mzml(entry):
         return True
     try:
-        return float(_term(entry, mzml.MS_LEVEL, "ms level")) == 2
+        return float(_term(entry, MS_LEVEL, "ms level")) == 2
     except (TypeError, ValueError):
         return bool(entry.get("precursorList", {}).get("precursor"))
 
 
 def _convert(entry: Any, unnamed: str) -> Spectrum:
-    if isinstance(entry, ValueError):
-        raise entry
     if isinstance(entry, Spectrum):
         entry = vars(entry)
     if hasattr(entry, "peaks"):  # matchms
@@ -93,9 +83,9 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
             raise ValueError("its peaks are packed with numpress; pip install pynumpress")
         first = entry.get("precursorList", {}).get("precursor", [{}])[0]
         ion = first.get("selectedIonList", {}).get("selectedIon", [{}])[0]
-        target = _term(first.get("isolationWindow", {}), mzml.WINDOW_TARGET, "isolation window target m/z")
-        name, charge = entry.get("id"), _term(ion, mzml.CHARGE, "charge state")
-        precursor = _term(ion, mzml.SELECTED_ION_MZ, "selected ion m/z") or _term(ion, mzml.OLD_MZ, "m/z") or target
+        target = _term(first.get("isolationWindow", {}), WINDOW_TARGET, "isolation window target m/z")
+        name, charge = entry.get("id"), _term(ion, CHARGE, "charge state")
+        precursor = _term(ion, SELECTED_ION_MZ, "selected ion m/z") or _term(ion, OLD_MZ, "m/z") or target
         mz, intensity = entry.get("m/z array", []), entry.get("intensity array", [])
         if entry.get("defaultArrayLength") and len(mz) == 0:
             raise ValueError("its m/z array is missing or empty")
@@ -125,31 +115,3 @@ def _charge(charge: Any) -> int | None:
     if any(int(each) < 0 for each in charges):
         raise ValueError("its charge is negative")
     return int(charges[0]) or None if len(set(charges)) == 1 else None
-
-
-def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any] | ValueError]:
-    with open(path, "rb") as raw:
-        file = gzip.open(raw) if raw.peek(2).startswith(b"\x1f\x8b") else raw
-        try:
-            head = _head(file).lstrip(b"\xef\xbb\xbf \t\r\n")
-            file.seek(0)
-            if head.startswith(b"<") and any(tag in head for tag in (b"<mzML", b"<indexedmzML", b":mzML ")):
-                yield from mzml.entries(codecs.iterdecode(_pieces(file), "utf-8-sig", mzml.ELSE_LATIN_1))
-            else:
-                yield from mgf.entries(io.TextIOWrapper(file, "utf-8", errors="replace"))
-        except Exception as fault:
-            raise SpectrumError(f"{path} cannot be read to its end: {fault}") from fault
-
-
-def _pieces(file: io.BufferedIOBase) -> Iterator[bytes]:
-    """Where a packed file is cut off, `read` would drop what it has gathered."""
-    return iter(lambda: file.read1(PIECE_BYTES), b"")
-
-
-def _head(file: io.BufferedIOBase) -> bytes:
-    """A cut is left for the reader to report, after the entries before it."""
-    head, pieces = b"", _pieces(file)
-    with contextlib.suppress(EOFError):
-        while len(head) < PIECE_BYTES and (piece := next(pieces, b"")):
-            head += piece
-    return head[:PIECE_BYTES]

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
+use api::{Distinct, MAX_BATCH_SPECTRA, SearchRequest};
 use atomic_write_file::AtomicWriteFile;
 use client::report::{Format, Report};
+use client::run::Batches;
 use client::{Batch, Gateways, RunSummary};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -25,9 +26,6 @@ use crate::tolerances::Tolerances;
 /// The exit status when --require-complete was not met, or no lab was covered. The results are
 /// written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
-
-/// The reader goes on by so many batches while the answers are being written.
-pub(super) const BATCHES_READ_AHEAD: usize = 16;
 
 /// An empty result would otherwise pass for "nothing was found".
 pub(super) fn fail_for_want_of_labs() -> ExitCode {
@@ -183,7 +181,7 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
 
     let runtime = client::runtime()?;
     std::thread::scope(|threads| {
-        let (sender, mut batches) = mpsc::channel(BATCHES_READ_AHEAD);
+        let (sender, mut batches) = mpsc::channel(client::BATCHES_READ_AHEAD);
         let reader = threads.spawn(|| read_batches(arguments, sender, &progress));
         runtime.block_on(async {
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
@@ -238,37 +236,29 @@ fn read_batches(
     let mut skipped = 0;
     for (file, path) in arguments.files.iter().enumerate() {
         let source = formats::open(path)?;
-        let mut entries =
-            formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
-        loop {
-            let mut batch = Batch { file, ..Batch::default() };
-            while batch.spectra.len() < arguments.batch_size.into() {
-                match entries.next() {
-                    Some(Ok(named)) => {
-                        let spectrum = QuerySpectrum::new(named.id, named.spectrum);
-                        batch.push(named.index, named.native_id, spectrum);
+        let entries = formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
+        let empty = Batch { file, ..Batch::default() };
+        let mut read = Batches::new(entries, empty, arguments.batch_size.into());
+        for batch in &mut read {
+            match batch {
+                Ok(batch) => {
+                    let batch = Batch { bytes_read: bytes_read.position(), ..batch };
+                    if batches.blocking_send(batch).is_err() {
+                        return Ok(skipped);
                     }
-                    Some(Err(problem)) if problem.fatal => bail!(problem),
-                    Some(Err(problem)) => {
-                        ensure!(
-                            arguments.skip_invalid,
-                            "{problem}\nPass --skip-invalid to leave it out and continue."
-                        );
-                        progress.suspend(|| eprintln!("left out: {problem}"));
-                        skipped += 1;
-                    }
-                    None => break,
+                }
+                Err(problem) if problem.fatal => bail!(problem),
+                Err(problem) => {
+                    ensure!(
+                        arguments.skip_invalid,
+                        "{problem}\nPass --skip-invalid to leave it out and continue."
+                    );
+                    progress.suspend(|| eprintln!("left out: {problem}"));
+                    skipped += 1;
                 }
             }
-            batch.bytes_read = bytes_read.position();
-            if batch.spectra.is_empty() {
-                break;
-            }
-            if batches.blocking_send(batch).is_err() {
-                return Ok(skipped);
-            }
         }
-        for warning in entries.warnings() {
+        for warning in read.warnings() {
             progress.suspend(|| eprintln!("warning: {warning}"));
         }
     }

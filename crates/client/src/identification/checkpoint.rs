@@ -5,9 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use api::{Coverage, IdentifyAnswer};
@@ -175,7 +174,8 @@ impl Checkpoint {
     pub fn batches(&self) -> impl Iterator<Item = io::Result<IdentifyAnswer>> {
         self.lines.iter().map(|(key, place)| {
             let mut line = vec![0; (place.end - place.start) as usize];
-            self.file.read_exact_at(&mut line, place.start)?;
+            (&self.file).seek(SeekFrom::Start(place.start))?;
+            (&self.file).read_exact(&mut line)?;
             let mut batch = parse(&line)?.1;
             if self.carried_over.contains(key) {
                 batch.search.coverage.era.clone_from(&self.carried_to);

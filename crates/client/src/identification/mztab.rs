@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use identify::{Occurrence, ProteinGroup};
-use reqwest::Url;
+use url::Url;
 
 use super::tsv::{TableColumn, best_peptide_q_value, groups, table};
 use super::{Identification, Psm};

@@ -17,6 +17,7 @@
 mod batch;
 mod missing_labs;
 mod pace;
+mod reading;
 mod request;
 mod union;
 
@@ -29,6 +30,7 @@ use api::{SearchAnswer, SearchRequest};
 pub use self::batch::{AnsweredBatch, Batch, Decoys};
 use self::missing_labs::MissingLabs;
 use self::pace::{Pace, Strain};
+pub use self::reading::Batches;
 pub use self::request::{Body, Request};
 pub use self::union::merge_hits;
 use self::union::{supplements, unite};

@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 
 use self::reading::RunReader;
 use self::variants::VariantPlan;
-use super::search::{BATCHES_READ_AHEAD, INCOMPLETE, fail_for_want_of_labs, progress_bar};
+use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
@@ -305,7 +305,7 @@ fn search_files(
 
     let runtime = client::runtime()?;
     let now = std::thread::scope(|threads| {
-        let (sender, mut batches) = mpsc::channel(BATCHES_READ_AHEAD);
+        let (sender, mut batches) = mpsc::channel(client::BATCHES_READ_AHEAD);
         let reading = threads.spawn(|| reader.read(&arguments.files, sender, &progress));
         let searching = async {
             tokio::time::sleep(pause).await;

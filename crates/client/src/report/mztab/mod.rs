@@ -8,7 +8,7 @@ mod modifications;
 use std::io::{self, Write};
 
 use api::Hit;
-use reqwest::Url;
+use url::Url;
 
 pub use self::modifications::{Modifications, take_apart};
 use super::{Layout, Run, missing_labs, printable};

@@ -1,0 +1,36 @@
+//! `spectramesh._native`: the command's reader and client, for the Python package.
+//!
+//! Requests and answers cross as the JSON of the HTTP API, so a new field needs no code here.
+
+mod errors;
+mod gateways;
+mod reader;
+mod run;
+mod waiting;
+
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{gateways::Gateways, q_values, reader::Reader, run::Run};
+}
+
+/// The `results` of `POST /v1/q-values`, counted here.
+#[pyfunction]
+fn q_values(py: Python, winners: &str, fdr: f64) -> PyResult<Vec<u8>> {
+    let winners: Vec<api::Winner> = from_json(winners)?;
+    Ok(py.detach(|| to_json(identify::q_values(&winners, fdr))))
+}
+
+/// Fails as a gateway would for the same text.
+fn from_json<T: DeserializeOwned>(json: &str) -> PyResult<T> {
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(json))
+        .map_err(|error| errors::rejected(api::Problem::bad_request(error.to_string())))
+}
+
+fn to_json(value: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&value).expect("it is plain data")
+}
