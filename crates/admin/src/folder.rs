@@ -5,6 +5,7 @@
 //! authority/           the certificate authority; guard its key
 //! admin/               the administrator's certificate
 //! revoked.json         the keys that are known here to be revoked
+//! replicas.json        where the replicas last said that they are
 //! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
 //! invitations/SERIAL.toml
 //! researchers/NAME.toml  the hashes of the tokens that this name was given, one on each line
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use directory::{DirectoryClient, NewLab};
+use directory::{DirectoryClient, NewLab, Replicas};
 use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, NetError, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
@@ -52,6 +53,7 @@ struct Issued {
 pub struct AdminFolder {
     pub(crate) path: PathBuf,
     pub settings: Settings,
+    pub(crate) replicas: Replicas,
 }
 
 impl AdminFolder {
@@ -61,7 +63,7 @@ impl AdminFolder {
             [3, 5].contains(&settings.directory.len()),
             "give --directory the addresses of 3 or 5 directory replicas"
         );
-        let folder = AdminFolder { path: path.to_owned(), settings };
+        let folder = AdminFolder::at(path, settings);
         ensure!(
             !is_present(&folder.authority_dir())?,
             "{} already holds a mesh; give --mesh a new folder",
@@ -77,7 +79,12 @@ impl AdminFolder {
         let settings = read_toml(&path.join(Settings::FILE)).context(
             "give --mesh the folder that `spectramesh admin init` or `spectramesh up` made",
         )?;
-        Ok(AdminFolder { path: path.to_owned(), settings })
+        Ok(AdminFolder::at(path, settings))
+    }
+
+    fn at(path: &Path, settings: Settings) -> AdminFolder {
+        let replicas = crate::tree::known_replicas(path, &settings.directory);
+        AdminFolder { path: path.to_owned(), settings, replicas }
     }
 
     pub fn authority(&self) -> anyhow::Result<Authority> {
@@ -96,7 +103,7 @@ impl AdminFolder {
     pub async fn directory(&self) -> anyhow::Result<DirectoryClient> {
         let endpoint = self.endpoint()?;
         self.hear_of_revocations(&endpoint).await;
-        Ok(DirectoryClient::new(endpoint, self.settings.directory.clone()))
+        Ok(DirectoryClient::new(endpoint, self.replicas.clone()))
     }
 
     /// The administrator needs no registrar, so long as the authority's key is at hand.

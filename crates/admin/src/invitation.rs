@@ -23,6 +23,7 @@ pub struct Invitation {
     pub registrar: String,
     pub directory: Vec<String>,
     pub leaves: Vec<String>,
+    pub region: Option<String>,
     /// The names for which the node will be certified. An invitation of version 1 does not say.
     pub hosts: Option<Vec<String>>,
     pub guest: Credentials,
@@ -83,20 +84,26 @@ impl Invitation {
 }
 
 impl AdminFolder {
-    /// `registrar` and `leaves` default to the settings'.
+    /// `registrar` defaults to the settings', and so do `leaves` unless a `region` is given.
     pub async fn invite(
         &self,
         terms: InvitationTerms,
         registrar: Option<String>,
         leaves: Vec<String>,
+        region: Option<String>,
     ) -> anyhow::Result<Invitation> {
         let registrar = (registrar.or(self.settings.registrar.clone()))
             .context("give --registrar the address at which `spectramesh admin serve` listens")?;
-        let leaves = if leaves.is_empty() { self.settings.leaves.clone() } else { leaves };
-        ensure!(
-            !leaves.is_empty(),
-            "name the lab's leaf aggregators with --leaf; two are recommended"
-        );
+        let is_unplaced = leaves.is_empty() && region.is_none();
+        let leaves = if is_unplaced { self.settings.leaves.clone() } else { leaves };
+        if let Some(region) = &region
+            && let Some(chart) = self.directory().await?.chart().await
+        {
+            ensure!(
+                chart.stations.iter().any(|it| it.takes_labs && it.region == *region),
+                "no leaf runs in a region named {region}; `spectramesh status` lists the regions"
+            );
+        }
         // Bad names and hosts are better found now than when the lab tries to join.
         let authority = self.authority()?.lasting_days(terms.days);
         authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;
@@ -108,7 +115,7 @@ impl AdminFolder {
         let hosts = Some(terms.hosts.clone());
         let stub = InvitationRecord { terms, made: SystemTime::now(), redeemed: None };
         write_toml(&self.record("invitations", identity.serial), &stub)?;
-        let directory = self.settings.directory.clone();
-        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, hosts, guest })
+        let directory = self.replicas.in_use();
+        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, region, hosts, guest })
     }
 }

@@ -69,6 +69,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     let lab = LabConfig {
         leaves: invitation.leaves,
+        region: invitation.region,
         curator_token_hashes: vec![token.hash_in_hex()],
         ..placement.lab
     };

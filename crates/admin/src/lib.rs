@@ -12,6 +12,7 @@ mod registrar;
 mod researchers;
 mod retiring;
 mod revoking;
+mod tree;
 
 pub use folder::{AdminFolder, Settings};
 pub use invitation::{Invitation, InvitationTerms};

@@ -37,11 +37,15 @@ pub struct ReplicaLine {
     pub trouble: Option<String>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct NodeLine {
     pub name: String,
     pub tier: &'static str,
     pub labs_up: usize,
+    /// Of an aggregator, as it has registered them.
+    pub region: Option<String>,
+    pub address: Option<String>,
+    pub draining: bool,
     pub trouble: Option<String>,
 }
 
@@ -70,18 +74,27 @@ pub struct LabLine {
 impl AdminFolder {
     pub async fn overview(&self) -> anyhow::Result<Overview> {
         let client = self.directory().await?;
-        let (statuses, roster, mut last_check_ins) =
-            tokio::join!(client.status(), client.roster(), client.call_roll());
+        let (statuses, roster, mut last_check_ins, chart) =
+            tokio::join!(client.status(), client.roster(), client.call_roll(), client.chart());
         let roster = roster.ok();
         let mut revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
         revoked.merge(self.known_revoked()?);
         last_check_ins.retain(|seen| !revoked.covers(&seen.node));
 
         let directory: Vec<_> =
-            self.settings.directory.iter().zip(statuses).map(replica_line).collect();
+            self.replicas.in_use().iter().zip(statuses).map(replica_line).collect();
         let mut nodes: Vec<_> = last_check_ins.iter().filter_map(node_line).collect();
         nodes.sort_by_key(|(rank, _)| *rank);
         let mut nodes: Vec<_> = nodes.into_iter().map(|(_, line)| line).collect();
+        for station in chart.iter().flat_map(|chart| &chart.stations) {
+            if let Some(line) =
+                nodes.iter_mut().find(|line| line.name == station.name && line.tier != "gateway")
+            {
+                (line.region, line.address) =
+                    (Some(station.region.clone()), Some(station.address.clone()));
+                line.draining = station.is_draining;
+            }
+        }
         let certified = self.all_certified()?.into_iter().filter(|node| !revoked.covers(node));
         nodes.extend(unheard_lines(certified, &nodes));
         let labs = roster.as_ref().map(|roster| lab_lines(roster, &last_check_ins));
@@ -130,7 +143,10 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         true => (seen.report.labs_up.len(), seen.report.problem.clone().or_else(mute)),
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
     };
-    Some((rank, NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble }))
+    Some((
+        rank,
+        NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble, ..NodeLine::default() },
+    ))
 }
 
 /// The replicas forget a node an hour after its last check-in, and when they restart.
@@ -144,7 +160,7 @@ fn unheard_lines(certified: impl Iterator<Item = Identity>, heard: &[NodeLine]) 
         let trouble = format!(
             "silent; if it is gone for good, run `spectramesh admin revoke-certificate {name}`"
         );
-        NodeLine { name, tier, labs_up: 0, trouble: Some(trouble) }
+        NodeLine { name, tier, labs_up: 0, trouble: Some(trouble), ..NodeLine::default() }
     };
     unheard.into_iter().map(line).collect()
 }

@@ -37,7 +37,7 @@ struct Registrar {
 /// Returns only if it cannot go on. The certificates that it signs last `days`.
 pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Result<()> {
     let (endpoint, authority) = (folder.endpoint()?, folder.authority()?.lasting_days(days));
-    let directory = DirectoryClient::new(endpoint.clone(), folder.settings.directory.clone());
+    let directory = DirectoryClient::new(endpoint.clone(), folder.replicas.clone());
     let registrar = Arc::new(Registrar {
         folder,
         authority,
@@ -72,11 +72,10 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
 impl Registrar {
     /// A revoked replica could otherwise hand it a roster that lacks other revocations.
     async fn keep_hearing(self: Arc<Self>, endpoint: Endpoint) {
-        let hearing = Hearing::new(&endpoint, &self.folder.settings.directory);
+        let hearing = Hearing::new(&endpoint, self.folder.replicas.clone());
         loop {
             tokio::time::sleep(HEAR_EVERY).await;
-            hearing.ask().await;
-            self.folder.remember(endpoint.revoked());
+            self.folder.hear_through(&hearing, &endpoint).await;
         }
     }
 

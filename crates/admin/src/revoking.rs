@@ -52,7 +52,16 @@ impl AdminFolder {
 
     /// Has `endpoint` shut out all whom the replicas do, and remembers them for when none answers.
     pub(crate) async fn hear_of_revocations(&self, endpoint: &Endpoint) {
-        Hearing::new(endpoint, &self.settings.directory).ask().await;
+        let hearing = Hearing::new(endpoint, self.replicas.clone());
+        self.hear_through(&hearing, endpoint).await;
+    }
+
+    /// It also learns where the replicas are, and asks again if one has moved.
+    pub(crate) async fn hear_through(&self, hearing: &Hearing, endpoint: &Endpoint) {
+        hearing.ask().await;
+        if hearing.chart().await.is_some_and(|chart| self.follow_replicas(&chart)) {
+            hearing.ask().await;
+        }
         self.remember(endpoint.revoked());
     }
 

@@ -15,7 +15,6 @@ impl Logging {
     pub fn start(&self) {
         let is_logged = Targets::new()
             .with_target("spectramesh", self.log)
-            .with_target("net::redial", self.log)
             // It warns of every missed heartbeat; a replica says itself what it is waiting for.
             .with_target(
                 "openraft",

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use net::{Endpoint, Role};
 use tokio::time::Instant;
 
-use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus, NoticeBoard};
+use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
 /// stalled replica can go unnoticed. Giving one up takes 2 s more, and a node must get past two of
@@ -26,11 +26,12 @@ pub(crate) fn certificate_problem(endpoint: &Endpoint) -> Option<String> {
         .then(|| format!("its certificate ends within {days} days, and has not been renewed"))
 }
 
-pub async fn forever(
+#[cfg(test)]
+pub(crate) async fn forever(
     endpoint: Endpoint,
     directory: DirectoryClient,
     held: Arc<HeldRevocations>,
-    notices: Arc<NoticeBoard>,
+    notices: Arc<crate::NoticeBoard>,
     report: impl Fn() -> NodeStatus,
 ) {
     let on_reply = |news: &News| notices.hear_directory(news);

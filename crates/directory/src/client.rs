@@ -2,6 +2,7 @@
 
 mod administering;
 mod glancing;
+mod registering;
 pub mod spreading;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -17,7 +18,8 @@ use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, NewDeposit, News,
-    NodeStatus, Reading, ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
+    NodeStatus, Reading, ReplicaStatus, Replicas, Restoration, Revocation, SealedName,
+    SealedRevocation,
 };
 use net::rpc::Client;
 
@@ -37,18 +39,21 @@ const MAX_REVOCATIONS_AT_ONCE: usize = 256;
 pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 
 struct Shared {
-    replicas: Vec<Client<Request, Response>>,
+    replicas: Replicas,
+    links: Vec<Client<Request, Response>>,
     preferred: AtomicUsize,
     paging: Mutex<Paging>,
 }
 
 impl DirectoryClient {
     /// Connects only when first used.
-    pub fn new(endpoint: Endpoint, replicas: Vec<String>) -> DirectoryClient {
+    pub fn new(endpoint: Endpoint, replicas: impl Into<Replicas>) -> DirectoryClient {
+        let replicas: Replicas = replicas.into();
         let link = |address| Client::new(endpoint.clone(), address, Service::Directory, MAX_REPLY);
         let shared = Shared {
-            preferred: AtomicUsize::new(rand::random_range(0..replicas.len().max(1))),
-            replicas: replicas.into_iter().map(link).collect(),
+            preferred: AtomicUsize::new(rand::random_range(0..replicas.count().max(1))),
+            links: replicas.slots().map(link).collect(),
+            replicas,
             paging: Mutex::default(),
         };
         DirectoryClient(Arc::new(shared), None)
@@ -287,6 +292,10 @@ impl DirectoryClient {
         responses.try_for_each(|(_, response)| response.map(drop))
     }
 
+    fn replicas(&self) -> &[Client<Request, Response>] {
+        &self.0.links[..self.0.replicas.count()]
+    }
+
     fn paging(&self) -> MutexGuard<'_, Paging> {
         self.0.paging.lock().expect("sizing a page does not panic")
     }
@@ -299,12 +308,12 @@ impl DirectoryClient {
     }
 
     async fn ask_all(&self, request: Request) -> Vec<Response> {
-        join_all((0..self.0.replicas.len()).map(|slot| self.ask(slot, &request))).await
+        join_all((0..self.replicas().len()).map(|slot| self.ask(slot, &request))).await
     }
 
     /// Waits long for a replica that is busy, and briefly for one that is stalled or cut off.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
-        let replica = &self.0.replicas[slot];
+        let replica = &self.replicas()[slot];
         let expected_silence = match request {
             Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
                 paging::PATIENCE
@@ -331,7 +340,7 @@ impl DirectoryClient {
 
     /// Moves on to the next replica if this one is unavailable.
     async fn ask_preferred(&self, request: &Request) -> Response {
-        let (slot, count) = (self.0.preferred.load(Relaxed), self.0.replicas.len());
+        let (slot, count) = (self.0.preferred.load(Relaxed), self.replicas().len());
         if count == 0 {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
         }
@@ -346,7 +355,7 @@ impl DirectoryClient {
     async fn call(&self, request: Request) -> Response {
         let started = Instant::now();
         loop {
-            for _ in 0..self.0.replicas.len().max(1) {
+            for _ in 0..self.replicas().len().max(1) {
                 match self.ask_preferred(&request).await {
                     Err(failure) if failure.is_transient() && started.elapsed() < GIVE_UP => {}
                     settled => return settled,

@@ -7,6 +7,7 @@
 //! much of its log is committed. So answers raise only suspicions, until a majority of replicas that
 //! are up to date *settles* the matter.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,15 +15,19 @@ use futures::stream::FuturesUnordered;
 use net::rpc::Client;
 use net::{Endpoint, Identity, Revoked, Service};
 
+use crate::Replicas;
 use crate::protocol::{MAX_REPLY, Reply, Request, Response};
+use crate::tree::Chart;
 
 /// Twice what a new connection and a call take on the longest way, with slack.
 const PATIENCE: Duration = Duration::from_millis(2500);
+const ON_AN_OPEN_LINK: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Hearing {
     endpoint: Endpoint,
-    replicas: Vec<Client<Request, Response>>,
+    replicas: Replicas,
+    links: Vec<Client<Request, Response>>,
     doubted: Revoked,
 }
 
@@ -33,11 +38,12 @@ struct Answer {
 }
 
 impl Hearing {
-    pub fn new(endpoint: &Endpoint, replicas: &[String]) -> Hearing {
+    pub fn new(endpoint: &Endpoint, replicas: impl Into<Replicas>) -> Hearing {
+        let replicas: Replicas = replicas.into();
         let link =
             |address| Client::new(endpoint.for_hearing(), address, Service::Directory, MAX_REPLY);
-        let replicas = replicas.iter().map(link).collect();
-        Hearing { endpoint: endpoint.clone(), replicas, doubted: Revoked::default() }
+        let links = replicas.slots().map(link).collect();
+        Hearing { endpoint: endpoint.clone(), replicas, links, doubted: Revoked::default() }
     }
 
     /// The answers of these replicas raise no suspicion. Otherwise one that was revoked could make the
@@ -48,7 +54,8 @@ impl Hearing {
 
     /// Has the endpoint turn away whom the replicas do, and says whether that is settled.
     pub async fn ask(&self) -> bool {
-        let mut calls: FuturesUnordered<_> = self.replicas.iter().map(answer_of).collect();
+        let links = &self.links[..self.replicas.count()];
+        let mut calls: FuturesUnordered<_> = links.iter().map(answer_of).collect();
         let mut answers = Vec::<Answer>::new();
         while let Some(answer) = calls.next().await {
             // One replica may answer at several addresses.
@@ -59,7 +66,7 @@ impl Hearing {
             let current = Vec::from_iter(credible(&answers).filter(|one| one.is_current));
             let is_accused =
                 |one: &&Answer| current.iter().any(|it| it.revoked.covers(&one.replica));
-            if 2 * current.len() > self.replicas.len() && !current.iter().any(is_accused) {
+            if 2 * current.len() > links.len() && !current.iter().any(is_accused) {
                 current.iter().for_each(|one| self.endpoint.shut_out(one.revoked.clone()));
                 self.endpoint.drop_suspicions();
                 return true;
@@ -68,6 +75,22 @@ impl Hearing {
         answers.retain(|one| !self.doubted.covers(&one.replica));
         credible(&answers).for_each(|one| self.endpoint.suspect(one.revoked.clone()));
         false
+    }
+
+    /// That of the first replica to answer which is not turned away. For administrators, after `ask`.
+    pub async fn chart(&self) -> Option<Arc<Chart>> {
+        let mut calls = FuturesUnordered::new();
+        for link in &self.links[..self.replicas.count()] {
+            calls.push(link.call_and_identify(&Request::Chart, ON_AN_OPEN_LINK));
+        }
+        let suspected = self.endpoint.suspected();
+        loop {
+            if let Ok((replica, Ok(Reply::Chart(chart)))) = calls.next().await?
+                && !suspected.covers(&replica)
+            {
+                return Some(chart);
+            }
+        }
     }
 
     /// Asks in the background until the matter is settled. The endpoint's other connections are held

@@ -12,7 +12,7 @@ use spectra::LabId;
 
 use crate::revocation::{Seal, expiry_of, in_force};
 use crate::storage::file;
-use crate::{Era, Exclusion, Hearing, Revocation, SealedRevocation};
+use crate::{Era, Exclusion, Hearing, Replicas, Revocation, SealedRevocation};
 
 /// A slower write goes on by itself, so that the node still hears of the next revocation in time.
 const WAIT_FOR_THE_DISK: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ impl HeldRevocations {
     pub fn open(
         data_dir: &Path,
         endpoint: &Endpoint,
-        replicas: &[String],
+        replicas: impl Into<Replicas>,
     ) -> io::Result<Arc<HeldRevocations>> {
         let path = data_dir.join("revocations");
         let bytes = file::read_if_present(&path)?;

@@ -23,6 +23,7 @@ mod raft;
 mod reading;
 mod records;
 mod replica;
+mod replicas;
 mod restoration;
 mod revocation;
 mod seen_histories;
@@ -30,6 +31,7 @@ mod state;
 mod storage;
 #[cfg(test)]
 mod tests;
+pub mod tree;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
@@ -46,6 +48,7 @@ pub use numbering::{Dispute, Numbering, Settlement, Side};
 pub use reading::Reading;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
+pub use replicas::{OwnAddresses, Replicas};
 pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use seen_histories::SeenHistories;

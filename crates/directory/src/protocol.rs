@@ -9,6 +9,7 @@ use spectra::{History, LabId};
 
 use crate::glance::{Agreement, Census, Glance};
 use crate::state::{Amendment, Command, LabChange};
+use crate::tree::{Chart, DrainState, Orders, Registration};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
     Reading, ReplicaStatus, ResearcherSummary, Roster, SealedRevocation,
@@ -54,6 +55,9 @@ pub enum Request {
     Researchers,
     CallRoll(u64),
     TierCheckIns,
+    Register(Registration),
+    Chart,
+    Drain { what: String, is_region: bool, drain: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +77,9 @@ pub enum Reply {
     Glance(Box<Glance>),
     Agreement(Option<Agreement>),
     Researchers(Vec<ResearcherSummary>),
+    Orders(Orders),
+    Chart(Arc<Chart>),
+    Draining(Vec<DrainState>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

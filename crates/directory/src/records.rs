@@ -7,6 +7,7 @@ use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, History, LabId};
 
+use crate::tree::{TreeNews, TreeQuery};
 use crate::{Cursor, Era, Numbering, Reading, SealedRevocation};
 
 /// The longest name of a deposit, in bytes.
@@ -170,6 +171,7 @@ pub struct News {
     pub notices: Vec<Vec<u8>>,
     /// The number of the latest [`RollCall`] that an administrator has asked for, or 0.
     pub roll_call: u64,
+    pub tree: TreeNews,
 }
 
 /// What a node says of itself when it checks in.
@@ -196,6 +198,7 @@ pub struct NodeStatus {
     pub heard_roll_call: u64,
     /// At a gateway that has just held one.
     pub roll_call: Option<RollCall>,
+    pub tree: TreeQuery,
 }
 
 /// What a gateway got when it asked every lab, as for a search without spectra.

@@ -10,8 +10,20 @@ use serde::{Deserialize, Serialize};
 pub struct LabConfig {
     /// Where curators deposit.
     pub http_listen: String,
-    /// The leaf aggregators to dial, first choice first.
+    /// Addresses of the leaf aggregators to begin with, first choice first. If any are given, other
+    /// leaves are not sent the lab's summary, unless they are in `allowed_leaves`.
+    #[serde(default)]
     pub leaves: Vec<String>,
+    /// The region whose leaves the lab prefers; by default that of its `leaves`.
+    pub region: Option<String>,
+    /// If given, the only leaves and regions, by name, that the lab dials besides its `leaves`.
+    pub allowed_leaves: Option<Vec<String>>,
+    /// Stays with its `leaves` while they work, even if others have fewer labs.
+    // It keeps a lab's queries off the network where its leaf is on its own machine; that gain was
+    // not measured. It is off because a new leaf would otherwise get no labs. Turn it on if the
+    // lab's leaves were placed beside it. See journal/healing-tree.md.
+    #[serde(default)]
+    pub keeps_leaves: bool,
     /// `directory::token_hash` of each curator's token, in hexadecimal.
     pub curator_token_hashes: Vec<String>,
     /// Where the lab's other nodes reach this one.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use directory::tree::Tree;
 use directory::{DirectoryClient, Dispute, HeldRevocations, News, NodeStatus, check_in};
 use net::http::Monitored;
 use net::{Endpoint, Metrics};
@@ -22,6 +23,7 @@ pub async fn report_forever(
     endpoint: Endpoint,
     directory: DirectoryClient,
     revocations: Arc<HeldRevocations>,
+    tree: Arc<Tree>,
 ) {
     let driver = &lab.driver;
     let trouble = || summary(&driver.status().borrow());
@@ -32,7 +34,7 @@ pub async fn report_forever(
             .or_else(trouble)
             .or_else(|| unsaved().map(|_| "it cannot save its policy".into()));
         let warning = driver.storage().memory.warning().borrow().clone();
-        NodeStatus { problem, warning, ..NodeStatus::default() }
+        NodeStatus { problem, warning, tree: tree.query(), ..NodeStatus::default() }
     };
     let report_changed = || {
         let reported = trouble();
@@ -46,6 +48,7 @@ pub async fn report_forever(
     };
     let on_reply = |news: &News| {
         lab.notices.hear_directory(news);
+        tree.hear(&news.tree);
         let News { cursor, withdrawn, retired, has_left, .. } = *news;
         driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
     };

@@ -26,11 +26,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use directory::tree::Tree;
 use directory::{DirectoryClient, HeldRevocations, NoticeBoard};
 use library::Library;
+use net::Endpoint;
 use net::http::HttpListener;
-use net::{Endpoint, redial_and_report};
-use search::Route;
 use spectra::LabId;
 use tokio::task::spawn_blocking;
 
@@ -45,7 +45,7 @@ use crate::replication::peer::Peer;
 use crate::replication::{budgets, notices};
 use crate::search_log::SearchLog;
 use crate::serving::lab::Lab;
-use crate::serving::uplink;
+use crate::serving::leaves;
 use crate::storage::Storage;
 
 /// Runs until `shutdown` is ready. It opens its own `library`, unless the caller has just filled one.
@@ -67,7 +67,8 @@ pub async fn run(
         "a lab's node with `shared_memory_dir` needs `index_in_memory = true` too"
     );
     let curators = Curators::from_hex(&config.curator_token_hashes)?;
-    let revocations = HeldRevocations::open(data_dir, &endpoint, directory)?;
+    let tree = Tree::open(data_dir, directory, leaves::wishes(config));
+    let revocations = HeldRevocations::open(data_dir, &endpoint, tree.replicas.clone())?;
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     let (storage, boot) = open_disk(config, data_dir, library, &endpoint, (id, &name)).await?;
@@ -76,7 +77,7 @@ pub async fn run(
         None => None,
     };
 
-    let directory = DirectoryClient::new(endpoint.clone(), directory.to_vec());
+    let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
     let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(boot, storage.clone(), directory.clone(), peers, access.clone());
@@ -123,13 +124,17 @@ pub async fn run(
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
-    tokio::spawn(health::report_forever(lab.clone(), endpoint.clone(), directory, revocations));
+    tokio::spawn(health::report_forever(
+        lab.clone(),
+        endpoint.clone(),
+        directory,
+        revocations,
+        tree.clone(),
+    ));
     // The time that the peers get must not run while they cannot be dialled.
     endpoint.released().await;
     budgets::catch_up(driver.peers(), &access).await;
-    for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
-        tokio::spawn(link_to_leaf(lab.clone(), endpoint.clone(), leaf.clone(), place));
-    }
+    tokio::spawn(leaves::keep_linked(lab, tree, endpoint));
     shutdown.await;
     // The last minute of the budgets and the search log. Deposits need no such care.
     let _ = spawn_blocking(move || (access.save_budgets(), searches.save())).await;
@@ -162,23 +167,4 @@ async fn open_disk(
         Ok((Arc::new(storage), boot))
     });
     opening.await?
-}
-
-/// `place` is 0 for the lab's first choice of leaf.
-async fn link_to_leaf(lab: Arc<Lab>, endpoint: Endpoint, leaf: String, place: u8) {
-    lab.driver.until(|status| status.may_serve).await;
-    let (served, failed) = (lab.clone(), lab.clone());
-    let link = redial_and_report(
-        endpoint,
-        leaf,
-        1,
-        move |mut stripes| uplink::serve(served.clone(), stripes.remove(0), place),
-        move |error| failed.link_health.note_failure(error),
-    );
-    // A gateway that is cut off from the directory would go on asking a lab that has left.
-    tokio::select! {
-        biased;
-        () = lab.driver.until(|status| !status.may_serve) => {}
-        _ = link => {}
-    }
 }

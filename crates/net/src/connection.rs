@@ -1,11 +1,12 @@
 //! A connection to a known peer.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
 
 use crate::identity::hosts_of;
-use crate::link::Link;
+use crate::link::{Link, LinkEnd};
 use crate::silence::SilenceWatch;
 use crate::{FrameReceiver, FrameSender, Identity, Result, Service};
 
@@ -14,8 +15,8 @@ pub struct Connection {
     pub(crate) link: Arc<Link>,
     pub(crate) service: Service,
     pub(crate) version: u16,
-    /// Then it is this end that must notice a dead path, and dial again.
-    pub(crate) is_dialled: bool,
+    /// At the end that dialled, which must notice a dead path and dial again.
+    pub(crate) dialled_at: Option<String>,
     /// What arrived together with the greeting.
     pub(crate) early_plaintext: Vec<u8>,
 }
@@ -28,6 +29,21 @@ impl Connection {
     /// The host names on the certificate that the peer showed.
     pub fn peer_hosts(&self) -> Result<Vec<String>> {
         hosts_of(self.link.session.lock().peer_certificate()?)
+    }
+
+    /// The address that this end dialled, if it did.
+    pub fn dialled_at(&self) -> Option<&str> {
+        self.dialled_at.as_deref()
+    }
+
+    pub fn peer_ip(&self) -> Result<IpAddr> {
+        Ok(self.socket.peer_addr()?.ip().to_canonical())
+    }
+
+    /// Closes the connection when it is called, whoever has its halves by then.
+    pub fn closer(&self) -> impl FnOnce() + Send + use<> {
+        let link = self.link.clone();
+        move || link.end(LinkEnd::Closed)
     }
 
     pub fn service(&self) -> Service {
@@ -46,7 +62,7 @@ impl Connection {
     pub fn split(self, max_frame: usize) -> (FrameSender, FrameReceiver) {
         let (read_half, write_half) = self.socket.into_split();
         let sender = FrameSender::start(write_half, self.link.clone());
-        let watch = self.is_dialled.then(SilenceWatch::new);
+        let watch = self.dialled_at.is_some().then(SilenceWatch::new);
         (sender, FrameReceiver::new(read_half, self.link, watch, max_frame, &self.early_plaintext))
     }
 }

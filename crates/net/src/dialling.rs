@@ -52,6 +52,14 @@ pub(crate) async fn race<T, E, Attempt: Future<Output = Result<T, E>>>(
     addresses: Vec<SocketAddr>,
     attempt: impl Fn(SocketAddr) -> Attempt,
 ) -> Option<Result<T, E>> {
+    race_with(HEAD_START, addresses, attempt).await
+}
+
+pub(crate) async fn race_with<To, T, E, Attempt: Future<Output = Result<T, E>>>(
+    head_start: Duration,
+    addresses: Vec<To>,
+    attempt: impl Fn(To) -> Attempt,
+) -> Option<Result<T, E>> {
     let (mut untried, mut under_way) = (addresses.into_iter(), FuturesUnordered::new());
     loop {
         under_way.extend(untried.next().map(&attempt));
@@ -61,7 +69,7 @@ pub(crate) async fn race<T, E, Attempt: Future<Output = Result<T, E>>>(
                 Err(_) if has_untried || !under_way.is_empty() => {}
                 outcome => return Some(outcome),
             },
-            () = sleep(HEAD_START), if has_untried => {}
+            () = sleep(head_start), if has_untried => {}
         }
     }
 }

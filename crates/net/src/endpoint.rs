@@ -7,10 +7,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
-use crate::dialling::{KnownHosts, race};
+use crate::dialling::{KnownHosts, race, race_with};
 use crate::handshake::{Hello, Secured, Welcome};
 use crate::identity::der_of;
 use crate::link::{Link, LinkEnd};
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node's better address has so long to itself, which is enough for TLS on the longest way.
+const HEAD_START: Duration = Duration::from_secs(1);
 const MAX_HANDSHAKES: usize = 4096;
 /// So that no member can use up a node's memory or descriptors by dialling it again and again.
 const MAX_LINKS_PER_PEER: usize = 256;
@@ -234,24 +236,21 @@ impl Endpoint {
 
     /// Connects to `host:port`, or gives up 5 s after the name has been looked up.
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
+        self.dial_any(&[address.to_owned()], service).await
+    }
+
+    /// Likewise for a node that may be at any of these, best first.
+    pub async fn dial_any(&self, addresses: &[String], service: Service) -> Result<Connection> {
         // A replica says nothing until it is called, so that handshake can overlap with a hearing.
         if !matches!(service, Service::Directory | Service::Raft) {
             self.held_back().await;
         }
-        let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
-        let addresses =
-            self.0.hosts.resolve(address).await.map_err(|error| unreachable(error.to_string()))?;
-        let secure = |each| async move {
-            let socket = socket::connect(each).await.map_err(|error| match error.kind() {
-                std::io::ErrorKind::ConnectionRefused => NetError::NotListening(address.into()),
-                _ => unreachable(error.to_string()),
-            })?;
-            Secured::establish(socket, Session::dialer(&self.tls())?).await
-        };
+        // Only the winner greets, so the peer never sees two links.
+        let places = (0..addresses.len()).collect();
+        let first = Box::pin(race_with(HEAD_START, places, |n: usize| self.secure(&addresses[n])));
+        let (address, mut secured, deadline) =
+            first.await.ok_or_else(|| unreachable("the node", NO_ADDRESS))??;
         let dial = async {
-            // Only the winner greets, so the peer never sees two links.
-            let first = race(addresses, secure).await;
-            let mut secured = first.ok_or_else(|| unreachable("it has no address".into()))??;
             let peer = secured.session.peer()?;
             service.check(self.identity(), &peer)?;
             let (ours, site) = (self.0.versions, self.0.wan.as_ref().map(Wan::site));
@@ -261,9 +260,8 @@ impl Endpoint {
             welcome.map_err(NetError::Refused)?;
             Ok::<_, NetError>((secured, peer, version))
         };
-        let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
-        let (secured, peer, version) =
-            outcome.map_err(|_| unreachable("it did not answer in time".into()))??;
+        let outcome = timeout_at(deadline, Box::pin(dial)).await;
+        let (secured, peer, version) = outcome.map_err(|_| unreachable(address, NO_ANSWER))??;
         self.held_back().await;
         let list: fn(&mut Peers) -> &mut _ = match self.1 {
             Purpose::Ordinary => |peers| &mut peers.dialled,
@@ -271,7 +269,24 @@ impl Endpoint {
         };
         let connection =
             self.register(secured, peer, (service, version), Route::default(), list)?;
-        Ok(Connection { is_dialled: true, ..connection })
+        Ok(Connection { dialled_at: Some(address.to_owned()), ..connection })
+    }
+
+    /// Sets TLS up, and says by when the greetings must be over.
+    async fn secure<'a>(&self, address: &'a str) -> Result<(&'a str, Secured, Instant)> {
+        let found =
+            self.0.hosts.resolve(address).await.map_err(|error| unreachable(address, error))?;
+        let secure = |each| async move {
+            let socket = socket::connect(each).await.map_err(|error| match error.kind() {
+                std::io::ErrorKind::ConnectionRefused => NetError::NotListening(address.into()),
+                _ => unreachable(address, error),
+            })?;
+            Secured::establish(socket, Session::dialer(&self.tls())?).await
+        };
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        let first = timeout_at(deadline, race(found, secure)).await;
+        let first = first.map_err(|_| unreachable(address, NO_ANSWER))?;
+        Ok((address, first.ok_or_else(|| unreachable(address, NO_ADDRESS))??, deadline))
     }
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
@@ -403,10 +418,17 @@ impl Endpoint {
             link,
             service,
             version,
-            is_dialled: false,
+            dialled_at: None,
             early_plaintext: secured.plaintext,
         })
     }
+}
+
+const NO_ADDRESS: &str = "it has no address";
+const NO_ANSWER: &str = "it did not answer in time";
+
+fn unreachable(address: &str, problem: impl ToString) -> NetError {
+    NetError::Dial { address: address.into(), problem: problem.to_string() }
 }
 
 /// Handshakes run in the background, so a slow or hostile dialer holds nobody up.

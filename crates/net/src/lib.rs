@@ -3,6 +3,7 @@
 //! An [`Endpoint`] dials and listens. Either way the result is a [`Connection`] whose peer has
 //! proved an [`Identity`], and which splits into a [`FrameSender`] and a [`FrameReceiver`].
 
+mod address;
 mod authority;
 mod config;
 mod congestion;
@@ -23,7 +24,6 @@ mod identity;
 mod link;
 mod metrics;
 mod receiver;
-mod redial;
 pub mod rpc;
 mod sender;
 mod session;
@@ -36,6 +36,7 @@ mod traffic;
 mod versions;
 pub mod wan;
 
+pub use address::Address;
 pub use authority::{Authority, CertificateRequest, Credentials};
 pub use config::{NetConfig, WanConfig};
 pub use connection::Connection;
@@ -47,7 +48,6 @@ pub use file::replace_file;
 pub use identity::{Identity, Revoked, Role, Service};
 pub use metrics::Metrics;
 pub use receiver::{FrameReceiver, Received};
-pub use redial::{redial, redial_and_report};
 pub use sender::{FrameSender, SendError};
 pub use signed::Signed;
 pub use tls::provider as tls_provider;

@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::{
-    Connection, Endpoint, FrameReceiver, FrameSender, Identity, NetError, Result, Service,
+    Address, Connection, Endpoint, FrameReceiver, FrameSender, Identity, NetError, Result, Service,
 };
 
 /// Further requests of a connection wait in its socket.
@@ -89,7 +89,7 @@ pub struct Client<Request, Reply> {
 
 struct Dialer {
     endpoint: Endpoint,
-    address: String,
+    address: Address,
     service: Service,
     max_frame: usize,
     state: tokio::sync::Mutex<DialState>,
@@ -111,7 +111,7 @@ impl<Request, Reply> Clone for Client<Request, Reply> {
 impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
     pub fn new(
         endpoint: Endpoint,
-        address: impl Into<String>,
+        address: impl Into<Address>,
         service: Service,
         max_frame: usize,
     ) -> Self {
@@ -125,8 +125,8 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         Self { dialer: Arc::new(dialer), messages: PhantomData }
     }
 
-    pub fn address(&self) -> &str {
-        &self.dialer.address
+    pub fn address(&self) -> String {
+        self.dialer.address.in_use()
     }
 
     /// `limit` includes any dialling. After an error the peer may or may not have acted.
@@ -182,7 +182,7 @@ impl Dialer {
         let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
         let (service, max_frame) = (self.service, self.max_frame);
         tokio::spawn(async move {
-            let connection = endpoint.dial(&address, service).await?;
+            let connection = address.dial(&endpoint, service).await?;
             let peer = connection.peer().clone();
             let (sender, receiver) = connection.split(max_frame);
             let calls = Arc::new(Mutex::new(Calls::default()));

@@ -19,7 +19,8 @@ const MAX_PAUSE_MS: u64 = 1000;
 pub struct NodeConfig {
     /// The node's state. Its configuration and keys live elsewhere.
     pub data_dir: PathBuf,
-    /// The address of each directory replica, in order of slot.
+    /// The address of each directory replica, in order of slot. A replica tells all other nodes the
+    /// address that its own list has for it.
     pub directory: Vec<String>,
     /// Where the node renews its certificate.
     pub registrar: Option<String>,
@@ -54,8 +55,11 @@ pub struct GatewayConfig {
     pub http_listen: String,
     /// A certificate that browsers trust. Without it, HTTPS shows the node's own.
     pub tls: Option<TlsFiles>,
-    /// The top tier: every regional aggregator.
+    /// Addresses of regional aggregators. The gateway dials these and all that have registered.
+    #[serde(default)]
     pub aggregators: Vec<String>,
+    /// If given, the only regionals and regions, by name, that it dials besides `aggregators`.
+    pub allowed_aggregators: Option<Vec<String>>,
     /// Threads that parse requests and write answers; by default one for each core, up to 4.
     pub threads: Option<usize>,
     /// An MGF file that the web page offers as its example, in place of the built-in one.
@@ -73,13 +77,53 @@ pub struct GatewayConfig {
 pub struct AggregatorConfig {
     /// Labs, lower aggregators and gateways all dial this address.
     pub listen: String,
-    /// The aggregators of the tier above. Empty in the top tier.
+    /// Where other nodes are told to dial it. By default that is `listen`, with the host from which
+    /// it calls the directory in place of `0.0.0.0`.
+    pub address: Option<String>,
+    /// By default that of its `parents`, or of the leaves that list it.
+    pub region: Option<String>,
+    /// By default it is a leaf if it lists `parents`.
+    pub tier: Option<Tier>,
+    /// Addresses in the tier above. A leaf dials these and all the regionals of its region.
     #[serde(default)]
     pub parents: Vec<String>,
     /// Whether labs may dial it. By default they may until another aggregator has dialled it.
     pub accepts_labs: Option<bool>,
     /// Where to serve `/healthz` and `/metrics`.
     pub status_listen: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tier {
+    Leaf,
+    Regional,
+}
+
+impl AggregatorConfig {
+    pub(crate) fn is_top_tier(&self) -> bool {
+        self.parents.is_empty() && self.tier != Some(Tier::Leaf)
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.tier != Some(Tier::Regional) || self.parents.is_empty(),
+            "a regional aggregator has no `parents`"
+        );
+        let has_port = |address: &String| {
+            address.rsplit_once(':').is_some_and(|(host, port)| {
+                !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+            })
+        };
+        ensure!(
+            self.address.as_ref().is_none_or(has_port),
+            "`address` must be a host and a port, such as m0.example:7300"
+        );
+        self.region
+            .iter()
+            .try_for_each(|region| directory::check_name(region))
+            .context("`region` is wrong")
+    }
 }
 
 impl NodeConfig {
@@ -102,11 +146,23 @@ impl NodeConfig {
                 "`threads` must be from 1 to {MAX_THREADS}; leave it out for the default"
             );
             ensure!(
-                !gateway.aggregators.is_empty(),
-                "`aggregators` must list the regional aggregators"
+                !gateway.aggregators.is_empty() || gateway.allowed_aggregators != Some(Vec::new()),
+                "`aggregators` must list regionals if `allowed_aggregators` is empty"
             );
         }
+        if let RoleConfig::Aggregator(aggregator) = &self.role {
+            aggregator.check()?;
+        }
         if let RoleConfig::Lab(lab) = &self.role {
+            ensure!(
+                !lab.leaves.is_empty() || lab.allowed_leaves != Some(Vec::new()),
+                "`leaves` must list some if `allowed_leaves` is empty"
+            );
+            for name in lab.region.iter().chain(lab.allowed_leaves.iter().flatten()) {
+                directory::check_name(name).with_context(|| {
+                    format!("`region` and `allowed_leaves` take names, which {name:?} is not")
+                })?;
+            }
             ensure!(lab.scrub_every_s != Some(0), "`scrub_every_s` must be at least 1");
         }
         Ok(())

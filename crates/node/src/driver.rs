@@ -228,6 +228,17 @@ impl<M: Machine> Driver<M> {
 }
 
 impl Driver<Aggregator> {
+    /// The nodes below that are linked and not stalled.
+    pub fn children_heard(&self) -> Vec<directory::tree::Child> {
+        let state = self.state.lock();
+        let heard = state.children.iter().filter(|(id, _)| !state.machine.is_stalled(**id));
+        let named = heard.map(|(_, link)| match link.kind {
+            ChildKind::Lab(lab) => (Some(lab), link.node.clone()),
+            ChildKind::Aggregator => (None, link.node.clone()),
+        });
+        named.collect()
+    }
+
     /// Serves the link to a parent until it fails.
     pub async fn serve_parent(self: Arc<Self>, striped: StripedLink) -> anyhow::Result<()> {
         let (mut sender, receiver) = striped;

@@ -71,6 +71,19 @@ impl Aggregator {
         if self.labs.has_been_idle(now) { Backlog::default() } else { self.backlog() }
     }
 
+    pub fn is_stalled(&self, child: ChildId) -> bool {
+        self.labs.children.is_stalled(child) || self.aggregators.children.is_stalled(child)
+    }
+
+    /// Stops speaking for labs that have moved to other leaves. It would not hear whom they block.
+    pub fn forget_labs(&mut self, labs: &[LabId], now: Instant) {
+        for &lab in labs {
+            if self.labs.children.forget(lab) | self.aggregators.children.forget(lab) {
+                self.announce_at.get_or_insert(now);
+            }
+        }
+    }
+
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let (id, outbox) = (ParentId(self.fresh_id()), vec![self.routes_message()]);
         let (queue_delay, cancelled) = Default::default();

@@ -1,5 +1,6 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
+mod drain;
 mod researchers;
 mod retire;
 
@@ -92,6 +93,10 @@ enum Task {
     ///
     /// Exits with 3 if the retirement is recorded, but nodes that have not heard could still give hits.
     Retire(retire::Retirement),
+    /// Move all labs or leaves off an aggregator or a region, so that stopping it costs nothing.
+    ///
+    /// It goes on draining after a restart, until --undo. Exits with 3 if some nodes are still there.
+    Drain(drain::Drain),
     /// Restart a directory that refuses to recover. THIS CAN LOSE ACKNOWLEDGED DEPOSITS.
     ///
     /// After a majority has restarted, the directory waits for every slot, since any of them may
@@ -134,7 +139,11 @@ struct Invite {
     /// Shown to researchers beside the lab's hits.
     #[arg(long)]
     contact: Option<String>,
-    /// A leaf aggregator for the lab to dial. Give two, the nearer first.
+    /// The region that is nearest to the lab. The lab chooses two of its leaves.
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
+    /// A leaf aggregator for the lab to begin with. Give two, the nearer first. No other leaf is
+    /// then sent the lab's summary.
     #[arg(long, value_name = "ADDRESS")]
     leaf: Vec<String>,
     /// A name or IP address at which the lab's curators reach it from other machines. Repeat the
@@ -236,6 +245,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
         Task::Retire(retirement) => return retirement.run(&folder()?).await,
+        Task::Drain(drain) => return drain.run(&folder()?).await,
         Task::Recover { without, .. } => {
             directory().await?.force_recovery(without).await?;
             println!(
@@ -259,11 +269,11 @@ fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {
 
 impl Invite {
     async fn write(self, folder: &AdminFolder) -> anyhow::Result<()> {
-        let Invite { lab, node, contact, leaf, host, registrar, days, out } = self;
+        let Invite { lab, node, contact, region, leaf, host, registrar, days, out } = self;
         let node = node.unwrap_or_else(|| lab.clone());
         let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
         let terms = InvitationTerms { lab, node, contact, hosts: host, days };
-        folder.invite(terms, registrar, leaf).await?.save(&out)?;
+        folder.invite(terms, registrar, leaf, region).await?.save(&out)?;
         println!(
             "Send {} to the lab, privately. It works once, within {days} days:",
             out.display()

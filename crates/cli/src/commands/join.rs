@@ -31,6 +31,10 @@ pub struct Arguments {
     // Sets `LabConfig::withhold_summary`, which says what it gains and why it is off.
     #[arg(long)]
     withhold_summary: bool,
+    /// Dial no leaf but this one, or those of this region, and any that the invitation lists. Repeat
+    /// the flag for several.
+    #[arg(long, value_name = "NAME")]
+    allow_leaf: Option<Vec<String>>,
     /// Only set the node up, for a service manager to start.
     #[arg(long)]
     no_start: bool,
@@ -46,6 +50,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         peer_listen: arguments.peer_listen,
         peers: arguments.peer,
         withhold_summary: arguments.withhold_summary,
+        allowed_leaves: arguments.allow_leaf,
         ..LabConfig::default()
     };
     let placement = Placement { dir: arguments.dir, data_dir: arguments.data_dir, lab };

@@ -55,9 +55,12 @@ fn print_tiers(nodes: &[NodeLine], all: bool) {
     for tier in nodes.chunk_by(|one, other| one.tier == other.tier) {
         let well = tier.iter().filter(|node| node.trouble.is_none()).count();
         println!("  {}: {well} of {} well", tier[0].tier, tier.len());
-        for NodeLine { name, labs_up, trouble, .. } in tier {
+        for NodeLine { name, labs_up, trouble, region, address, draining, .. } in tier {
             if all || nodes.len() <= SHORT_TABLE || trouble.is_some() {
-                println!("    {name:26} {labs_up:5} labs   {}", trouble.as_deref().unwrap_or("ok"));
+                let state = trouble.as_deref().unwrap_or(if *draining { "draining" } else { "ok" });
+                let place = region.as_ref().zip(address.as_ref());
+                let place = place.map(|(region, address)| format!("   in {region}, at {address}"));
+                println!("    {name:26} {labs_up:5} labs   {state}{}", place.unwrap_or_default());
             }
         }
     }

@@ -121,7 +121,8 @@ async fn up_renews_certificates_that_have_expired() {
 
 #[tokio::test]
 async fn a_setting_that_cannot_work_is_refused_at_the_start() {
-    for setting in ["gateway.threads=0", "gateway.aggregators=[]", "leaf.wake_interval_ms=60000"] {
+    let no_regional = "gateway.aggregators=[] --set gateway.allowed_aggregators=[]";
+    for setting in ["gateway.threads=0", no_regional, "leaf.wake_interval_ms=60000"] {
         let dir = tempfile::tempdir().unwrap();
         let mut up = spectramesh(&format!("up --labs 1 --set {setting} --dir"));
         let output = tokio::time::timeout(TIMEOUT, up.arg(dir.path()).output()).await;

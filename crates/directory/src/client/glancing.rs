@@ -50,11 +50,11 @@ impl DirectoryClient {
         false
     }
 
-    fn ask_each<'a>(
+    pub(super) fn ask_each<'a>(
         &'a self,
         request: &'a Request,
     ) -> FuturesUnordered<impl Future<Output = Response> + 'a> {
-        let replicas = self.0.replicas.iter();
+        let replicas = self.replicas().iter();
         replicas.map(|replica| async move { replica.call(request, TRAVEL).await? }).collect()
     }
 }

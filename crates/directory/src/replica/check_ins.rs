@@ -17,6 +17,7 @@ use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus, RollCall};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const WAIT_IN_DOUBT: Duration = Duration::from_millis(1300);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 /// The way to the farthest gateway and back, and its roll call, with slack.
 const LONGEST_ROLL_CALL: Duration = Duration::from_secs(3);
@@ -144,11 +145,13 @@ impl Core {
     pub async fn check_in(
         self: &Arc<Core>,
         node: &Identity,
-        report: NodeStatus,
+        mut report: NodeStatus,
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {
         let heard_roll_call = report.heard_roll_call;
+        let query = std::mem::take(&mut report.tree);
+        let wait = wait.min(if query.is_in_doubt { WAIT_IN_DOUBT } else { LONGEST_WAIT });
         self.check_ins.note(node, report, cursor);
         self.require_ready()?;
         self.ensure_seal_key().await?;
@@ -160,7 +163,7 @@ impl Core {
             }) => {}
             _ = roll_call.wait_for(|&number| number != 0 && number != heard_roll_call),
                 if node.role == Role::Gateway => {}
-            () = sleep(wait.min(LONGEST_WAIT)) => {}
+            () = sleep(wait) => {}
         }
         self.require_ready()?;
         // A leader that has only just been elected may not have applied its log.
@@ -172,6 +175,8 @@ impl Core {
             (machine.news_since(cursor, node), machine.state.notices_since(cursor, node.role))
         };
         news.roll_call = *roll_call.borrow();
+        let child = (node.lab_id(), node.name.clone());
+        news.tree = self.registry().news(&child, &query, Instant::now().into());
         for notice in notices {
             news.notices.push(self.check_ins.notices.get(notice, &self.endpoint)?);
         }
@@ -179,6 +184,14 @@ impl Core {
             self.probation.note_loss(Instant::now().into());
         }
         Ok(news)
+    }
+
+    /// Never returns.
+    pub async fn keep_chart(&self) {
+        loop {
+            self.registry().review(self.peers.whereabouts().known, Instant::now().into());
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.

@@ -9,7 +9,8 @@ use tokio::task::JoinSet;
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::MAX_PEER_FRAME;
-use crate::protocol::{MAX_ADMIN_REQUEST, MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST};
+use crate::protocol::{MAX_ADMIN_REQUEST, MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
+use crate::tree::registry::with_host;
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -56,7 +57,11 @@ impl Core {
             Role::Gateway => MAX_GATEWAY_REQUEST,
             _ => MAX_MEMBER_REQUEST,
         };
-        rpc::serve_charging(connection, limit, |request| {
+        let from = connection.peer_ip()?;
+        rpc::serve_charging(connection, limit, |mut request| {
+            if let Request::Register(own) = &mut request {
+                own.address = with_host(&own.address, from, self.peers.own_address());
+            }
             let (core, caller, allowance) = (self.clone(), caller.clone(), allowance.clone());
             async move {
                 match allowance.charge(&request).await {

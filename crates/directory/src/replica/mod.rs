@@ -42,7 +42,8 @@ use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
 use self::volumes::Volumes;
 use crate::raft::{Incarnation, Types};
 use crate::storage::{self, Driver, Log, Machine};
-use crate::{DirectoryError, Era, Hearing, Phase, ReplicaStatus};
+use crate::tree::registry::Registry;
+use crate::{DirectoryError, Era, Hearing, Phase, ReplicaStatus, Replicas};
 
 /// A follower stands for election after the longer time-out (openraft's lease) plus one drawn
 /// between the two. That is 1.6 to 2.1 s of silence, or six of the longest round trips.
@@ -58,8 +59,12 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ReplicaConfig {
     /// This replica's place in `replicas`.
     pub slot: usize,
+    /// How many its file lists.
+    pub slots: usize,
     /// Every slot's address, in the same order on every replica.
-    pub replicas: Vec<String>,
+    pub replicas: Replicas,
+    /// Where it tells all other nodes to dial it.
+    pub address: Option<String>,
     pub listen: String,
     /// Entries between two snapshots. Large entries bring the next one sooner.
     pub snapshot_every: u64,
@@ -68,8 +73,16 @@ pub struct ReplicaConfig {
 impl ReplicaConfig {
     /// Listens on the slot's own address.
     pub fn new(slot: usize, replicas: Vec<String>) -> ReplicaConfig {
-        let listen = replicas.get(slot).cloned().unwrap_or_default();
-        ReplicaConfig { slot, replicas, listen, snapshot_every: 20_000 }
+        let address = replicas.get(slot).cloned();
+        let listen = address.clone().unwrap_or_default();
+        ReplicaConfig {
+            slot,
+            slots: replicas.len(),
+            replicas: replicas.into(),
+            address,
+            listen,
+            snapshot_every: 20_000,
+        }
     }
 }
 
@@ -96,7 +109,7 @@ impl Replica {
         endpoint: Endpoint,
         data_dir: &Path,
     ) -> Result<Replica, ReplicaError> {
-        if ![1, 3, 5].contains(&config.replicas.len()) || config.slot >= config.replicas.len() {
+        if ![1, 3, 5].contains(&config.slots) || config.slot >= config.slots {
             return Err(ReplicaError::Layout);
         }
         let folder = data_dir.to_owned();
@@ -107,10 +120,10 @@ impl Replica {
         let revoked_on_disk = machine.read().state.shut_out_after(log.commands());
         endpoint.shut_out(machine.read().state.shut_out());
         endpoint.suspect(revoked_on_disk.clone());
-        let hearing = Hearing::new(&endpoint, &config.replicas);
+        let hearing = Hearing::new(&endpoint, config.replicas.clone());
         hearing.doubting(revoked_on_disk.clone()).before_serving(|| async {});
         let listener = endpoint.listen(&config.listen).await?;
-        let peers = Peers::new(&endpoint, &config.replicas);
+        let peers = Peers::new(&endpoint, &config);
         let network = Network { peers: peers.clone(), stragglers: Arc::default() };
         let raft_config = Arc::new(raft_config(config.snapshot_every));
         let id = Incarnation::fresh(config.slot);
@@ -135,6 +148,7 @@ impl Replica {
             hopeful_until: Mutex::new(Instant::now()),
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
+            registry: Mutex::default(),
             probation: Default::default(),
         };
         Ok(Replica { core: Arc::new(core), listener })
@@ -173,7 +187,8 @@ impl Replica {
             () = core.spread_revocations() => Ok(()),
             () = core.erase_names() => Ok(()),
             () = core.compact_log() => Ok(()),
-            () = core.peers.keep_connected(core.slot) => Ok(()),
+            () = core.peers.keep_connected() => Ok(()),
+            () = core.keep_chart() => Ok(()),
             () = stopped => Ok(()),
         };
         let _no_restart = core.restart_lock.lock().await;
@@ -251,6 +266,7 @@ struct Core {
     hopeful_until: Mutex<Instant>,
     notes: Mutex<Notes>,
     check_ins: CheckIns,
+    registry: Mutex<Registry>,
     probation: probation::Probation,
 }
 
@@ -261,6 +277,10 @@ impl Core {
 
     fn notes(&self) -> MutexGuard<'_, Notes> {
         self.notes.lock().expect("taking notes does not panic")
+    }
+
+    fn registry(&self) -> MutexGuard<'_, Registry> {
+        self.registry.lock().expect("registering does not panic")
     }
 
     fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {

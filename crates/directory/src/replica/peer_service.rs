@@ -19,6 +19,10 @@ impl Core {
             PeerRequest::Volume(id) => {
                 Ok(PeerReply::Volume(self.own_volume(id).await.map(|volume| volume.to_vec())))
             }
+            PeerRequest::Whereabouts(theirs) => {
+                self.peers.hear(&theirs);
+                Ok(PeerReply::Whereabouts(self.peers.whereabouts()))
+            }
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use net::{Endpoint, Service};
+use net::{Address, Endpoint, Service};
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::history::{History, Settled};
 use crate::raft::{Incarnation, LogId, SnapshotMeta, Types, Vote};
 use crate::state::{Command, VolumeId};
-use crate::{Cursor, DirectoryError, Era, RecordedDeposit};
+use crate::{Cursor, DirectoryError, Era, OwnAddresses, RecordedDeposit, ReplicaConfig};
 use net::rpc::Client;
 
 pub const MAX_PEER_FRAME: usize = 16 << 20;
@@ -40,6 +40,15 @@ pub enum PeerRequest {
     Propose(Command),
     /// To any replica.
     Volume(VolumeId),
+    Whereabouts(Whereabouts),
+}
+
+/// Where a replica is, and where those are that answer its calls now. It passes on nothing older, so
+/// an old address cannot come back, from a backup or from a replica that was cut off.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub slot: usize,
+    pub known: OwnAddresses,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,6 +84,7 @@ pub enum PeerReply {
     Volume(Option<Vec<RecordedDeposit>>),
     /// The snapshot is not installed yet, for the replica is fetching the files that it needs.
     StillFetching,
+    Whereabouts(Whereabouts),
 }
 
 /// What a replica tells the others about itself.
@@ -115,15 +125,21 @@ pub type PeerResponse = Result<PeerReply, DirectoryError>;
 type PeerLink = Client<PeerRequest, PeerResponse>;
 
 #[derive(Clone)]
-pub struct Peers(Arc<[Route]>);
+pub struct Peers(Arc<[Route]>, Arc<ReplicaConfig>);
 
 struct Route {
     /// Two connections, so that a heartbeat never waits behind megabytes of bins.
     lanes: [PeerLink; 2],
     last_answer: Mutex<Option<Instant>>,
+    /// What the replica that answers there gives as its address.
+    own_address: Mutex<Option<String>>,
 }
 
 impl Route {
+    fn own_address(&self) -> MutexGuard<'_, Option<String>> {
+        self.own_address.lock().expect("noting an address does not panic")
+    }
+
     fn last_answer(&self) -> MutexGuard<'_, Option<Instant>> {
         self.last_answer.lock().expect("noting a time does not panic")
     }
@@ -136,10 +152,40 @@ pub enum Lane {
 }
 
 impl Peers {
-    pub fn new(endpoint: &Endpoint, addresses: &[String]) -> Peers {
-        let link = |to: &String| Client::new(endpoint.clone(), to.clone(), Service::Raft, 1 << 20);
-        let route = |to| Route { lanes: [link(to), link(to)], last_answer: Mutex::default() };
-        Peers(addresses.iter().map(route).collect())
+    pub fn new(endpoint: &Endpoint, config: &ReplicaConfig) -> Peers {
+        let link = |to| Client::new(endpoint.clone(), to, Service::Raft, 1 << 20);
+        let route = |to: Address| {
+            let (last_answer, own_address) = Default::default();
+            Route { lanes: [link(to.clone()), link(to)], last_answer, own_address }
+        };
+        Peers(
+            config.replicas.slots().take(config.slots).map(route).collect(),
+            Arc::new(config.clone()),
+        )
+    }
+
+    pub fn own_address(&self) -> Option<&str> {
+        self.1.address.as_deref()
+    }
+
+    pub fn whereabouts(&self) -> Whereabouts {
+        let mut known = vec![None; self.slots()];
+        for slot in self.reached_lately() {
+            known[slot].clone_from(&self.0[slot].own_address());
+        }
+        known[self.1.slot].clone_from(&self.1.address);
+        Whereabouts { slot: self.1.slot, known }
+    }
+
+    /// A slot that answers keeps its address, so a replica with a wrong `slot` displaces nobody.
+    pub fn hear(&self, theirs: &Whereabouts) {
+        let (mut known, reached) = (self.whereabouts().known, self.reached_lately());
+        for (slot, (own, told)) in known.iter_mut().zip(&theirs.known).enumerate() {
+            if slot != self.1.slot && !reached.contains(&slot) {
+                own.clone_from(told);
+            }
+        }
+        self.1.replicas.learn(&known);
     }
 
     pub fn slots(&self) -> usize {
@@ -154,13 +200,19 @@ impl Peers {
     }
 
     /// Never returns. Without it, an election and a first append would each wait for a handshake.
-    pub async fn keep_connected(&self, own_slot: usize) {
-        let others = (0..self.slots()).filter(|slot| *slot != own_slot);
+    pub async fn keep_connected(&self) {
+        let others = (0..self.slots()).filter(|slot| *slot != self.1.slot);
         let links = others.flat_map(|slot| [(slot, Lane::Control), (slot, Lane::Bulk)]);
         let pings = links.map(|(slot, lane)| async move {
             let mut pause = FIRST_PAUSE;
             loop {
-                let _ = self.call(slot, lane, &PeerRequest::PeerStatus, PING_TIMEOUT).await;
+                let ping = PeerRequest::Whereabouts(self.whereabouts());
+                let reply = self.call(slot, lane, &ping, PING_TIMEOUT).await;
+                if let Ok(PeerReply::Whereabouts(theirs)) = reply {
+                    let own = theirs.known.get(slot).filter(|_| theirs.slot == slot);
+                    *self.0[slot].own_address() = own.cloned().flatten();
+                    self.hear(&theirs);
+                }
                 tokio::time::sleep(pause).await;
                 pause = (2 * pause).min(PING_EVERY);
             }

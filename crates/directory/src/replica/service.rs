@@ -78,6 +78,18 @@ impl Core {
                 Ok(Reply::LastCheckIns(self.last_check_ins()))
             }
             Request::TierCheckIns => Ok(Reply::LastCheckIns(self.tier_check_ins(lab_of(caller)?))),
+            Request::Register(own) if caller.role == Role::Aggregator => {
+                Ok(Reply::Orders(self.registry().register(&caller.name, own, Instant::now())))
+            }
+            Request::Register(_) => Err(DirectoryError::Forbidden("act as an aggregator".into())),
+            Request::Chart => {
+                require_admin(caller, "list the nodes")?;
+                Ok(Reply::Chart(self.registry().chart()))
+            }
+            Request::Drain { what, is_region, drain } => {
+                require_admin(caller, "administer the mesh")?;
+                Ok(Reply::Draining(self.registry().drain(&what, is_region, drain, Instant::now())))
+            }
             Request::CallRoll(number) => {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.call_roll(number).await))

@@ -70,6 +70,7 @@ impl State {
         let after = if cursor.era == self.eras.current { seen } else { 0 };
         let lab = node.lab_id().and_then(|id| self.labs.get(&id));
         News {
+            tree: Default::default(),
             cursor: Cursor { revision: self.revision.max(seen), ..self.cursor() },
             revocations: self
                 .sealed_in((Excluded(after), Unbounded), |one| one.concerns(node.role)),

@@ -78,7 +78,7 @@ async fn no_snapshot_is_sent_to_an_incarnation_that_has_ended() {
     cluster.restart(&[(0, None)]).await;
 
     let endpoint = cluster.endpoint(&Identity::node(Role::Directory, "directory-1"));
-    let peers = Peers::new(&endpoint, &cluster.routes[0]);
+    let peers = Peers::new(&endpoint, &crate::ReplicaConfig::new(0, cluster.routes[0].clone()));
     let mut network = Network { peers, stragglers: Default::default() };
     let mut bytes = storage::file::header();
     storage::file::push_encoded(&mut bytes, &vec![0; 1 << 20]);

@@ -101,10 +101,11 @@ impl Cluster {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.unwrap();
         let config = ReplicaConfig {
-            slot,
-            replicas: self.routes[slot].clone(),
+            // Each is reached only through the relays.
+            address: None,
             listen: self.addresses[slot].clone(),
             snapshot_every: self.snapshot_every,
+            ..ReplicaConfig::new(slot, self.routes[slot].clone())
         };
         let endpoint = self.endpoint(&Identity::node(Role::Directory, format!("directory-{slot}")));
         let data_dir = self.data_dir(slot);
@@ -216,7 +217,7 @@ impl Cluster {
 
     /// `lab-0`, able to reach only these slots.
     pub fn lab_through(&self, slots: &[usize]) -> DirectoryClient {
-        let addresses = slots.iter().map(|slot| self.addresses[*slot].clone()).collect();
+        let addresses: Vec<_> = slots.iter().map(|slot| self.addresses[*slot].clone()).collect();
         DirectoryClient::new(self.endpoint(&lab_identity(0)), addresses)
     }
 }

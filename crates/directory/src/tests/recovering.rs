@@ -27,7 +27,7 @@ async fn a_replica_that_has_pledged_holds_a_check_in_for_as_long_as_an_election_
     }
     cluster.boot(0).await;
     let stand_in = cluster.endpoint(&Identity::node(Role::Directory, "stand-in"));
-    let peers = Peers::new(&stand_in, &cluster.addresses);
+    let peers = Peers::new(&stand_in, &crate::ReplicaConfig::new(0, cluster.addresses.clone()));
     let ask = async |request| peers.call(0, Lane::Control, &request, NO_LIMIT).await.unwrap();
     let PeerReply::PeerStatus(status) = ask(PeerRequest::PeerStatus).await else { panic!() };
     let (from, last_log, era) = (status.id, status.last_log, Era::fresh());

@@ -8,7 +8,6 @@ use search::FrameActions;
 use spectra::LabId;
 
 use super::capacity_report::CapacityReport;
-use super::leaf_preference::LeafPreference;
 use super::link_health::LinkHealth;
 use super::peaks_service::PeaksService;
 use super::search_threads::SearchThreads;
@@ -28,7 +27,6 @@ pub struct Lab {
     pub searches: Arc<SearchLog>,
     pub search_threads: Arc<SearchThreads>,
     pub peaks_service: PeaksService,
-    pub leaf_preference: LeafPreference,
     pub link_health: LinkHealth,
     pub load: CapacityReport,
     pub queries_received: AtomicU64,
@@ -54,7 +52,6 @@ impl Lab {
             searches,
             search_threads: SearchThreads::new(config.search_threads.unwrap_or(cores.min(16))),
             peaks_service: PeaksService::new(config.peaks_shown_per_hour),
-            leaf_preference: LeafPreference::default(),
             link_health: LinkHealth::default(),
             load: CapacityReport::default(),
             queries_received: AtomicU64::new(0),

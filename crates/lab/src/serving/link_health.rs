@@ -32,7 +32,7 @@ impl LinkHealth {
 
     pub fn problem(&self) -> Option<String> {
         (self.open.load(Relaxed) == 0).then(|| {
-            let trouble = "the node reaches none of its `leaves`, so nobody can search it";
+            let trouble = "the node reaches none of its leaves, so nobody can search it";
             match &*self.failure.lock() {
                 Some((_, reason)) => format!("{trouble}: {reason}"),
                 None => trouble.to_owned(),

@@ -5,7 +5,7 @@ pub mod answering;
 pub mod cancellation;
 pub mod capacity_report;
 pub mod lab;
-pub mod leaf_preference;
+pub mod leaves;
 pub mod link_health;
 pub mod long_replies;
 pub mod overruns;

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use net::{Connection, FrameSender};
+use directory::tree::Uplink;
+use net::FrameSender;
 use search::{InboundLimit, Route, Up, notice_frame, wire};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
@@ -15,15 +17,14 @@ use crate::driver::Searchable;
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 
-/// `place` is 0 on the lab's first choice of leaf.
-pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
+pub(crate) async fn serve(lab: Arc<Lab>, mut link: Uplink) -> anyhow::Result<()> {
     let _open = lab.link_health.open();
-    let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
+    let (sender, receiver) = link.stripes.remove(0).split(wire::MAX_FRAME_BYTES);
     // In a task of its own, so that a frame wakes nothing else. It ends when the set is dropped.
     let mut answering = JoinSet::new();
     answering.spawn(answer(lab.clone(), sender.clone(), receiver));
     let outcome = tokio::select! {
-        outcome = publish(&lab, &sender, place) => outcome,
+        outcome = publish(&lab, &sender, link.cost, link.is_chosen) => outcome,
         outcome = pass_notices_on(&lab, &sender) => outcome,
         Some(outcome) = answering.join_next() => outcome?,
     };
@@ -41,9 +42,16 @@ async fn pass_notices_on(lab: &Lab, sender: &FrameSender) -> anyhow::Result<()> 
 }
 
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
-async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
+///
+/// The best leaf that works is `choice` 0. Otherwise a node that lost its first leaf would be dearer
+/// than the lab's other nodes, and they would get all its work.
+async fn publish(
+    lab: &Lab,
+    sender: &FrameSender,
+    mut choice: watch::Receiver<u8>,
+    may_see_summary: bool,
+) -> anyhow::Result<()> {
     let mut searchable = lab.driver.searchable();
-    let mut choice = lab.leaf_preference.link(place);
     let mut guards = lab.access.watch_guard();
     let (mut published, mut published_in, mut offered) = (None, None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
@@ -64,8 +72,9 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             && (next_outline <= Instant::now() || !may_wait)
         {
             let (after, retired) = (published.unwrap_or(0), (retired.len() - hinted) as u32);
-            let with_summary =
-                lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
+            let with_summary = lab.publishes_summary
+                && may_see_summary
+                && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
                 let outline = Box::new(snapshot.outline(after, with_summary)?);
                 let outline = Up::Outline { era, after, through, retired, outline };
@@ -80,7 +89,8 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             // A snapshot keeps merged-away segments in memory.
             drop(snapshot);
         }
-        let cost = Route::cost_of(choice.cost(), is_catching_up);
+        let cost =
+            Route::cost_of((*choice.borrow_and_update()).min(Route::DOWN / 2 - 1), is_catching_up);
         let guard = *guards.borrow_and_update();
         let route = Route { lab: lab.id, cost, guard, node: lab.node };
         if offered.replace(route) != Some(route) {
@@ -90,7 +100,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         tokio::select! {
             changed = searchable.changed() => changed?,
             changed = guards.changed() => changed?,
-            () = choice.changed() => {}
+            changed = choice.changed() => changed?,
             () = sleep_until(next_outline.into()), if era.is_some() && has_news(published) => {}
         }
     }

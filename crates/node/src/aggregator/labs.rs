@@ -48,6 +48,10 @@ impl LabLinks {
         self.are_accepted.send_replace(self.setting.unwrap_or(false));
     }
 
+    pub fn are_accepted(&self) -> bool {
+        *self.are_accepted.borrow()
+    }
+
     /// Serves the link until it fails.
     pub async fn serve(&self, lab: LabId, connection: Connection) -> anyhow::Result<()> {
         let (peer, now) = (connection.peer().clone(), Instant::now());

@@ -1,21 +1,23 @@
 //! An aggregator of any tier: a relay between whoever dials it and the parents that it dials.
-//! It keeps only revocations on disk, and learns all it needs from its children.
+//! It keeps only revocations and the tree on disk, and learns all it needs from its children.
 
 mod labs;
 #[cfg(test)]
 mod notice_tests;
+mod place;
 
 use std::sync::Arc;
 
-use directory::{DirectoryClient, HeldRevocations, NodeStatus, NoticeBoard, check_in};
+use directory::tree::Tree;
+use directory::{DirectoryClient, HeldRevocations, News, NodeStatus, NoticeBoard, check_in};
 use net::http::Monitored;
 use net::striped::{self, PendingStripes};
-use net::{Connection, Endpoint, Metrics, Role, redial};
+use net::{Connection, Endpoint, Metrics, Role};
 use search::wire::MAX_FRAME_BYTES;
 use search::{Aggregator, ParentNode, Route};
 
 use self::labs::LabLinks;
-use crate::config::{AggregatorConfig, NodeConfig};
+use crate::config::{AggregatorConfig, NodeConfig, Tier};
 use crate::driver::Driver;
 
 pub async fn run(
@@ -24,16 +26,26 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
+    let tree = Tree::open(&node.data_dir, &node.directory, place::wishes(config));
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, tree.replicas.clone())?;
     let mut listener = endpoint.listen(&config.listen).await?;
     let notices = NoticeBoard::new(endpoint.clone());
     let driver = Driver::start(Aggregator::new(node.tuning.clone()), notices.clone());
-    let own = Arc::new(AggregatorStatus {
-        driver: driver.clone(),
-        is_top_tier: config.parents.is_empty(),
-    });
+    let own =
+        Arc::new(AggregatorStatus { driver: driver.clone(), is_top_tier: config.is_top_tier() });
     net::http::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
-    let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
+    let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
+    let accepts_labs = config.accepts_labs.or(config.tier.map(|tier| tier == Tier::Leaf));
+    let labs = Arc::new(LabLinks::new(driver.clone(), accepts_labs));
+    tokio::spawn(place::keep(
+        config.clone(),
+        tree.clone(),
+        endpoint.clone(),
+        directory.clone(),
+        driver.clone(),
+        labs.clone(),
+    ));
+    let asking = tree.clone();
     let report = move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
@@ -41,17 +53,23 @@ pub async fn run(
         aggregators_below: own.driver.aggregators_below(),
         is_top_tier: own.is_top_tier,
         offences: own.driver.recent_offences(),
+        tree: asking.query(),
         ..NodeStatus::default()
     };
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, notices, report));
-    for parent in &config.parents {
-        let driver = driver.clone();
-        tokio::spawn(redial(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
-            driver.clone().serve_parent(striped::plain(stripes.remove(0), MAX_FRAME_BYTES))
-        }));
-    }
+    let on_reply = move |news: &News| {
+        notices.hear_directory(news);
+        tree.hear(&news.tree);
+    };
+    let never = std::future::pending;
+    tokio::spawn(check_in::forever_with_hooks(
+        endpoint,
+        directory,
+        revocations,
+        report,
+        never,
+        on_reply,
+    ));
 
-    let labs = Arc::new(LabLinks::new(driver.clone(), config.accepts_labs));
     tokio::spawn(async move {
         let pending_stripes = Arc::<PendingStripes>::default();
         loop {

@@ -120,7 +120,7 @@ type Settling = (Page<DualClockInstant>, Instant, Census);
 pub(super) async fn follow(
     gateway: Arc<Gateway>,
     endpoint: Endpoint,
-    replicas: Vec<String>,
+    replicas: directory::Replicas,
     held: Arc<HeldRevocations>,
     seen: directory::SeenHistories,
 ) {

@@ -34,12 +34,13 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use directory::tree::{self, Parents, Seeker, Tree, Uplink, Wishes};
 use directory::{
     DirectoryClient, Era, HeldRevocations, News, NodeStatus, NoticeBoard, SeenHistories, check_in,
 };
 use net::http::HttpListener;
 use net::http::Monitored;
-use net::{Endpoint, Metrics, redial, striped};
+use net::{Endpoint, Metrics, striped};
 use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
 use tokio::sync::watch;
@@ -80,14 +81,17 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
+    let (listed, allowed) = (config.aggregators.clone(), config.allowed_aggregators.clone());
+    let wishes = Wishes { seeker: Seeker::Gateway, listed, allowed, ..Wishes::default() };
+    let tree = Tree::open(&node.data_dir, &node.directory, wishes);
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, tree.replicas.clone())?;
     let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?.noting_pauses();
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;
     }
     let notices = NoticeBoard::new(endpoint.clone());
     let gateway = Arc::new(Gateway {
-        directory: DirectoryClient::new(endpoint.clone(), node.directory.clone()),
+        directory: DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
         latest_era: watch::Sender::default(),
@@ -102,33 +106,32 @@ pub async fn run(
     });
     tokio::spawn(renumbering::follow(
         gateway.clone(),
-        DirectoryClient::new(endpoint.clone(), node.directory.clone()),
+        DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         gateway.latest_era.subscribe(),
     ));
     tokio::spawn(directory_cache::follow(
         gateway.clone(),
         endpoint.clone(),
-        node.directory.clone(),
+        tree.replicas.clone(),
         revocations.clone(),
         SeenHistories::start(
             &node.data_dir,
-            DirectoryClient::new(endpoint.clone(), node.directory.clone()),
+            DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         ),
     ));
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
     tokio::spawn(freshness::count_ticks(gateway.clone()));
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     tokio::spawn(roll_call::hold_when_asked(gateway.clone()));
-    let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(gateway.clone().report_forever(endpoint.clone(), directory, revocations, notices));
-    for aggregator in &config.aggregators {
-        let driver = gateway.driver.clone();
-        tokio::spawn(redial(endpoint.clone(), aggregator.clone(), STRIPES, move |stripes| {
-            driver
-                .clone()
-                .serve_child(stripes[0].peer().clone(), striped::dialled(stripes, MAX_FRAME_BYTES))
-        }));
-    }
+    let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
+    tokio::spawn(gateway.clone().report_forever(
+        endpoint.clone(),
+        directory,
+        revocations,
+        notices,
+        tree.clone(),
+    ));
+    tokio::spawn(tree::keep_linked(tree, endpoint.clone(), Regionals(gateway.driver.clone())));
 
     let own = gateway.clone();
     let listener = listener.with_clients(move |headers| {
@@ -156,6 +159,17 @@ pub async fn run(
     Ok(())
 }
 
+struct Regionals(Arc<Driver<Waiters>>);
+
+impl Parents for Regionals {
+    const STRIPES: usize = STRIPES;
+
+    async fn serve(&self, Uplink { stripes, .. }: Uplink) -> anyhow::Result<()> {
+        let peer = stripes[0].peer().clone();
+        self.0.clone().serve_child(peer, striped::dialled(stripes, MAX_FRAME_BYTES)).await
+    }
+}
+
 impl Gateway {
     /// Checks in with the directory, and at once after a roll call.
     async fn report_forever(
@@ -164,6 +178,7 @@ impl Gateway {
         directory: DirectoryClient,
         revocations: Arc<HeldRevocations>,
         notices: Arc<NoticeBoard>,
+        tree: Arc<Tree>,
     ) {
         let report = || NodeStatus {
             problem: self.problem(),
@@ -173,10 +188,12 @@ impl Gateway {
             first_hits: self.top_hit_counts.recent(std::time::Instant::now()),
             heard_roll_call: self.roll_calls.heard(),
             roll_call: self.roll_calls.report(),
+            tree: tree.query(),
             ..NodeStatus::default()
         };
         let on_reply = |news: &News| {
             notices.hear_directory(news);
+            tree.hear(&news.tree);
             self.roll_calls.hear(news.roll_call);
         };
         let changed = || self.roll_calls.ended.notified();

@@ -74,6 +74,21 @@ impl<Link> Children<Link> {
         }
     }
 
+    /// Stops offering a lab that no child offers, and says whether it did.
+    pub fn forget(&mut self, lab: LabId) -> bool {
+        let is_gone = self.paths.get(&lab).is_some_and(|paths| paths.is_empty());
+        if is_gone {
+            self.paths.remove(&lab);
+            self.guards.remove(&lab);
+        }
+        is_gone
+    }
+
+    /// Whether the child has left a request unanswered for too long.
+    pub fn is_stalled(&self, id: ChildId) -> bool {
+        self.by_id.get(&id).is_some_and(|child| child.health == Health::Stalled)
+    }
+
     /// The labs that any child has ever offered.
     pub fn lab_count(&self) -> usize {
         self.paths.len()

@@ -66,7 +66,21 @@ pub async fn stall_labs(mesh: &LocalMesh, stopper: &Stopper, stalls: &[Stall], c
 }
 
 /// Kills those victims that run on this machine, and returns their names.
-pub async fn kill_at(mesh: &LocalMesh, clock: Clock, time: Duration) -> Vec<String> {
+pub async fn kill_at(
+    mesh: &LocalMesh,
+    clock: Clock,
+    time: Duration,
+    region: Option<u32>,
+) -> Vec<String> {
+    if let Some(region) = region {
+        clock.sleep_until(time).await;
+        let inside = mesh.plan.nodes.iter().filter(|node| node.region == region);
+        let tiers = inside.filter(|node| !matches!(node.duty, Duty::Lab { .. }));
+        return tiers
+            .map(|node| node.name.clone())
+            .filter(|name| mesh.signal(name, Signal::KILL))
+            .collect();
+    }
     clock.sleep_until(time.saturating_sub(Duration::from_secs(1))).await;
     let mut victims = ["gateway-0-0", "regional-0-0", "leaf-0-0"].map(str::to_owned).to_vec();
     if mesh.plan.local_nodes().any(|node| matches!(node.duty, Duty::Directory { .. })) {

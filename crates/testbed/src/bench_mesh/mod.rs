@@ -10,6 +10,7 @@ mod curators;
 mod deposits;
 mod faults;
 mod find_max;
+mod lost_region;
 mod report;
 mod report_text;
 mod researchers;

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use super::coverage::SlowLabs;
 use super::deposits::Unacknowledged;
+use super::lost_region::RegionReport;
 use super::restarts::{self, Restart};
 use super::sample::Exactness;
 use super::slow_labs::SlowUsage;
@@ -56,6 +57,8 @@ pub struct Report {
     pub killed: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub restarted_labs: Vec<Restart>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_region: Option<RegionReport>,
     /// Every deposit that was due and got no receipt.
     pub deposits_unacknowledged: Vec<Unacknowledged>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -235,6 +238,7 @@ impl Report {
             good_share_by_second: by_second(&all.batches.good),
             refused_share_by_second: by_second(&all.batches.refused),
             coverage_share_by_second: all.batches.coverage.share_by_second(),
+            lost_region: workload.kill_region.map(|_| all.batches.lost_region.report()),
             slow_labs: all.batches.coverage.apart(all.slow_usage),
             slow_node: workload.slowdown.slow_node.as_ref().map(|_| all.slow_usage),
             machine_busy: by_machine(|usage| usage.busy),

@@ -58,6 +58,7 @@ impl fmt::Display for Report {
             let lossy: Vec<_> = lossy.filter(|(_, share)| **share < GOOD_SHARE_NEEDED).collect();
             writeln!(f, "seconds under 99% good: {lossy:?}")?;
         }
+        self.lost_region.iter().try_for_each(|region| writeln!(f, "{region}"))?;
         if !self.missing_machines.is_empty() {
             let (machines, unsent) = (&self.missing_machines, self.unsent_batches);
             writeln!(f, "machines {machines:?} left no share; {unsent} batches were not sent")?;

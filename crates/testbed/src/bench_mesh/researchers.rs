@@ -12,6 +12,7 @@ use bytes::Bytes;
 use super::bodies::Supply;
 use super::client_links::ClientLinks;
 use super::coverage::Covered;
+use super::lost_region::LostRegion;
 use super::restarts::AfterKill;
 use super::sample::Sample;
 use super::tally::{BatchTally, add_all};
@@ -47,14 +48,20 @@ pub struct Researchers {
     slow_labs: Vec<usize>,
     killed_labs: Vec<usize>,
     faults: LabFaults,
+    lost_region: Option<LostRegion>,
     http: Http,
     observations: Mutex<Observations>,
 }
 
 impl Researchers {
     pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: Sample) -> Self {
-        let researchers =
-            mesh.file.researchers.iter().map(|it| Researcher::new(&it.token, &it.gateways));
+        let (all, regions) = (&mesh.file.researchers, mesh.plan.regions);
+        let researchers = all.iter().zip(0..).map(|(own, number)| {
+            let is_homeless = workload.kill_region == Some(number % regions);
+            let next = (number % regions + 1) as usize % all.len();
+            Researcher::new(&own.token, &if is_homeless { &all[next] } else { own }.gateways)
+        });
+        let mut faults = faults::excuses(&mesh.plan, workload, schedule);
         Researchers {
             researchers: researchers.collect(),
             links: ClientLinks::new(mesh),
@@ -68,7 +75,8 @@ impl Researchers {
                 .collect(),
             slow_labs: workload.slowdown.labs(&mesh.plan),
             killed_labs: schedule.killed_labs.clone(),
-            faults: faults::excuses(&mesh.plan, workload, schedule),
+            lost_region: LostRegion::new(&mesh.plan, workload, schedule, &mut faults),
+            faults,
             http: mesh.http.clone(),
             observations: Mutex::new(Observations {
                 batches: BatchTally::default(),
@@ -122,6 +130,7 @@ impl Researchers {
 
         let mut seen = self.observations.lock().expect("judging a batch does not panic");
         let (mut missed, mut killed_and_lacking) = (Vec::new(), Vec::new());
+        let mut lacked = None;
         let shortfall = match (&reply, &listing) {
             (Err(error), _) => Some((Shortfall::NoAnswer, error.to_string())),
             (Ok(Reply { status: 429 | 503, retry_after: true, body }), _) => {
@@ -141,6 +150,7 @@ impl Researchers {
                 seen.sample.offer(&batch, &reply.body);
                 let lacks = |lab: usize| listing.counts[lab] < Some(self.prefilled_deposits[lab]);
                 let lacking = (0..listing.counts.len()).filter(|&lab| lacks(lab));
+                lacked = self.lost_region.as_ref().map(|_| Vec::from_iter(lacking.clone()));
                 missed.extend(lacking.filter(|&lab| !self.faults.excuse(lab, &during)));
                 killed_and_lacking.extend(self.killed_labs.iter().filter(|&&lab| lacks(lab)));
                 if wait > GOOD_WAIT {
@@ -167,6 +177,20 @@ impl Researchers {
             let is_in_time = wait <= GOOD_WAIT && matches!(listing, Some(Ok(_)));
             let [others, slow] = self.covered(&during, is_in_time.then_some(&missed));
             tally.coverage.count(since_warm_up.as_secs(), others, slow);
+            if let Some(region) = &self.lost_region {
+                let is_unreachable = |lab: usize| {
+                    let name = &self.members.names()[lab];
+                    reply
+                        .as_ref()
+                        .is_ok_and(|reply| skim::reason(&reply.body, name) == "unreachable")
+                };
+                region.count(
+                    &mut tally.lost_region,
+                    (&during, wait),
+                    lacked.as_deref(),
+                    is_unreachable,
+                );
+            }
             if !self.killed_labs.is_empty() && Some(sent) >= self.workload.kill_time() {
                 tally.after_kill.push(AfterKill {
                     second: since_warm_up.as_secs(),

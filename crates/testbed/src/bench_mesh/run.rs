@@ -128,6 +128,13 @@ pub(super) async fn run_unchecked(
         !workload.hot_bins || options.mass_slice.is_none(),
         "--hot-bins does not go with --mass-slice"
     );
+    ensure!(
+        workload.kill_region.is_none_or(|region| {
+            let regions = plan.regions.min(options.labs).min(options.researchers);
+            region < regions && regions > 1 && plan.machines() == 1
+        }),
+        "--kill-region needs one machine, and must be one of several regions of --wan with labs and researchers, from 0"
+    );
     workload.slowdown.validate(plan, workload.warm_up)?;
     let seed = step.as_ref().map_or(options.seed, |step| step.seed);
     let schedule = workload.schedule(seed, plan.labs.len(), options.researchers);
@@ -179,7 +186,7 @@ pub(super) async fn run_unchecked(
                 clock.sleep_until(workload.measured().start).await;
                 cpu_before = CpuReading::take(mesh, &cores);
                 if let Some(time) = workload.kill_time() {
-                    killed = kill_at(mesh, clock, time).await;
+                    killed = kill_at(mesh, clock, time, workload.kill_region).await;
                 }
             });
             std::future::pending().await

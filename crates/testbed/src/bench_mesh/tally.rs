@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::CoverageTally;
+use super::lost_region::RegionTally;
 use super::restarts::AfterKill;
 use crate::checker::Shortfall;
 
@@ -69,6 +70,8 @@ pub struct BatchTally {
     /// To be judged again, once it is known when the killed labs were back.
     #[serde(default)]
     pub after_kill: Vec<AfterKill>,
+    #[serde(default)]
+    pub lost_region: RegionTally,
 }
 
 impl BatchTally {
@@ -118,6 +121,7 @@ impl BatchTally {
         self.answers.absorb(other.answers);
         self.refusals.absorb(other.refusals);
         self.send_delays.absorb(other.send_delays);
+        self.lost_region.absorb(other.lost_region);
         self.after_kill.extend(other.after_kill);
     }
 }

@@ -58,6 +58,11 @@ pub struct Workload {
     /// At this second, kill the directory's leader, a gateway, and an aggregator of each tier.
     #[arg(long, value_name = "SECOND")]
     pub kill_at: Option<u64>,
+    /// At --kill-at, kill all of this region's aggregators, gateways and replicas instead. Its labs
+    /// must be covered again within 15 s. Its researchers use the next region's gateways throughout.
+    #[arg(long, value_name = "N", requires = "kill_at")]
+    #[serde(default)]
+    pub kill_region: Option<u32>,
     /// At --kill-at so many labs are killed too, and started again. Only a step does that.
     #[arg(skip)]
     #[serde(default)]

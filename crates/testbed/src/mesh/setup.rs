@@ -148,6 +148,7 @@ impl<'a> Setup<'a> {
                 RoleConfig::Gateway(GatewayConfig {
                     http_listen,
                     aggregators: self.addresses(plan.regionals_of(node)),
+                    allowed_aggregators: options.regionals_per_gateway.map(|_| Vec::new()),
                     example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
                     generated_data: options.spectra_per_lab > 0,
                     ..Default::default()
@@ -163,6 +164,11 @@ impl<'a> Setup<'a> {
                     Identity::node(Role::Aggregator, &node.name),
                     RoleConfig::Aggregator(AggregatorConfig {
                         listen,
+                        address: plan
+                            .address(node, self.base_port)
+                            .filter(|_| !options.hosts.is_empty()),
+                        region: Some(format!("region-{}", node.region)),
+                        tier: None,
                         parents,
                         accepts_labs,
                         status_listen,
@@ -179,6 +185,7 @@ impl<'a> Setup<'a> {
                     curator_token_hashes: vec![token_hash.to_string()],
                     peer_listen: self.listen_address(node),
                     peers: self.addresses(peers),
+                    keeps_leaves: !options.hosts.is_empty(),
                     trust_everyone: !options.guarded,
                     withhold_summary: options.withhold_summaries,
                     ..Default::default()
