@@ -2,18 +2,19 @@
 """OPS-1: "`status` exits with 2 if any node is in trouble." A lab restarts with no way to the directory, so every answer lacks it."""
 import time
 
-from client_kit import free_address
-from lab_faults import configure, stop
+from admitted_faults import cut, set_faults
+from lab_faults import stop
 from scene import entry, judge, noise, staged, until
 
 
 def status_sees_a_lab_that_every_answer_lacks():
-    with staged("--labs", 2) as mesh:
+    with staged("--labs", 2, "--network-faults") as mesh:
         assert mesh.deposit(0, entry("AEFVEVTK")) == 201
         until("an answer is complete", lambda: (mesh.search(noise(5))[1] or {}).get("status") == "complete", 60)
         until("all is well", lambda: mesh.run("status").returncode == 0)
         stop(mesh, lab := mesh.nodes("lab")[0])
-        configure(lab, "directory", [free_address() for _ in range(3)])
+        set_faults(mesh, cut([lab], mesh.nodes("directory")))
+        time.sleep(0.5)
         mesh.restart(lab)
         time.sleep(25)
         missing, status = mesh.ask("AEFVEVTK")[1]["missing"], mesh.run("status")
