@@ -324,3 +324,17 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 ## The scan in stages
 
 - `scores_are_exact_and_ceilings_are_sound` (same name): it calls `Sieve` in place of `upper_bounds`, which is gone. Its rows and assertions are unchanged. Not yet checked.
+
+## The tree that heals (F940, F941)
+
+All keep their names, unless the table says otherwise.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `status_misses_a_lab_that_every_answer_lacks`, `status_misses_a_gateway_that_lacks_a_region` | Edited addresses no longer hide anything, so the same links are cut in the simulator. The second now also refuses to pass unless answers do lack a lab | Not yet checked |
+| `rejecting_firewall_keeps_withdrawn_hits`, `withdraw_by_digest_does_nothing` | A node would get around the closed relays to leaves and replicas, so those pairs are cut in the simulator as well. The relays stay, and peers are still rejected | Not yet checked |
+| `returning_replica_gives_stale_answers` | The gateway would learn the other replicas, so it is cut from them, and its saved tree is deleted | Not yet checked |
+| `a_setting_that_cannot_work_is_refused_at_the_start` | `aggregators = []` works now. The case has `allowed_aggregators = []` too, which cannot | Not yet checked |
+| `the_second_leaf_is_first_while_the_first_is_gone` | It moved from the lab's `leaf_preference.rs`, which is gone, to `directory/src/tree/tests.rs` | Not yet checked |
+| The directory's test cluster, `catching_up.rs` and `recovering.rs` | They follow `ReplicaConfig`. The cluster's replicas announce no address, so that its relays still cut them | Not yet checked |
+| `every_aggregator_and_replica_moves`, which is new | Its first form failed, since it emptied the disk of a node whose file named no address that still existed. A moved node's own file now names one replica rightly | Not yet checked |

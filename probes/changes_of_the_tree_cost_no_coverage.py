@@ -5,7 +5,7 @@ import shutil
 import time
 import tomllib
 
-from lab_faults import start, stop, within
+from lab_faults import config, configure, start, stop, within
 from scene import entry, judge
 from tree_kit import add, asking, filled, labs_at, missing, move, node
 
@@ -58,6 +58,8 @@ def every_aggregator_and_replica_moves():
             for one in mesh.nodes("directory") + mesh.nodes("aggregator"):
                 stop(mesh, one)
                 shutil.rmtree(one["data_dir"])
+                if addresses:  # On an empty disk, it has only its own file. That names one replica rightly.
+                    configure(one, "directory", addresses[:1] + config(one)["directory"][1:])
                 addresses.append(move(mesh, one))
                 time.sleep(10)
                 if (status := mesh.run("status", "--json")).returncode:

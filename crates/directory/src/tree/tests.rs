@@ -142,6 +142,17 @@ fn a_lab_needs_no_directory_to_get_past_a_large_dead_region() {
 }
 
 #[test]
+fn the_second_leaf_is_first_while_the_first_is_gone() {
+    let mut world = World::new("a0 a1", 1);
+    let costs = |world: &World| ["a0", "a1"].map(|leaf| world.labs[0].plan.links[leaf].cost);
+    assert_eq!(costs(&world), [0, 1]);
+    world.after("a0", Leaf::Dead, 1);
+    assert_eq!(costs(&world)[1], 0);
+    world.after("a0", Leaf::Well, 1);
+    assert_eq!(costs(&world), [0, 1]);
+}
+
+#[test]
 fn an_emptied_directory_moves_nobody() {
     let mut world = World::new("a0 a1 b0 b1", 1);
     world.registry = Some(Registry::default());
