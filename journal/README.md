@@ -58,6 +58,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | The mesh's speed | |
 |---|---|
 | [baseline.md](baseline.md) | The commit that version 0.1 was timed against |
+| [healing-tree.md](healing-tree.md) | How nodes find their parents, and other ones when a region is lost |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
