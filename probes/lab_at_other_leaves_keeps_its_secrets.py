@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """tree.md: a lab finds other leaves without a directory, dials only those that it allows, and sends its summary only to those that its file names.
 A leaf that it has left no longer speaks for it, so that a researcher whom it blocks afterwards learns nothing there."""
-import time
-
 from admitted_faults import metric, named
 from lab_faults import start, stop, within
 from scene import PRECURSORS, judge, until
@@ -16,7 +14,7 @@ def only_named_leaves_see_the_summary():
     with filled("--labs", 3, "--set", 'lab-0001.allowed_leaves=["far"]', "--set", "lab-0002.allowed_leaves=[]") as mesh:
         home = named(mesh, "leaf")
         far = add(mesh, "leaf-far", home[0], tier="leaf", region="far")
-        until("the labs have saved the new leaf", lambda: all("leaf-far" in (mesh.folder / lab["data_dir"] / "tree.json").read_text() for lab in mesh.nodes("lab")))
+        until("the labs have saved it", lambda: all("leaf-far" in (mesh.folder / lab["data_dir"] / "tree.json").read_text() for lab in mesh.nodes("lab")))
         stop(mesh, *home)
         if not within(40, lambda: labs_at(far) == 2 and list(missing(mesh)) == ["lab-0002"]) or within(5, lambda: labs_at(far) == 3):
             return f"answers lack {missing(mesh)}, and should lack only the lab that allows no other leaf"

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""promises.md: a lab that loses both its leaves is covered again within 15 s, through another region if need be. Afterwards it goes home, which costs no coverage."""
+"""promises.md: a lab that loses both its leaves is covered again within 15 s, through another region if need be.
+Afterwards it goes home, which costs no coverage."""
 import os
 import signal
 import time
