@@ -19,6 +19,23 @@ impl SearchRequest {
     }
 }
 
+/// The `where` that has these conditions, each of which is like `organism=human`.
+pub fn parse_filter<'a>(
+    conditions: impl IntoIterator<Item = &'a str>,
+) -> Result<BTreeMap<String, Vec<String>>, Problem> {
+    let mut filter = BTreeMap::<_, Vec<_>>::new();
+    for condition in conditions {
+        let (field, value) = condition.split_once('=').filter(|(_, it)| !it.contains('=')).ok_or_else(|| {
+            Problem::bad_request(format!(
+                "a condition has one field and one value, as in organism=human, and is not like {:.100}",
+                format!("{condition:?}")
+            ))
+        })?;
+        filter.entry(field.trim().to_lowercase()).or_default().push(value.trim().to_owned());
+    }
+    Ok(filter)
+}
+
 /// Adds the `others` that `contexts` lacks.
 pub fn add_contexts(contexts: &mut DepositContexts, others: DepositContexts) {
     for (lab, mut deposits) in others {

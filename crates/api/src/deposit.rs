@@ -1,5 +1,7 @@
 //! What a lab answers about its deposits.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -30,6 +32,20 @@ pub struct DepositReceipt {
     /// The deposit that was withdrawn in favour of this one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<u32>,
+    /// The context that the deposit has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub context: BTreeMap<String, String>,
+}
+
+/// The lab and a majority of the directory have saved this as the deposit's context.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ContextRecord {
+    pub lab: String,
+    pub deposit: u32,
+    pub context: BTreeMap<String, String>,
+    /// One for each term that researchers cannot find by its name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// A majority of the directory has recorded that the deposit is withdrawn.
@@ -111,4 +127,9 @@ pub struct DepositRecord {
     /// Present if the node has lost this deposit, and says how. Depositing the file again mends it, if it is still read alike.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub context: BTreeMap<String, String>,
+    /// The deposit has a context that this node lacks. Start the lab's other nodes, or give it again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub context_lost: bool,
 }

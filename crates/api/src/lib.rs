@@ -21,10 +21,10 @@ mod search_log;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
-pub use contexts::{ContextFields, DepositContexts, add_contexts};
+pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
-    Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, SettledDeposit,
-    Withdrawal,
+    ContextRecord, Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal,
+    SettledDeposit, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use identification::{

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Coverage, DepositContexts, Problem, SearchRequest, Status};
+use crate::{Coverage, DepositContexts, Problem, SearchRequest, Status, parse_filter};
 
 pub const MAX_LOOKUP_SEQUENCES: usize = 2000;
 
@@ -22,12 +22,26 @@ pub struct LookupRequest {
     /// As for a search.
     #[param(default = 1000, minimum = 1, maximum = 60000)]
     pub deadline_ms: Option<i64>,
+    /// Count only the deposits that have one of the given values in every named field of their
+    /// context. Semicolons separate the conditions.
+    #[serde(rename = "where")]
+    #[param(example = "organism=human;origin=clinical")]
+    pub filter: Option<String>,
+    /// Say in which contexts the spectra are, as `where` does too.
+    pub context: Option<bool>,
 }
 
 impl LookupRequest {
+    /// Checks the options, and gives them as those of a search without spectra.
+    pub fn options(&self) -> Result<SearchRequest, Problem> {
+        let filter = self.filter.as_ref().map(|text| parse_filter(text.split(';'))).transpose()?;
+        let LookupRequest { deadline_ms, context, .. } = *self;
+        let search = SearchRequest { deadline_ms, filter, context, ..SearchRequest::default() };
+        search.options().map(|_| search)
+    }
+
     pub fn deadline(&self) -> Result<Duration, Problem> {
-        let search = SearchRequest { deadline_ms: self.deadline_ms, ..SearchRequest::default() };
-        search.options().map(|_| search.deadline())
+        Ok(self.options()?.deadline())
     }
 }
 
@@ -122,6 +136,8 @@ impl SequencesRequest {
             exclude_labs: self.exclude_labs.clone(),
             as_of: self.as_of.clone(),
             after: self.after.clone(),
+            filter: self.filter.clone(),
+            context: self.context,
             ..SearchRequest::default()
         };
         search.options().map(|_| search)

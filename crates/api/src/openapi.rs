@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -149,6 +149,16 @@ fn renumbered() {}
         ("only_new" = Option<bool>, Query, description = "Ask a question instead of saving a file that has the spectra of another deposit."),
         ("new" = Option<bool>, Query, description = "With sources or only_new: the files are none of the deposits that a question calls possible."),
         ("beside" = Option<String>, Query, description = "With sources or only_new: the numbers of deposits that stay although they have the same spectra, with commas between them."),
+        ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
+        ("tissue" = Option<String>, Query, description = "Such as plasma."),
+        ("disease" = Option<String>, Query, description = "Such as COVID-19."),
+        ("country" = Option<String>, Query, description = "Such as Kenya or KE."),
+        ("collected" = Option<String>, Query, description = "A month, such as 2026-11."),
+        ("instrument" = Option<String>, Query, description = "Such as Q Exactive HF."),
+        ("fragmentation" = Option<String>, Query, description = "Such as HCD."),
+        ("label" = Option<String>, Query, description = "Such as TMT6plex."),
+        ("dataset" = Option<String>, Query, description = "Such as PXD000001."),
+        ("origin" = Option<String>, Query, description = "One of clinical, environmental, cultured, synthetic, consensus and predicted."),
     ),
     request_body(content = String, content_type = "application/octet-stream",
         description = "MGF with SEQ, MSP, sptxt, mzSpecLib text, blib or a table of fragments, gzipped or not."),
@@ -169,6 +179,27 @@ fn deposit() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn list_deposits() {}
+
+/// Correct a deposit's context.
+///
+/// The body replaces the whole context, with effect within 10 s. It is safe to retry.
+#[utoipa::path(put, path = "/v1/deposits/{number}/context", tag = "lab",
+    params(("number" = u32, Path, description = "The deposit's number."),
+        ("If-Match" = Option<String>, Header, description = "The deposit's digest, as for a withdrawal.")),
+    request_body(content = Object, description = "The fields are those that a deposit takes as query parameters.",
+        example = json!({"organism": "human", "origin": "clinical"})),
+    responses(
+        (status = 200, description = "The context is saved.", body = crate::ContextRecord),
+        (status = 400, description = "A field or a value is wrong.", body = Problem, content_type = "application/problem+json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "The deposit was withdrawn or retired.", body = Problem, content_type = "application/problem+json"),
+        (status = 412, description = "The deposit has another digest.", body = Problem, content_type = "application/problem+json"),
+        (status = 428, description = "The lab's numbers were given anew, so send If-Match.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn set_context() {}
 
 /// Withdraw a deposit, for good.
 ///

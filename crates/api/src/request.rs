@@ -120,11 +120,7 @@ impl SearchRequest {
         if self.labs.as_ref().is_some_and(Vec::is_empty) {
             return Err(Problem::bad_request("labs is empty; leave it out to search every lab"));
         }
-        if self.context_filter()?.is_some() {
-            return Err(Problem::bad_request(
-                "labs keep no contexts yet; leave out where and context",
-            ));
-        }
+        self.context_filter()?;
         let precursor = match (self.precursor_ppm, self.precursor_da) {
             (Some(_), Some(_)) => return Err(only_one_of("precursor_ppm", "precursor_da")),
             (ppm, da) => (within("precursor_ppm", ppm, 0.0..=100_000.0)?

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use api::SearchRequest;
 
 use crate::earlier_search::EarlierSearch;
+use crate::filter_flag::FilterFlag;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Labs")]
@@ -21,6 +22,8 @@ pub struct LabSelection {
     /// Search only the deposits that an earlier search did not cover. Give its .json file.
     #[arg(long, value_name = "FILE")]
     after: Option<PathBuf>,
+    #[command(flatten)]
+    filter: FilterFlag,
 }
 
 impl LabSelection {
@@ -34,12 +37,14 @@ impl LabSelection {
         self.after.as_deref().map(EarlierSearch::read).transpose()
     }
 
-    /// A request with these options, but for `--as-of`, and nothing else.
+    /// A request with these options, but for `--as-of`, which asks for the contexts of its hits.
     pub fn request(&self, after: Option<&EarlierSearch>) -> SearchRequest {
         SearchRequest {
             labs: self.labs.clone(),
             exclude_labs: self.exclude_labs.clone(),
             after: after.map(|run| run.coverage.covered.clone()),
+            filter: self.filter.filter(),
+            context: Some(true),
             ..SearchRequest::default()
         }
     }

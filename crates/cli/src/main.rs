@@ -8,6 +8,7 @@ mod confirmation;
 mod connection;
 mod depositor;
 mod earlier_search;
+mod filter_flag;
 mod lab_selection;
 mod logging;
 mod output;

@@ -5,8 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use api::{
-    Answer, Departure, DepositList, DepositReceipt, FileWithdrawal, LabPolicy, PolicyChange,
-    SearchLog, Withdrawal,
+    Answer, ContextFields, ContextRecord, Departure, DepositList, DepositReceipt, FileWithdrawal,
+    LabPolicy, PolicyChange, SearchLog, Withdrawal,
 };
 use futures::{Stream, StreamExt, TryStreamExt};
 use reqwest::Method;
@@ -47,10 +47,11 @@ pub struct Upload<'a> {
     pub only_new: bool,
     /// To the lab's [question](api::Question), if it has asked one.
     pub answer: &'a Answer,
+    pub context: &'a ContextFields,
 }
 
 impl Upload<'_> {
-    fn parameters(&self) -> Vec<(&'static str, String)> {
+    fn parameters(&self) -> Vec<(&str, String)> {
         let Answer { new, beside, replace } = self.answer;
         let beside = Vec::from_iter(beside.iter().map(u32::to_string)).join(",");
         let all = [
@@ -64,7 +65,8 @@ impl Upload<'_> {
             ("beside", Some(beside).filter(|numbers| !numbers.is_empty())),
             ("replace", replace.map(|which| which.to_string())),
         ];
-        all.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+        let context = self.context.iter().map(|(field, value)| (field.as_str(), value.clone()));
+        all.into_iter().filter_map(|(key, value)| Some((key, value?))).chain(context).collect()
     }
 }
 
@@ -136,6 +138,26 @@ impl Lab {
         let attempt = self.failover.call(|Attempt { url, .. }| async move {
             let delete = self.failover.http.delete(format!("{url}/v1/deposits/{deposit}"));
             exchange(&url, delete.header(IF_MATCH, condition).timeout(SILENCE)).await
+        });
+        attempt.await
+    }
+
+    /// Replaces the whole context of the deposit that has this number and digest. After an error it
+    /// may still take effect; repeat it.
+    pub async fn set_context(
+        &self,
+        deposit: u32,
+        digest: &str,
+        context: &ContextFields,
+    ) -> Result<ContextRecord, Error> {
+        let body = &serde_json::to_string(context).expect("a context is valid JSON");
+        let attempt = self.failover.call(|Attempt { url, .. }| async move {
+            let put = (self.failover.http.put(format!("{url}/v1/deposits/{deposit}/context")))
+                .header(CONTENT_TYPE, "application/json")
+                .header(IF_MATCH, format!("\"{digest}\""))
+                .timeout(SILENCE)
+                .body(body.clone());
+            exchange(&url, put).await
         });
         attempt.await
     }

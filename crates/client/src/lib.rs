@@ -12,6 +12,7 @@
 //! # Ok(()) }
 //! ```
 
+mod contexts;
 #[cfg(feature = "native")]
 mod credentials;
 mod error;
@@ -40,6 +41,10 @@ mod variant_run;
 #[cfg(feature = "native")]
 mod whole_run;
 
+pub use contexts::{
+    FILTER_HINT, context_of, describe_context, describe_context_of, describe_shares, list_shares,
+    shares_cell,
+};
 #[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
 pub use error::Error;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use api::{
-    LabCount, MAX_LOOKUP_SEQUENCES, SearchAnswer, SequencesAnswer, SequencesRequest, SpectrumResult,
+    DepositContexts, LabCount, MAX_LOOKUP_SEQUENCES, SearchAnswer, SequencesAnswer,
+    SequencesRequest, SpectrumResult,
 };
 
 use crate::{Error, Gateways, RunSummary};
@@ -14,6 +15,8 @@ pub struct SequenceRun {
     pub summary: RunSummary,
     /// Each sequence that some lab holds.
     pub labs: BTreeMap<String, Vec<LabCount>>,
+    /// The contexts that the labs' `by_context` name.
+    pub deposits: DepositContexts,
     /// Whether any batch covered any lab.
     pub is_answered: bool,
 }
@@ -54,8 +57,9 @@ impl SequenceRun {
             coverage,
             results: vec![blank; results.len()],
             contacts,
-            deposits,
+            deposits: DepositContexts::new(),
         });
+        api::add_contexts(&mut self.deposits, deposits);
         let held = results.into_iter().filter(|result| !result.labs.is_empty());
         self.labs.extend(held.map(|result| (result.sequence, result.labs)));
     }

@@ -246,6 +246,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         marks: &[],
         only_new: false,
         answer,
+        context: &Default::default(),
     };
     assert_eq!(lab.deposit(upload).await.unwrap().deposit, 3);
     for node in [refusing, working] {

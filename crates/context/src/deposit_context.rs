@@ -59,6 +59,11 @@ impl DepositContext {
         &self.0
     }
 
+    /// Likewise, but never empty: a hit with no text at all says nothing of its context.
+    pub fn for_a_hit(&self) -> &str {
+        if self.is_empty() { "\t" } else { &self.0 }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::vocabulary::alternatives;
+
 const MAX_VALUE_BYTES: usize = 120;
 const ORIGINS: [&str; 6] =
     ["clinical", "environmental", "cultured", "synthetic", "consensus", "predicted"];
@@ -77,13 +79,14 @@ impl Field {
         if !(1..=MAX_VALUE_BYTES).contains(&value.len()) || value.contains(char::is_control) {
             return Err(InvalidContext::Text(self));
         }
-        match self {
-            Field::Collected if !is_month(value) => Err(InvalidContext::Month(value.into())),
-            Field::Origin if !ORIGINS.iter().any(|origin| origin.eq_ignore_ascii_case(value)) => {
-                Err(InvalidContext::Origin(value.into()))
+        alternatives(value).try_for_each(|one| match self {
+            Field::Collected if !is_month(one) => Err(InvalidContext::Month(one.into())),
+            Field::Origin if !ORIGINS.iter().any(|origin| origin.eq_ignore_ascii_case(one)) => {
+                Err(InvalidContext::Origin(one.into()))
             }
+            _ if one.is_empty() => Err(InvalidContext::Text(self)),
             _ => Ok(()),
-        }
+        })
     }
 }
 

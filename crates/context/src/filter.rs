@@ -1,11 +1,12 @@
 //! Which deposits a researcher wants searched.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 
 use crate::field::is_year;
-use crate::{Field, InvalidContext};
+use crate::vocabulary::keys;
+use crate::{DepositContext, Field, InvalidContext};
 
 /// Every lab gets them with every batch.
 const MAX_VALUES: usize = 64;
@@ -34,6 +35,29 @@ impl ContextFilter {
 
     pub fn keeps_all(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Says of each context whether the filter keeps it. A lab has few distinct values, and each is
+    /// judged once.
+    pub fn test<'a>(&self) -> impl FnMut(&'a DepositContext) -> bool {
+        let mut fields =
+            Vec::from_iter(self.0.chunk_by(|one, next| one.0 == next.0).map(|values| {
+                let wanted = Vec::from_iter(values.iter().flat_map(|(field, it)| keys(*field, it)));
+                (values[0].0, wanted, HashMap::new())
+            }));
+        move |context| {
+            fields.iter_mut().all(|(field, wanted, verdicts)| {
+                let is_wanted = |key: &String| {
+                    let year = key.get(..4).filter(|_| *field == Field::Collected);
+                    wanted.iter().any(|it| it == key || Some(it.as_str()) == year)
+                };
+                context.get(*field).is_some_and(|value| {
+                    *verdicts
+                        .entry(value)
+                        .or_insert_with(|| keys(*field, value).iter().any(is_wanted))
+                })
+            })
+        }
     }
 }
 

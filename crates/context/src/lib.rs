@@ -3,7 +3,11 @@
 mod deposit_context;
 mod field;
 mod filter;
+mod table;
+mod vocabulary;
 
 pub use deposit_context::DepositContext;
 pub use field::{Field, InvalidContext};
 pub use filter::ContextFilter;
+pub use table::ContextTable;
+pub use vocabulary::{in_words, name_of, terms, unknown_terms};

@@ -16,6 +16,7 @@ pub const MAX_DEPOSIT_NAME: usize = 255;
 pub const MAX_SEALED_NAME: usize = 320;
 
 /// A deposit's name, encrypted with a key that stays at its lab. Empty if the name is not known.
+/// The deposit's [context](SealedName::parts) may follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedName(pub Vec<u8>);
 

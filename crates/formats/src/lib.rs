@@ -41,6 +41,7 @@ mod problem;
 mod proteins;
 mod reader;
 mod record;
+mod sdrf;
 mod sheet;
 mod text;
 mod transcoding;
@@ -62,3 +63,4 @@ pub use peptide::{
 pub use problem::{FileError, Problem};
 pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};
+pub use sdrf::Sdrf;

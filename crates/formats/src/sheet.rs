@@ -60,6 +60,8 @@ pub(crate) struct Sheet<'a> {
     is_quoted: bool,
     /// R gives each row a first cell that the header does not name. The first row tells.
     has_row_names: Option<bool>,
+    /// Whether the last cell of a file without a last line break can be trusted.
+    pub is_whole: fn(&[u8]) -> bool,
 }
 
 impl<'a> Sheet<'a> {
@@ -89,8 +91,16 @@ impl<'a> Sheet<'a> {
                     };
                     let (reader, record) =
                         (builder(delimiter).from_reader(feed), ByteRecord::new());
-                    let sheet =
-                        Self { header, title, reader, record, delimiter, is_quoted, has_row_names };
+                    let sheet = Self {
+                        header,
+                        title,
+                        reader,
+                        record,
+                        delimiter,
+                        is_quoted,
+                        has_row_names,
+                        is_whole: |_| false,
+                    };
                     return Ok(Opened::Sheet(Box::new(sheet)));
                 }
                 let width = header.folded.iter().filter(|name| !name.is_empty()).count();
@@ -141,7 +151,7 @@ impl<'a> Sheet<'a> {
     fn check_shape(&mut self) -> Result<usize, Fault> {
         let (width, record) = (self.header.folded.len(), &self.record);
         // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
-        if self.reader.get_ref().is_cut {
+        if self.reader.get_ref().is_cut && !record.get(width - 1).is_some_and(self.is_whole) {
             return Err(if record.len() < width { Fault::CutOff } else { Fault::EndMayBeCut });
         }
         let delimiters = |cell| memchr::memchr_iter(self.delimiter, cell).count();

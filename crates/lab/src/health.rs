@@ -105,6 +105,14 @@ impl Monitored for LabMonitor {
         if let Some(reason) = cannot_erase {
             return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
         }
+        if !report.lost_contexts.is_empty() && lost.is_empty() {
+            let numbers = &report.lost_contexts[..report.lost_contexts.len().min(MAX_NAMED)];
+            return Some(format!(
+                "it lacks the contexts of deposits such as {numbers:?}, and so answers no search \
+                 with a filter; start the lab's other nodes, or give those contexts again with \
+                 `spectramesh lab context`"
+            ));
+        }
         if let Some(reason) = report.cannot_save_policy {
             return Some(Refusal::PolicyUnsaved(reason).to_string());
         }

@@ -52,7 +52,8 @@ impl Node {
     /// Its peers have answered all that it has asked so far.
     fn of_three() -> Node {
         let mut node = Node::new();
-        node.state.lease = Lease { published: Some(1), next_round: 5, heard: 4, tried: 4 };
+        node.state.lease =
+            Lease { published: Some(1), next_round: 5, heard: 4, tried: 4, ..Lease::default() };
         node
     }
 
@@ -147,9 +148,11 @@ fn a_node_of_three_vouches_only_with_a_round_that_began_after_the_request_came()
     assert!(node.ask(request(1, true)).needs_lease);
     node.state.lease.next_round = 6;
     assert!(node.ask(request(1, true)).needs_lease);
-    node.state.lease = Lease { published: Some(1), next_round: 7, heard: 5, tried: 5 };
+    node.state.lease =
+        Lease { published: Some(1), next_round: 7, heard: 5, tried: 5, ..Lease::default() };
     assert_eq!(outcomes(node.after(1)), [Outcome::Covered], "only the first was asked for");
-    node.state.lease = Lease { published: Some(2), next_round: 7, heard: 6, tried: 5 };
+    node.state.lease =
+        Lease { published: Some(2), next_round: 7, heard: 6, tried: 5, ..Lease::default() };
     assert_eq!(
         outcomes(node.after(1)),
         [Outcome::Missing(Reason::Ahead(spectra::History { deposits: 2, hash: [0; 8] }))]
@@ -174,7 +177,8 @@ fn a_node_whose_peers_owe_it_an_answer_for_long_keeps_nobody_waiting() {
     let actions = node.ask(request(1, true));
     assert!(actions.needs_lease);
     assert_eq!(outcomes(actions), [UNPROVEN]);
-    node.state.lease = Lease { published: Some(1), next_round: 6, heard: 5, tried: 5 };
+    node.state.lease =
+        Lease { published: Some(1), next_round: 6, heard: 5, tried: 5, ..Lease::default() };
     assert_eq!(outcomes(node.ask(request(1, true))), []);
 }
 

@@ -53,6 +53,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         "--replace=NUMBER takes one FILE"
     );
     let answer = Answer { new, beside: beside.clone(), replace };
+    arguments.selection.context.read()?;
     let (runtime, lab) = arguments.lab.connect()?;
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
     let mut files = arguments.files.iter();

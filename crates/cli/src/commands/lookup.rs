@@ -10,10 +10,12 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use api::{Coverage, Digest, LabCount, LookupAnswer, LookupRequest, SequencesRequest, Status};
 use client::proteins::ProteinReport;
-use client::{Gateways, printable};
+use client::{FILTER_HINT, Gateways, describe_shares, list_shares, printable};
 
 use super::search::{INCOMPLETE, draft_of, fail_for_want_of_labs, is_same_file};
 use crate::connection::Connection;
+use crate::filter_flag::FilterFlag;
+use crate::output::warn;
 use crate::protein_input::ProteinInput;
 
 /// 2,000 sequences may have a long answer.
@@ -42,6 +44,8 @@ pub struct Arguments {
     // journal/whole-runs.md.
     #[arg(long)]
     require_complete: bool,
+    #[command(flatten)]
+    filter: FilterFlag,
     #[command(flatten)]
     proteins: ProteinInput,
     #[command(flatten)]
@@ -86,8 +90,12 @@ async fn look_up_proteins(
     let drafts: Vec<_> =
         arguments.output.iter().map(PathBuf::as_path).map(open).collect::<Result<_, _>>()?;
     let deadline_ms = arguments.deadline_ms.or(Some(PROTEINS_DEADLINE_MS));
-    let options = SequencesRequest { deadline_ms, ..Default::default() };
+    let (filter, context) = (arguments.filter.filter(), Some(true));
+    let options = SequencesRequest { deadline_ms, filter, context, ..Default::default() };
     let run = gateways.lookup_all(&digest.sequences(), &options).await?;
+    if options.filter.is_some() && run.labs.is_empty() {
+        warn(FILTER_HINT);
+    }
     let report = ProteinReport { digest, run };
     let (summary, mut shown) = (&report.run.summary, Vec::new());
     if arguments.json {
@@ -137,8 +145,17 @@ async fn look_up_peptide(
     gateways: &Gateways,
 ) -> anyhow::Result<(Coverage, bool)> {
     let Arguments { json, deadline_ms, .. } = *arguments;
-    let request = LookupRequest { peptide: arguments.peptide.clone(), deadline_ms, sequence: None };
+    let request = LookupRequest {
+        peptide: arguments.peptide.clone(),
+        deadline_ms,
+        sequence: None,
+        filter: arguments.filter.text(),
+        context: Some(true),
+    };
     let answer = gateways.lookup(&request).await?;
+    if request.filter.is_some() && answer.labs.is_empty() {
+        warn(FILTER_HINT);
+    }
     let has_no_lab = answer.coverage.covered.is_empty();
     let falls_short = has_no_lab || arguments.falls_short(&answer.coverage);
     // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
@@ -157,7 +174,8 @@ async fn look_up_peptide(
 }
 
 fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
-    let LookupAnswer { status, coverage, peptide, labs, other_forms, contacts, .. } = answer;
+    let LookupAnswer { status, coverage, peptide, labs, other_forms, contacts, deposits, .. } =
+        answer;
     let contact = |lab| printable(contacts.get(lab).map_or("", String::as_str));
     let covered = coverage.covered.len();
     let mut text = String::new();
@@ -166,8 +184,9 @@ fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
     labs.sort_by_key(|count| Reverse(count.spectra));
     if let Some(width) = labs.iter().map(|count| count.lab.len()).max() {
         writeln!(text, "\n{:width$}  {:>9}  contact", "lab", "spectra")?;
-        for LabCount { lab, spectra, .. } in labs {
+        for LabCount { lab, spectra, by_context, .. } in labs {
             writeln!(text, "{lab:width$}  {spectra:>9}  {}", contact(lab))?;
+            text += &list_shares(&describe_shares(lab, by_context, deposits));
         }
     }
     if let Some(width) = other_forms.iter().map(|count| count.lab.len()).max() {
@@ -175,11 +194,12 @@ fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
         let form_width = forms.map(|form| form.chars().count()).max().unwrap_or(0);
         writeln!(text, "\nOther forms of its sequence are at {} of them.", other_forms.len())?;
         writeln!(text, "\n{:width$}  {:>9}  {:form_width$}  contact", "lab", "spectra", "form")?;
-        for LabCount { lab, forms, .. } in other_forms {
+        for LabCount { lab, forms, by_context, .. } in other_forms {
             for (form, spectra) in forms {
                 let form = printable(form);
                 writeln!(text, "{lab:width$}  {spectra:>9}  {form:form_width$}  {}", contact(lab))?;
             }
+            text += &list_shares(&describe_shares(lab, by_context, deposits));
         }
     }
     Ok(text + "\n" + &describe_coverage(*status, coverage, contacts)?)

@@ -51,7 +51,7 @@ pub enum Command {
     /// Make a curator's token, and the hash that the lab's configuration lists.
     Token,
     /// Add files to a lab's library.
-    Deposit(deposit::Arguments),
+    Deposit(Box<deposit::Arguments>),
     /// List a lab's deposits or who searched it, or deposit the files that appear in a folder.
     #[command(subcommand)]
     Lab(lab::Command),
@@ -104,7 +104,7 @@ impl Command {
             Self::Identify(arguments) => identify::run(*arguments),
             Self::Lookup(arguments) => lookup::run(*arguments),
             Self::Follow(arguments) => follow::run(*arguments),
-            Self::Deposit(arguments) => deposit::run(arguments),
+            Self::Deposit(arguments) => deposit::run(*arguments),
             Self::Lab(command) => command.run(),
             Self::Policy(arguments) => policy::run(*arguments),
             Self::Withdraw(arguments) => withdraw::run(arguments),

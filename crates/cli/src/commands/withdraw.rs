@@ -43,7 +43,7 @@ const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
 type Chosen = (u32, Option<String>);
 
 #[derive(Clone)]
-enum Deposit {
+pub enum Deposit {
     Number(u32),
     /// Or the start of one.
     Digest(String),

@@ -1,5 +1,6 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
+mod context_flags;
 mod sources;
 mod table_flags;
 
@@ -9,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use api::{Answer, DepositReceipt, Question};
+use api::{Answer, ContextFields, DepositReceipt, Question};
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
@@ -18,6 +19,7 @@ use formats::{
 };
 use tokio::runtime::Runtime;
 
+pub use self::context_flags::ContextFlags;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
 use crate::connection::Connection;
@@ -56,7 +58,7 @@ impl FixedModifications {
     }
 }
 
-/// Which of a file's entries are deposited.
+/// Which of a file's entries are deposited, and with what context.
 #[derive(clap::Args)]
 pub struct Selection {
     /// Leave faulty entries out, and list them, instead of refusing the whole file.
@@ -79,6 +81,8 @@ pub struct Selection {
     fixed: FixedModifications,
     #[command(flatten)]
     pub table: TableFlags,
+    #[command(flatten)]
+    pub context: ContextFlags,
 }
 
 impl Selection {
@@ -105,6 +109,7 @@ impl Selection {
                  --identifications"
             );
         }
+        let context = self.context.read()?.apply(&name, &Default::default())?.to_map();
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
@@ -117,11 +122,12 @@ impl Selection {
                 only_new: false,
                 left_out,
                 account,
+                context,
             });
         }
         let table = identifications.map(Input::open).transpose()?;
         let spectra = Input::open(path)?;
-        self.rewrite(&spectra, &name, table.as_ref())
+        Ok(Prepared { context, ..self.rewrite(&spectra, &name, table.as_ref())? })
     }
 
     /// The flags that say which of the files' data is deposited, and so count among its sources.
@@ -162,6 +168,7 @@ impl Selection {
             only_new: false,
             left_out: Some(left_out),
             account,
+            context: ContextFields::new(),
         })
     }
 
@@ -252,6 +259,7 @@ pub struct Prepared {
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
     account: Vec<String>,
+    context: ContextFields,
 }
 
 impl Prepared {
@@ -268,11 +276,20 @@ impl Prepared {
 
     /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, sources, marks, only_new, left_out, account } = self;
+        let Self { file, name, skip_invalid, sources, marks, only_new, left_out, account, context } =
+            self;
         account.iter().for_each(say);
         let (skip_invalid, sources) = (*skip_invalid, sources.as_deref());
-        let upload =
-            Upload { file, name, skip_invalid, sources, marks, only_new: *only_new, answer };
+        let upload = Upload {
+            file,
+            name,
+            skip_invalid,
+            sources,
+            marks,
+            only_new: *only_new,
+            answer,
+            context,
+        };
         let saved = lab.deposit(upload).await?;
         let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out.clone()
         else {
@@ -403,6 +420,8 @@ pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
     lines.extend(
         receipt.replaced.map(|old| format!("it replaces deposit {old}, which is withdrawn")),
     );
+    let context = Some(&receipt.context).filter(|context| !context.is_empty());
+    lines.extend(context.map(|_| format!("its context is {}", client::describe_context(context))));
     lines.extend((*decoys > 0).then(|| format!("{decoys} decoys were left out")));
     lines.extend((*skipped > 0).then(|| format!("{skipped} faulty entries were left out")));
     lines.extend(receipt.problems.iter().map(|problem| printable(problem).into_owned()));

@@ -2,6 +2,7 @@
 //! checked against the oracle.
 
 mod backups;
+mod contexts;
 mod depositing;
 mod disks;
 mod hostile;

@@ -59,6 +59,8 @@ struct AssessedScan {
     assessment: Assessment,
     /// The hit behind the assessment's target.
     hit: Option<Hit>,
+    /// That of the hit's deposit, as a cell.
+    context: String,
     q_values: QValues,
     /// How many of the wanted labs its batch lacked.
     labs_missing: usize,
@@ -145,12 +147,14 @@ impl Identification {
             for ((result, assessment), scan) in results.zip(&mut scans) {
                 let peptide = assessment.target.as_ref().map(|target| &target.peptide);
                 let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
+                let context = hit.as_ref().and_then(|it| crate::context_of(it, &search.deposits));
                 let (id, q_values) = (result.id, QValues::NONE);
                 spectra.push(AssessedScan {
                     scan,
                     id,
                     assessment,
                     hit,
+                    context: crate::contexts::context_cell(context),
                     q_values,
                     labs_missing,
                     status,
@@ -333,7 +337,7 @@ impl Settings {
 
     /// All that bears on the result, defaults included.
     pub fn to_json(&self) -> serde_json::Map<String, Value> {
-        let mut all = json!(self.request);
+        let mut all = json!(SearchRequest { context: None, ..self.request.clone() });
         match self.options.precursor {
             PrecursorTolerance::Ppm(ppm) => all["precursor_ppm"] = ppm.into(),
             PrecursorTolerance::Da(da) => all["precursor_da"] = da.into(),

@@ -67,6 +67,7 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
         ("status", &|psm| psm.spectrum.status.as_str().to_owned()),
         ("stale_members", &|psm| psm.spectrum.stale_members.to_string()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
+        ("context", &|psm| labs_cell(&psm.spectrum.context)),
     ];
     table(out, ["", ""], columns, run.psms())
 }

@@ -10,6 +10,7 @@ use api::{Digest, DigestedPeptide, DigestedProtein, LabCount};
 use serde_json::json;
 
 use crate::SequenceRun;
+use crate::contexts::shares_cell;
 use crate::report::tsv::{cell, labs_cell};
 
 /// A digest, and the look-up of all its sequences.
@@ -27,6 +28,7 @@ struct Share<'a> {
     background_sequences: usize,
     spectra: u64,
     residues: usize,
+    by_context: BTreeMap<&'a String, u64>,
 }
 
 impl ProteinReport {
@@ -43,7 +45,7 @@ impl ProteinReport {
         let (mut shares, mut counted) = (BTreeMap::<_, Share>::new(), BTreeSet::new());
         for peptide in &protein.peptides {
             let is_a_repeat = !counted.insert(peptide.sequence.replace('I', "L"));
-            for LabCount { lab, spectra, .. } in self.labs_of(peptide) {
+            for LabCount { lab, spectra, by_context, .. } in self.labs_of(peptide) {
                 let share = shares.entry(lab).or_insert_with(|| Share { lab, ..Share::default() });
                 share.peptides.push(peptide);
                 match (is_a_repeat, &peptide.background) {
@@ -52,6 +54,10 @@ impl ProteinReport {
                     (false, None) => {
                         share.sequences += 1;
                         share.spectra = share.spectra.saturating_add(*spectra);
+                        for (deposit, spectra) in by_context {
+                            let sum = share.by_context.entry(deposit).or_default();
+                            *sum = sum.saturating_add(*spectra);
+                        }
                     }
                 }
             }
@@ -73,7 +79,7 @@ impl ProteinReport {
     pub fn write_tsv(&self, out: &mut dyn Write) -> io::Result<()> {
         let summary = &self.run.summary;
         let columns = "protein start end sequence background lab peptide spectra contact status \
-                       missing_lab_count coverage";
+                       missing_lab_count coverage sequence_contexts";
         writeln!(out, "{}", columns.replace(' ', "\t"))?;
         let brief = format!("{}\t{}", summary.status.as_str(), summary.coverage.missing.len());
         let mut whole = serde_json::to_string(&summary.coverage)?;
@@ -82,20 +88,24 @@ impl ProteinReport {
                 let DigestedPeptide { sequence, start, end, background } = peptide;
                 let names = [&*protein.accession, background.as_deref().unwrap_or_default()];
                 let [accession, background] = names.map(labs_cell);
-                let mut row = |held: &str| {
+                let mut row = |held: &str, contexts: &str| {
                     let whole = std::mem::take(&mut whole);
                     writeln!(
                         out,
-                        "{accession}\t{start}\t{end}\t{sequence}\t{background}\t{held}\t{brief}\t{whole}"
+                        "{accession}\t{start}\t{end}\t{sequence}\t{background}\t{held}\t{brief}\t{whole}\t{contexts}"
                     )
                 };
                 if self.labs_of(peptide).is_empty() {
-                    row("\t\t0\t")?;
+                    row("\t\t0\t", "")?;
                 }
-                for LabCount { lab, forms, .. } in self.labs_of(peptide) {
+                for count @ LabCount { lab, forms, .. } in self.labs_of(peptide) {
+                    let contexts = labs_cell(&shares_cell(count, &self.run.deposits));
                     let contact = labs_cell(self.contact_of(lab));
                     for (form, spectra) in forms {
-                        row(&format!("{}\t{}\t{spectra}\t{contact}", cell(lab), labs_cell(form)))?;
+                        row(
+                            &format!("{}\t{}\t{spectra}\t{contact}", cell(lab), labs_cell(form)),
+                            &contexts,
+                        )?;
                     }
                 }
             }
@@ -108,7 +118,8 @@ impl ProteinReport {
         let describe = |protein: &DigestedProtein| {
             let labs = Vec::from_iter(self.shares_of(protein).iter().map(|share| {
                 json!({"lab": share.lab, "sequences": share.sequences, "spectra": share.spectra,
-                    "residues": share.residues, "background_sequences": share.background_sequences})
+                    "residues": share.residues, "background_sequences": share.background_sequences,
+                    "by_context": share.by_context})
             }));
             let held = protein.peptides.iter().filter(|it| !self.labs_of(it).is_empty());
             let peptides = Vec::from_iter(held.map(|peptide| {
@@ -123,7 +134,7 @@ impl ProteinReport {
         let summary = &self.run.summary;
         let report = json!({"status": summary.status, "coverage": summary.coverage,
             "uneven_coverage": summary.uneven_coverage, "contacts": summary.contacts,
-            "sequences": summary.spectra,
+            "sequences": summary.spectra, "deposits": self.run.deposits,
             "proteins": Vec::from_iter(self.digest.proteins.iter().map(describe))});
         writeln!(out, "{report}")
     }

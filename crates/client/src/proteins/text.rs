@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use super::{ProteinReport, Share};
-use crate::printable;
+use crate::{describe_shares, list_shares, printable};
 
 const MAP_WIDTH: usize = 40;
 
@@ -48,6 +48,13 @@ impl ProteinReport {
                     100.0 * share.residues as f64 / protein.length as f64,
                     map_of(share, protein.length),
                     printable(self.contact_of(lab)),
+                )?;
+                let by_context =
+                    share.by_context.iter().map(|(deposit, spectra)| (*deposit, spectra));
+                write!(
+                    out,
+                    "{}",
+                    list_shares(&describe_shares(lab, by_context, &self.run.deposits))
                 )?;
             }
             writeln!(out)?;

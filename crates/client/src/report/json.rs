@@ -1,8 +1,10 @@
 //! One JSON object on one line, shaped like the answer of `POST /v1/search`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
+use std::sync::Arc;
 
-use api::Hit;
+use api::{ContextFields, DepositContexts, Hit};
 use serde::Serialize;
 use serde_json::json;
 
@@ -10,7 +12,31 @@ use super::{Layout, Run, Spool};
 use crate::AnsweredBatch;
 
 pub struct Json {
-    pub(super) batches: Spool,
+    batches: Spool,
+    /// As the first batch with a hit of each gave it.
+    deposits: BTreeMap<String, BTreeMap<u32, Arc<ContextFields>>>,
+    distinct_contexts: BTreeSet<Arc<ContextFields>>,
+}
+
+impl Json {
+    pub(super) fn new(batches: Spool) -> Json {
+        Json { batches, deposits: BTreeMap::new(), distinct_contexts: BTreeSet::new() }
+    }
+
+    fn note_contexts(&mut self, deposits: &DepositContexts) {
+        for (lab, contexts) in deposits {
+            let known = self.deposits.entry(lab.clone()).or_default();
+            for (deposit, context) in contexts {
+                let Ok(deposit) = deposit.parse() else { continue };
+                known.entry(deposit).or_insert_with(|| {
+                    let shared = self.distinct_contexts.get(context).cloned();
+                    let shared = shared.unwrap_or_else(|| Arc::new(context.clone()));
+                    self.distinct_contexts.insert(shared.clone());
+                    shared
+                });
+            }
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -37,6 +63,7 @@ impl Layout for Json {
             let result = Result { id: &result.id, precursor_mz, charge, batch: run.batches, hits };
             serde_json::to_writer(&mut *out, &result)?;
         }
+        self.note_contexts(&batch.answer.deposits);
         let file = run.file_name(batch.batch.file);
         let described =
             json!({"file": file, "status": batch.answer.status, "coverage": batch.answer.coverage});
@@ -46,7 +73,9 @@ impl Layout for Json {
     fn tail(&mut self, _: &Run, out: &mut dyn Write) -> io::Result<()> {
         write!(out, r#"],"batches":["#)?;
         self.batches.copy_to(out)?;
-        writeln!(out, "]}}")
+        write!(out, r#"],"deposits":"#)?;
+        serde_json::to_writer(&mut *out, &self.deposits)?;
+        writeln!(out, "}}")
     }
 }
 

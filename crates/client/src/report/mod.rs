@@ -60,6 +60,8 @@ impl Run {
     fn given_options(&self) -> serde_json::Map<String, serde_json::Value> {
         let mut options = serde_json::json!(self.options).as_object().cloned().unwrap_or_default();
         options.remove("spectra");
+        // The command always asks for that.
+        options.remove("context");
         options
     }
 }
@@ -84,7 +86,7 @@ impl Report {
         let layout: Box<dyn Layout + Send> = match format {
             Format::Table => Box::new(table::Table),
             Format::Tsv => Box::new(tsv::Tsv),
-            Format::Json => Box::new(json::Json { batches: Spool::new()? }),
+            Format::Json => Box::new(json::Json::new(Spool::new()?)),
             Format::MzTab => Box::new(mztab::MzTab::default()),
         };
         Ok(Self { run: Run { files, options, ..Run::default() }, layout, body: Spool::new()? })

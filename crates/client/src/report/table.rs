@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use super::{Layout, Run, printable};
-use crate::AnsweredBatch;
+use crate::{AnsweredBatch, describe_context_of};
 
 pub struct Table;
 
@@ -36,10 +36,12 @@ impl Layout for Table {
                     hit;
                 let (peptide, lab) = (printable(&hit.peptide), printable(&hit.lab));
                 let usi = hit.usi.as_deref().map(|usi| format!("  {}", printable(usi)));
+                let context = describe_context_of(hit, &batch.answer.deposits);
                 writeln!(
                     out,
                     "  {rank:4}  {score:.6}  {peptide:width$}  {charge:2}  {precursor_mz:9.4}  \
-                     {matched_peaks:5}  {lab} / {deposit} / {index}{}",
+                     {matched_peaks:5}  {lab} / {deposit} / {index}{}{}",
+                    context.map(|words| format!("  ({words})")).unwrap_or_default(),
                     usi.unwrap_or_default()
                 )?;
             }
@@ -49,6 +51,9 @@ impl Layout for Table {
     }
 
     fn tail(&mut self, run: &Run, out: &mut dyn Write) -> io::Result<()> {
+        if run.options.filter.is_some() && run.summary.spectra_with_hits == 0 {
+            writeln!(out, "{}", crate::FILTER_HINT)?;
+        }
         if !run.summary.contacts.is_empty() {
             writeln!(out, "Contacts:")?;
         }

@@ -6,9 +6,11 @@
 use std::borrow::Cow;
 use std::io::{self, Write};
 
+use context::Field;
+
 use super::{Layout, Run, missing_labs, printable};
-use crate::AnsweredBatch;
 use crate::text::inert;
+use crate::{AnsweredBatch, context_of};
 
 pub struct Tsv;
 
@@ -33,7 +35,9 @@ impl Layout for Tsv {
         writeln!(
             out,
             "{}",
-            [&QUERY_COLUMNS[..], &HIT_COLUMNS, &COVERAGE_COLUMNS].concat().join("\t")
+            [&QUERY_COLUMNS[..], &HIT_COLUMNS, &COVERAGE_COLUMNS, &Field::ALL.map(Field::name)]
+                .concat()
+                .join("\t")
         )
     }
 
@@ -42,6 +46,7 @@ impl Layout for Tsv {
         let (status, covered) = (answer.status.as_str(), answer.coverage.covered.len());
         let brief = format!("{status}\t{covered}\t{}\t{}", missing_labs(batch), run.batches);
         let mut whole = serde_json::to_string(&answer.coverage)?;
+        let no_context = "\t".repeat(Field::ALL.len());
         let file = run.file_name(batch.batch.file);
 
         for (_, query, result) in batch.results() {
@@ -50,7 +55,11 @@ impl Layout for Tsv {
                 format!("{}\t{}\t{}\t{charge}", cell(&file), cell(&query.id), query.precursor_mz);
             if result.hits.is_empty() {
                 let blanks = "\t".repeat(HIT_COLUMNS.len());
-                writeln!(out, "{query}{blanks}\t{brief}\t{}", std::mem::take(&mut whole))?;
+                writeln!(
+                    out,
+                    "{query}{blanks}\t{brief}\t{}{no_context}",
+                    std::mem::take(&mut whole)
+                )?;
             }
             for (hit, rank) in result.hits.iter().zip(1..) {
                 let api::Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } =
@@ -58,11 +67,19 @@ impl Layout for Tsv {
                 let (peptide, lab) = (labs_cell(&hit.peptide), cell(&hit.lab));
                 let usi = labs_cell(hit.usi.as_deref().unwrap_or_default());
                 let contact = labs_cell(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let context =
+                    context_of(hit, &answer.deposits).filter(|it| !it.is_empty()).map(|it| {
+                        let value = |field: Field| {
+                            labs_cell(it.get(field.name()).map_or("", String::as_str))
+                        };
+                        format!("\t{}", Field::ALL.map(value).join("\t"))
+                    });
                 writeln!(
                     out,
                     "{query}\t{rank}\t{score:.6}\t{peptide}\t{charge}\t{precursor_mz}\t{matched_peaks}\t\
-                     {lab}\t{deposit}\t{index}\t{usi}\t{contact}\t{brief}\t{}",
-                    std::mem::take(&mut whole)
+                     {lab}\t{deposit}\t{index}\t{usi}\t{contact}\t{brief}\t{}{}",
+                    std::mem::take(&mut whole),
+                    context.as_ref().unwrap_or(&no_context)
                 )?;
             }
         }

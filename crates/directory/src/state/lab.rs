@@ -137,7 +137,8 @@ impl Lab {
 
     pub fn name_deposit(&mut self, digest: &[u8; 32], name: SealedName) {
         if let Some(number) = self.number_of(digest).filter(|_| !self.is_withdrawn(digest)) {
-            self.deposits.set_name(number, name);
+            let held = &self.deposits.get(number).expect("it has just been found").name;
+            self.deposits.set_name(number, held.amended_by(name));
         }
     }
 

@@ -9,8 +9,8 @@ use super::command::require;
 use super::{Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
-    DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, RecordedDeposit, Restoration, Revocation,
-    SealedName, Settlement,
+    DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, RecordedDeposit,
+    Restoration, Revocation, SealedName, Settlement,
 };
 
 /// With room to spare in a member's largest request.
@@ -65,7 +65,10 @@ pub enum LabChange {
 impl LabChange {
     pub fn validate(&self) -> Result<(), DirectoryError> {
         let check_name = |name: &SealedName| {
-            require(name.0.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")
+            let (name, context) = name.parts();
+            require(name.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")?;
+            let fits = context.is_none_or(|(_, context)| context.len() <= MAX_SEALED_CONTEXT);
+            require(fits, "a deposit's encrypted context is too long")
         };
         let check = |deposit: &NewDeposit| check_name(&deposit.name);
         match self {
@@ -99,7 +102,10 @@ impl LabChange {
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
-            | LabChange::RecordAndPublish(deposit) => deposit.bins.size_in_use(),
+            | LabChange::RecordAndPublish(deposit) => {
+                let context = deposit.name.0.len() - deposit.name.parts().0.len();
+                deposit.bins.size_in_use() + context
+            }
             LabChange::Restore(restoration, _) | LabChange::RestoreAndPublish(restoration) => {
                 let Restoration { deposits, bins, retired, withdrawn, .. } = restoration;
                 let each = |deposit: &NewDeposit| {

@@ -1,6 +1,6 @@
 //! The names of deposits, which the ledger's file lacks and no search needs.
 //!
-//! A node reads them from the directory while it already serves. Then it gives the directory those
+//! The machine reads them from the directory while the node already serves. Then the node gives the directory those
 //! that it lacks, or that this node cannot read: release 0.1's were removed for being plain text,
 //! and a node with a new private key cannot read those of the old. Last, it adds the digest of the
 //! entries to the name of each deposit that was recorded without one, while it still has the log.
@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::{DirectoryClient, DirectoryError, RecordedDeposit};
+use directory::{DirectoryClient, RecordedDeposit, SealedName};
 use tokio::time::sleep;
 
 use crate::driver::Driver;
@@ -23,35 +23,10 @@ const FILES_AT_ONCE: usize = 32;
 
 /// Once for each start.
 pub async fn run(driver: Arc<Driver>, directory: DirectoryClient) {
-    driver.until(|status| status.is_ready).await;
-    if fetch(&driver, &directory).await.is_err() {
-        return;
-    }
-    driver.has_names().send_replace(true);
     // By then the peers have been tried, which have the keys to the names that they sealed.
-    driver.until(|status| status.is_open && status.may_serve).await;
+    driver.until(|status| status.has_names && status.is_open && status.may_serve).await;
     backfill(&driver, &directory).await;
     note_entries(&driver, &directory).await;
-}
-
-/// It fails only if the lab has left.
-async fn fetch(driver: &Arc<Driver>, directory: &DirectoryClient) -> Result<(), DirectoryError> {
-    let mut after = 0;
-    loop {
-        let page = match directory.ledger_page(after).await {
-            Ok(page) => page,
-            Err(DirectoryError::Left) => return Err(DirectoryError::Left),
-            Err(_) => {
-                sleep(RETRY).await;
-                continue;
-            }
-        };
-        after = page.deposits.last().map_or(page.count, |last| last.number);
-        driver.send(Event::Names(page.deposits));
-        if after >= page.count {
-            return Ok(());
-        }
-    }
 }
 
 async fn backfill(driver: &Driver, directory: &DirectoryClient) {
@@ -68,7 +43,7 @@ async fn backfill(driver: &Driver, directory: &DirectoryClient) {
             let named = unreadable.filter_map(|record| {
                 let from_file = || disk.library.verify(&record.digest).ok().map(|file| file.name);
                 let name = disk.library.name_of(&record.digest).or_else(from_file)?;
-                Some((record.digest, disk.names.seal(&record.digest, &name)))
+                Some((record.digest, renamed(record, disk.names.seal(&record.digest, &name))))
             });
             named.collect::<Vec<_>>()
         });
@@ -110,6 +85,11 @@ fn with_entries(disk: &Storage, record: RecordedDeposit) -> Option<RecordedDepos
     }
     let (manifest, entries) = disk.library.digest_entries(&record.digest).ok()?;
     let name = disk.names.open(&record).unwrap_or(manifest.name);
-    let name = disk.names.seal_with_entries(&record.digest, &name, entries);
+    let name = renamed(&record, disk.names.seal_with_entries(&record.digest, &name, entries));
     (manifest.provenance == record.reading.provenance).then_some(RecordedDeposit { name, ..record })
+}
+
+/// It keeps the record's context.
+fn renamed(record: &RecordedDeposit, name: SealedName) -> SealedName {
+    SealedName::of_parts(&name.0, record.name.parts().1)
 }

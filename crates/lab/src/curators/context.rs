@@ -7,8 +7,9 @@ use anyhow::Context;
 use api::Problem;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
+use library::Digest;
 use tokio::sync::{Semaphore, watch};
 
 use super::block_spread::SpreadWatch;
@@ -16,7 +17,7 @@ use super::samples::Samples;
 use super::upload_places::UploadPlaces;
 use crate::access::AccessStore;
 use crate::driver::Driver;
-use crate::machine::Refusal;
+use crate::machine::{DepositName, Refusal};
 use crate::search_log::SearchLog;
 
 /// Each takes a thread, and memory for a run of the index.
@@ -74,9 +75,8 @@ impl CuratorApi {
     }
 
     pub(super) async fn await_names(&self) -> Result<(), Refusal> {
-        let mut has_names = self.driver.has_names().subscribe();
-        let named = tokio::time::timeout(WAIT_FOR_NAMES, has_names.wait_for(|it| *it));
-        named.await.map(drop).map_err(|_| Refusal::Unnamed)
+        let named = tokio::time::timeout(WAIT_FOR_NAMES, self.driver.until(|it| it.has_names));
+        named.await.map_err(|_| Refusal::Unnamed)
     }
 
     /// Names a curator by the hash of their token.
@@ -104,4 +104,21 @@ impl CuratorApi {
 
 pub fn parameters<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, Problem> {
     query.map(|query| query.0).map_err(|rejection| Problem::bad_request(rejection.body_text()))
+}
+
+/// By the number in a path, and by `If-Match`.
+pub(super) fn deposit_named(number: &str, headers: &HeaderMap) -> Result<DepositName, Problem> {
+    let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
+    Ok(DepositName { number: number.parse().map_err(wrong)?, digest: expected_digest(headers)? })
+}
+
+/// The digest that `If-Match` names, with or without its quotes.
+fn expected_digest(headers: &HeaderMap) -> Result<Option<Digest>, Problem> {
+    let Some(value) = headers.get(header::IF_MATCH).filter(|value| *value != "*") else {
+        return Ok(None);
+    };
+    let digits = value.to_str().unwrap_or_default().trim_matches('"');
+    let wrong =
+        |_| Problem::bad_request("If-Match takes one digest of 64 digits, as a receipt has it");
+    Ok(Some(blake3::Hash::from_hex(digits).map_err(wrong)?.into()))
 }

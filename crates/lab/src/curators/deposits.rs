@@ -11,14 +11,15 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use context::{DepositContext, Field};
 use directory::MAX_DEPOSIT_NAME;
-use library::Digest;
 use serde::Deserialize;
 use spectra::{Revision, ShortDigest};
 
-use super::context::{CuratorApi, parameters};
+use super::context::{CuratorApi, deposit_named, parameters};
+use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
 use super::saving::save;
 use super::upload;
@@ -44,6 +45,16 @@ pub struct Parameters {
     new: bool,
     beside: Option<String>,
     replace: Option<String>,
+    organism: Option<String>,
+    tissue: Option<String>,
+    disease: Option<String>,
+    country: Option<String>,
+    collected: Option<String>,
+    instrument: Option<String>,
+    fragmentation: Option<String>,
+    label: Option<String>,
+    dataset: Option<String>,
+    origin: Option<String>,
 }
 
 impl Parameters {
@@ -58,6 +69,24 @@ impl Parameters {
                 "sources takes 64 hexadecimal digits, and goes with a revision of 3 or more",
             )),
         }
+    }
+
+    fn context(&self) -> Result<DepositContext, Problem> {
+        let values = [
+            (Field::Organism, &self.organism),
+            (Field::Tissue, &self.tissue),
+            (Field::Disease, &self.disease),
+            (Field::Country, &self.country),
+            (Field::Collected, &self.collected),
+            (Field::Instrument, &self.instrument),
+            (Field::Fragmentation, &self.fragmentation),
+            (Field::Label, &self.label),
+            (Field::Dataset, &self.dataset),
+            (Field::Origin, &self.origin),
+        ];
+        let given =
+            values.into_iter().filter_map(|(field, value)| Some((field, value.as_deref()?)));
+        Ok(DepositContext::default().with(given)?)
     }
 
     fn answer(&self) -> Result<Answer, Problem> {
@@ -81,6 +110,7 @@ pub async fn deposit(
     let curator = api.authorize(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
+    let context = GivenContext { driver: api.driver.clone(), context: given.context()? };
     let Parameters { name, skip_invalid, marks, only_new, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
@@ -99,8 +129,16 @@ pub async fn deposit(
     let bytes = upload.file.written();
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
-        let request =
-            DepositRequest { name, skip_invalid, upload, conversion, marks, only_new, answer };
+        let request = DepositRequest {
+            name,
+            skip_invalid,
+            upload,
+            conversion,
+            marks,
+            only_new,
+            answer,
+            context,
+        };
         let saved = save(&api, request).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {
@@ -118,9 +156,7 @@ pub async fn withdraw(
     headers: HeaderMap,
 ) -> Result<Json<Withdrawal>, Problem> {
     api.authorize(&headers)?;
-    let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
-    let deposit = number.parse().map_err(wrong)?;
-    let name = DepositName { number: deposit, digest: expected_digest(&headers)? };
+    let name @ DepositName { number: deposit, .. } = deposit_named(&number, &headers)?;
     api.driver.storage().unless_hung(0, api.driver.request(Request::Withdraw(name))).await??;
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
 }
@@ -143,17 +179,6 @@ pub async fn withdraw_file(
         withdraw(later).await?;
     }
     Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
-}
-
-/// The digest that `If-Match` names, with or without its quotes.
-fn expected_digest(headers: &HeaderMap) -> Result<Option<Digest>, Problem> {
-    let Some(value) = headers.get(header::IF_MATCH).filter(|value| *value != "*") else {
-        return Ok(None);
-    };
-    let digits = value.to_str().unwrap_or_default().trim_matches('"');
-    let wrong =
-        |_| Problem::bad_request("If-Match takes one digest of 64 digits, as a receipt has it");
-    Ok(Some(blake3::Hash::from_hex(digits).map_err(wrong)?.into()))
 }
 
 pub async fn leave(
@@ -200,7 +225,7 @@ pub async fn list(
 
 fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let storage = api.driver.storage();
-    let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost }| {
+    let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost, context }| {
         let name = storage.names.open(&record).or_else(|| storage.library.name_of(&record.digest));
         let revision = record.reading.provenance.revision;
         DepositRecord {
@@ -213,6 +238,8 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             revision: revision.0,
             earlier_revision: revision < Revision::CURRENT,
             replaced_by: None,
+            context_lost: context.is_none(),
+            context: context.unwrap_or_default().to_map(),
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
         }
     };

@@ -27,9 +27,16 @@ impl Staged {
         replaces: Option<&Digest>,
     ) -> Result<Staged, DepositError> {
         let deposit = (digest, request.provenance(replaces));
+        let save_context = || Ok(request.context.save_before_file(digest, replaces)?);
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
-        let (manifest, report) =
-            parse::stage(&disk.library, builder, request, deposit, request.skip_invalid)?;
+        let (manifest, report) = parse::stage(
+            &disk.library,
+            builder,
+            request,
+            deposit,
+            request.skip_invalid,
+            save_context,
+        )?;
         Ok(Staged { digest, manifest, report })
     }
 }
@@ -83,7 +90,8 @@ pub fn stage(
             // Files that were taken once are taken again, so nobody need recall --skip-invalid.
             let deposit = (digest, record.reading.provenance);
             let builder = disk.library.index().builder();
-            let (manifest, report) = parse::stage(&disk.library, builder, request, deposit, true)?;
+            let (manifest, report) =
+                parse::stage(&disk.library, builder, request, deposit, true, || Ok(()))?;
             Ok(Staged { digest, manifest, report })
         }
         None if !found.is_lost => Err(Refusal::Refilling.into()),

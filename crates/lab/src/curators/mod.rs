@@ -2,9 +2,11 @@
 
 mod block_spread;
 pub mod context;
+mod corrections;
 mod deposits;
 mod doubts;
 mod error;
+mod given_context;
 mod known_files;
 mod parse;
 mod policy;
@@ -30,6 +32,7 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
         .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))
+        .route("/v1/deposits/{number}/context", put(corrections::correct))
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))

@@ -7,6 +7,7 @@ use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
 use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
 
 use super::error::DepositError;
+use super::given_context::GivenContext;
 use super::upload::Upload;
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
@@ -23,6 +24,7 @@ pub struct DepositRequest {
     /// It is compared with every deposit, and not only with those that have no sources.
     pub only_new: bool,
     pub answer: Answer,
+    pub context: GivenContext,
 }
 
 #[derive(Clone, Copy)]
@@ -79,16 +81,23 @@ pub fn survey(
     Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
 }
 
-/// Makes the file's entries durable here, as the deposit with this digest.
+/// Makes the file's entries durable here, as the deposit with this digest. `before_keeping` is
+/// called once all have been read, so a file that is refused leaves nothing behind.
 pub fn stage(
     library: &Library,
     builder: SegmentBuilder,
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
     skip_invalid: bool,
+    before_keeping: impl Fn() -> Result<(), DepositError>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid)?;
-    let staged = library.stage_with(builder, provenance, &request.name, digest, &mut entries);
+    let mut has_entry = false;
+    let all = std::iter::from_fn(|| match entries.next() {
+        None if std::mem::take(&mut has_entry) => before_keeping().err().map(Err),
+        next => next.inspect(|_| has_entry = true),
+    });
+    let staged = library.stage_with(builder, provenance, &request.name, digest, all);
     let report = entries.report();
     if let Err(library::Error::Empty) = staged {
         let ParseReport { decoys, skipped, problems, .. } = report;

@@ -26,7 +26,7 @@ pub async fn save(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
 ) -> Result<(DepositReceipt, bool), DepositError> {
-    let driver = &api.driver;
+    let (driver, given) = (&api.driver, request.context.clone());
     let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
     let is_new = known != Some(digest);
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
@@ -44,7 +44,9 @@ pub async fn save(
         Some(replaced) => withdraw(api, replaced).await?,
         None => None,
     };
-    let ParseReport { decoys, skipped, problems, warnings } = report;
+    let ParseReport { decoys, skipped, problems, mut warnings } = report;
+    let (context, doubts) = given.confirm(digest).await?;
+    warnings.extend(doubts);
     let (lab, digest) = (api.lab.clone(), library::hex(&digest));
     let receipt = DepositReceipt {
         lab,
@@ -56,6 +58,7 @@ pub async fn save(
         problems,
         warnings,
         replaced,
+        context,
     };
     Ok((receipt, is_new))
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use directory::{DirectoryClient, Reading};
 use library::{Digest, Error};
 
-use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
+use crate::machine::{
+    Action, DirectoryChange, Event, FileDescription, LogOrIndex, VersionedContext,
+};
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
 
@@ -18,6 +20,7 @@ pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
     /// The reading that the ledger has for a deposit.
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
+    fn context_of(&self, digest: &Digest) -> Option<VersionedContext>;
     fn index(&self) -> impl Future<Output = ()> + Send;
 }
 
@@ -48,6 +51,21 @@ impl Effects {
                 };
                 Event::Read(reading.await)
             }
+            Action::ReadNames { after } => {
+                Event::NamesRead(directory.ledger_page(after).await.map(|page| {
+                    let opened =
+                        page.deposits.iter().filter_map(|it| storage.names.open_context(it));
+                    let opened = opened.collect();
+                    (page, opened)
+                }))
+            }
+            Action::RecordContexts(era, all) => {
+                let seal = |(name, it): &(_, VersionedContext)| {
+                    (it.digest, storage.names.with_context(name, it))
+                };
+                let names = Vec::from_iter(all.iter().map(seal));
+                Event::ContextsRecorded(directory.in_era(era).name_deposits(&names).await)
+            }
             Action::Change(change) => Event::Changed(match change {
                 DirectoryChange::Restore(era, lost, published) => {
                     directory.in_era(era).restore(lost, published).await
@@ -59,8 +77,11 @@ impl Effects {
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),
-            Action::Record(era, deposit, basis) => {
+            Action::Record(era, mut deposit, basis) => {
                 let digest = deposit.digest;
+                if let Some(context) = progress.context_of(&digest) {
+                    deposit.name = storage.names.with_context(&deposit.name, &context);
+                }
                 Event::Recorded {
                     digest,
                     era,

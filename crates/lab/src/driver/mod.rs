@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use context::ContextTable;
 use directory::{DirectoryClient, Reading};
 use index::Snapshot;
 use library::Digest;
@@ -19,7 +20,7 @@ use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
     Action, Boot, Event, Health, IndexContents, LabMachine, Refusal, Request, RequestId, Response,
-    SearchStatus,
+    SearchStatus, VersionedContext,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
@@ -39,13 +40,22 @@ pub struct Searchable {
     pub damaged: bool,
     /// The node has not had all its lab's deposits since it started, or has lost some.
     pub is_catching_up: bool,
+    pub contexts: Arc<ContextTable>,
 }
 
 impl Searchable {
     /// The `earlier` retirements are kept if they are still the same, which saves sorting them.
     fn new(snapshot: Arc<Snapshot>, status: SearchStatus, earlier: Retirements) -> Searchable {
         let SearchStatus {
-            through, hashes, era, retired, hinted, retired_at_least, health, ..
+            through,
+            hashes,
+            era,
+            retired,
+            hinted,
+            retired_at_least,
+            health,
+            contexts,
+            ..
         } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
         Searchable {
@@ -58,6 +68,7 @@ impl Searchable {
             retired_at_least,
             damaged,
             is_catching_up,
+            contexts,
         }
     }
 }
@@ -76,8 +87,6 @@ pub struct Driver {
     status: watch::Sender<SearchStatus>,
     searchable: watch::Sender<Searchable>,
     lease: watch::Sender<Lease>,
-    /// Whether the ledger has been given the directory's names since the start.
-    has_names: watch::Sender<bool>,
     /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
     refreshing: tokio::sync::Mutex<()>,
 }
@@ -115,7 +124,6 @@ impl Driver {
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
             effects: Effects { storage, directory, peers },
             access,
-            has_names: watch::Sender::new(false),
             refreshing: tokio::sync::Mutex::default(),
         });
         tokio::spawn(driver.clone().keep_time());
@@ -141,10 +149,6 @@ impl Driver {
     /// What is [`searchable`](Self::searchable) afterwards has all that the peers said for it.
     pub fn lease(&self) -> watch::Receiver<Lease> {
         self.lease.subscribe()
-    }
-
-    pub fn has_names(&self) -> &watch::Sender<bool> {
-        &self.has_names
     }
 
     /// Returns once the status passes `test`.
@@ -258,6 +262,10 @@ impl ProgressSink for Arc<Driver> {
 
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading> {
         self.query(|machine| machine.record_of(digest).map(|record| record.reading))
+    }
+
+    fn context_of(&self, digest: &Digest) -> Option<VersionedContext> {
+        self.query(|machine| machine.context_of(digest).cloned())
     }
 
     async fn index(&self) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use directory::{DepositPage, NewDeposit, RecordedDeposit, Restoration};
+use directory::{DepositPage, NewDeposit, RecordedDeposit, Restoration, SealedName};
 use library::Digest;
 use spectra::Bins;
 
@@ -70,7 +70,9 @@ pub fn build(
             // The directory keeps the bins even of a record that it drops.
             let needs_bins = *number > page.count && !ledger.is_retired(*number);
             let bins = if needs_bins { Bins::all() } else { Bins::default() };
-            NewDeposit { digest: *digest, name: name.clone(), reading: *reading, bins }
+            // With their contexts, so many records would not fit one request. Those follow later.
+            let name = SealedName::of_parts(name.parts().0, None);
+            NewDeposit { digest: *digest, name, reading: *reading, bins }
         }));
     }
     files.for_each(|file| lost.push(file));

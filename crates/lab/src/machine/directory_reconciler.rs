@@ -155,6 +155,11 @@ impl DirectoryReconciler {
         RecordBasis { checked: ledger.checked_without(digest), starts }
     }
 
+    /// How often the lab's nodes had started at the latest read.
+    pub fn starts(&self) -> u64 {
+        self.starts.unwrap_or(0)
+    }
+
     pub fn recorded_count(&self) -> u32 {
         self.recorded.0
     }
@@ -515,8 +520,8 @@ impl DirectoryReconciler {
 
     fn reconcile(&mut self, era: Era) {
         let is_of_one_era = self.eras_of_news.iter().all(|news| *news == Some(era));
-        self.standing =
-            LedgerTrust { is_reconciled: true, numbered_in: is_of_one_era.then_some(era) };
+        self.standing.is_reconciled = true;
+        self.standing.numbered_in = is_of_one_era.then_some(era);
         self.is_wanted |= !is_of_one_era;
     }
 

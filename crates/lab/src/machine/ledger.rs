@@ -12,6 +12,7 @@ use library::Digest;
 use spectra::{History, HistoryHash};
 
 use super::agreements::{Agreement, Agreements};
+use super::contexts::{Contexts, VersionedContext};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +23,7 @@ pub enum Fact {
     Retired(u32),
     Withdrawn(Digest),
     Left,
+    Context(VersionedContext),
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub struct Ledger {
     /// The exclusive or of those digests, by which two nodes see that they have the same.
     withdrawn_sum: Digest,
     agreements: Agreements,
+    contexts: Contexts,
     has_joined: bool,
     has_left: bool,
     /// How often records were dropped.
@@ -62,6 +65,7 @@ impl Ledger {
                 Fact::Retired(number) => retired.push(number),
                 Fact::Withdrawn(digest) => drop(ledger.withdraw(digest)),
                 Fact::Left => drop(ledger.leave()),
+                Fact::Context(context) => ledger.take_context(&context),
             }
         }
         let (listed, mut seen) = (records.len() + retired.len(), BTreeSet::new());
@@ -91,6 +95,7 @@ impl Ledger {
             .chain(self.agreements().iter().cloned().map(Fact::Agreed))
             .chain(self.retired.iter().copied().map(Fact::Retired))
             .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
+            .chain(self.contexts.lasting().cloned().map(Fact::Context))
             .chain(self.has_left.then_some(Fact::Left));
         (all.collect(), true)
     }
@@ -105,6 +110,7 @@ impl Ledger {
         if self.is_withdrawn(&record.digest) {
             record.name = SealedName::default();
         }
+        let (digest, version) = (record.digest, record.name.context_version());
         match self.number_of(&record.digest) {
             // The file has no names, so they come later.
             Some(number) if number == record.number && record.name.0.is_empty() => {}
@@ -114,10 +120,12 @@ impl Ledger {
                 self.numbers.insert(record.digest, record.number);
                 self.unsaved.push(Fact::Recorded(record.clone()));
                 Arc::make_mut(&mut self.hashes).push(History::shorten(&hash));
+                self.contexts.note_number(&digest, record.number);
                 self.records.push((record, hash));
             }
             _ => return false,
         }
+        version.into_iter().for_each(|version| self.contexts.expect(digest, version));
         true
     }
 
@@ -137,6 +145,7 @@ impl Ledger {
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);
         self.agreements.truncate(count);
+        self.contexts.truncate(count);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped
@@ -190,7 +199,34 @@ impl Ledger {
             self.records[number as usize - 1].0.name = SealedName::default();
         }
         self.unsaved.push(Fact::Withdrawn(digest));
+        self.needs_rewrite |= self.contexts.withdraw(digest);
         true
+    }
+
+    pub fn contexts(&self) -> &Contexts {
+        &self.contexts
+    }
+
+    /// Only for changes that concern no deposit.
+    pub fn contexts_mut(&mut self) -> &mut Contexts {
+        &mut self.contexts
+    }
+
+    /// Keeps it, unless a later one is known.
+    pub fn take_context(&mut self, new: &VersionedContext) {
+        if !self.contexts.take(new, self.number_of(&new.digest)) {
+            return;
+        }
+        if self.is_withdrawn(&new.digest) {
+            self.contexts.withdraw(new.digest);
+        } else {
+            self.unsaved.push(Fact::Context(new.clone()));
+        }
+    }
+
+    /// No search counts the `expired` deposits any more.
+    pub fn erase_contexts(&mut self, expired: &[u32]) {
+        self.contexts.erase(expired, |digest| self.numbers.get(digest).copied());
     }
 
     pub fn join(&mut self) {

@@ -18,7 +18,9 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(15);
 pub enum Needed {
     /// Two nodes may differ in their retirements until the lab is confirmed.
     Records,
+    /// Records and removals.
     Everything,
+    Contexts,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,7 @@ impl LedgerCopies {
         }
         let is_copied = match self.needed {
             Needed::Records => peers.has_any_copied(self.told),
+            Needed::Contexts => peers.has_any_copied_contexts(self.told),
             Needed::Everything => peers.is_any_told(self.told),
         };
         if peers.count() == 0 || is_copied {

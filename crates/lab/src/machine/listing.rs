@@ -53,7 +53,10 @@ impl LabMachine {
             let is_withdrawn = ledger.is_withdrawn(&record.digest);
             // The lab would refuse such a file, and needs it no longer.
             let is_lost = listing.lost.contains(&record.number) && !is_retired && !is_withdrawn;
-            ListedDeposit { record: record.clone(), is_retired, is_withdrawn, is_lost }
+            let held = self.context_of(&record.digest).map(|it| it.context.clone());
+            let is_latest = !ledger.contexts().lacking().contains_key(&record.digest);
+            let context = is_latest.then(|| held.unwrap_or_default());
+            ListedDeposit { record: record.clone(), is_retired, is_withdrawn, is_lost, context }
         };
         let rows = PAGE_ROWS.min((listing.count - listing.listed) as usize);
         let page = Vec::from_iter(ledger.records_after(listing.listed).take(rows).map(listed));

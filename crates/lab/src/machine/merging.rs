@@ -1,6 +1,6 @@
 //! Taking what a peer says into the ledger.
 //!
-//! Withdrawals and a departure are always taken, for they name what they remove by identity. All else
+//! Withdrawals, contexts and a departure are always taken, for they name no number. All else
 //! is taken only from a peer with the same history. A peer never makes a node drop anything.
 
 use super::inventory::Inventory;
@@ -44,6 +44,9 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
     for &digest in theirs.withdrawn.iter().flatten() {
         needs_read |= inventory.withdraw(digest);
     }
+    let ledger = inventory.ledger_mut();
+    theirs.contexts.contexts.iter().for_each(|context| ledger.take_context(context));
+    ledger.contexts_mut().held_mut().note_read(&theirs.summary.contexts, &theirs.contexts);
     needs_read |= theirs.summary.has_left && inventory.leave();
     MergeOutcome { agreement, needs_read }
 }

@@ -15,6 +15,8 @@
 //!   them, and only what was withdrawn is erased.
 
 mod agreements;
+mod context_mirror;
+mod contexts;
 mod directory_gaps;
 mod directory_read;
 mod directory_reconciler;
@@ -54,6 +56,7 @@ use net::DualClockInstant;
 use search::{Decisions, Lease, PolicyVersion};
 
 pub use self::agreements::Agreement;
+pub use self::contexts::VersionedContext;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
@@ -97,7 +100,9 @@ pub struct LabMachine {
 impl LabMachine {
     /// It wants to be woken at once.
     pub fn new(boot: Boot, now: DualClockInstant) -> LabMachine {
-        let (ledger, turn) = (Ledger::from_facts(boot.facts, boot.is_ledger_whole), Turn::at(now));
+        let (mut ledger, turn) =
+            (Ledger::from_facts(boot.facts, boot.is_ledger_whole), Turn::at(now));
+        ledger.contexts_mut().held_mut().sign(&boot.author);
         let mut services = Services {
             inventory: Inventory::new(ledger, boot.files, boot.index, &turn),
             saver: Default::default(),
@@ -106,6 +111,7 @@ impl LabMachine {
             reconciler: Default::default(),
             publisher: Default::default(),
             indexer: Default::default(),
+            mirror: Default::default(),
         };
         // The node's last run may have been putting back records that the directory had lost.
         services.reconciler.expect_late_commit(&turn);
@@ -130,7 +136,8 @@ impl LabMachine {
 
     fn apply(&mut self, event: Event, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
-        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer } = services;
+        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer, mirror } =
+            services;
         match event {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
@@ -153,6 +160,10 @@ impl LabMachine {
                 records.into_iter().for_each(|record| inventory.ledger_mut().take_name(record));
             }
             Event::Read(page) => reconciler.on_read(page, inventory, peers, turn),
+            Event::NamesRead(page) => {
+                mirror.on_read(page, inventory.ledger_mut(), reconciler, turn)
+            }
+            Event::ContextsRecorded(outcome) => mirror.on_written(outcome, reconciler, turn),
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
                 // An error may hide a success, even if no commit waits for it any more.
@@ -212,12 +223,15 @@ impl LabMachine {
             }
         }
         upkeep.catch_up(services, turn);
-        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer } = services;
+        let standing = services.standing();
+        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer, mirror } =
+            services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
         publisher.step(reconciler.era(), inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
-        peers.step(inventory.ledger(), reconciler.standing(), policy, turn);
+        mirror.step(reconciler.era(), inventory.ledger(), turn);
+        peers.step(inventory.ledger(), standing, policy, turn);
         saver.step(inventory.ledger_mut(), turn);
         policy.step(turn);
     }
@@ -235,7 +249,8 @@ impl LabMachine {
     /// What the node can vouch for. It needs no directory; `lease.rs` has the argument.
     pub fn lease(&self) -> Lease {
         let published = self.services.inventory.ledger().published();
-        self.services.peers.lease(self.upkeep.may_vouch(&self.services).then_some(published))
+        let published = self.upkeep.may_vouch(&self.services).then_some(published);
+        self.services.peers.lease(published, self.services.standing().has_contexts)
     }
 
     /// The changes of policy that are in force at this node.
@@ -246,6 +261,12 @@ impl LabMachine {
     pub fn record_of(&self, digest: &Digest) -> Option<&RecordedDeposit> {
         let ledger = self.services.inventory.ledger();
         ledger.record(ledger.number_of(digest)?)
+    }
+
+    /// Nothing for a deposit that was withdrawn.
+    pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
+        let ledger = self.services.inventory.ledger();
+        ledger.contexts().get(digest).filter(|_| !ledger.is_withdrawn(digest))
     }
 
     /// Whether the node keeps a file that a peer offers.

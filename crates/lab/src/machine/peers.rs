@@ -42,6 +42,10 @@ struct Peer {
     copied: Ticket,
     /// It had all else of that ledger too.
     told: Ticket,
+    /// This node then had all the peer's contexts.
+    gave_contexts: Ticket,
+    /// The peer's disk then had all the contexts that this node had when it asked.
+    copied_contexts: Ticket,
     /// The two gave some number up to this one to different files.
     differed: (Ticket, u32),
     /// It gave no answer, or could not write to its disk.
@@ -55,12 +59,14 @@ pub struct Peers {
     /// Comparisons that begin now count for the tickets up to this.
     round: Ticket,
     leases: PeerLeases,
+    context_leases: PeerLeases,
 }
 
 impl Peers {
     pub fn new(count: usize) -> Peers {
         let all = (0..count).map(|_| Peer::default()).collect();
-        Peers { all, round: Ticket::default().next(), leases: PeerLeases::among(count) }
+        let (leases, context_leases) = (PeerLeases::among(count), PeerLeases::among(count));
+        Peers { all, round: Ticket::default().next(), leases, context_leases }
     }
 
     pub fn count(&self) -> usize {
@@ -87,13 +93,16 @@ impl Peers {
     }
 
     /// For a node that knows of so many `published` deposits, if it has checked its ledger.
-    pub fn lease(&self, published: Option<u32>) -> Lease {
+    pub fn lease(&self, published: Option<u32>, has_contexts: bool) -> Lease {
+        let contexts_heard =
+            has_contexts.then(|| self.context_leases.complete_as_of().unwrap_or_default().number());
         let Some(heard) = self.leases.complete_as_of() else {
-            return Lease { published, ..Lease::default() };
+            return Lease { published, contexts_heard, ..Lease::default() };
         };
         let answering = self.all.iter().filter(|peer| !peer.is_down);
         Lease {
             published,
+            contexts_heard,
             next_round: self.round.next().number(),
             heard: heard.number(),
             tried: answering.map(|peer| peer.answered.number()).min().unwrap_or(u64::MAX),
@@ -106,6 +115,20 @@ impl Peers {
 
     pub fn has_any_copied(&self, ticket: Ticket) -> bool {
         self.all.iter().any(|peer| peer.copied >= ticket)
+    }
+
+    pub fn has_any_copied_contexts(&self, ticket: Ticket) -> bool {
+        self.all.iter().any(|peer| peer.copied_contexts >= ticket)
+    }
+
+    /// Whether all but one have, and at least one if there is any. Nothing while they still may.
+    pub fn have_given_contexts(&self, ticket: Ticket) -> Option<bool> {
+        let spare = usize::from(self.all.len() > 1);
+        let unheard = self.all.iter().filter(|peer| peer.gave_contexts < ticket);
+        if unheard.clone().count() <= spare {
+            return Some(true);
+        }
+        (unheard.filter(|peer| peer.failed >= ticket).count() > spare).then_some(false)
     }
 
     pub fn is_any_told(&self, ticket: Ticket) -> bool {
@@ -220,6 +243,17 @@ impl Peers {
         {
             self.leases.note(name.clone(), round);
         }
+        let has_given_contexts = own.contexts().held().progress().includes(&theirs.contexts);
+        let has_taken_contexts = theirs.contexts.includes(&sent.contexts);
+        if has_given_contexts {
+            peer.gave_contexts = round;
+            if standing.has_contexts {
+                self.context_leases.note(name.clone(), round);
+            }
+        }
+        if has_taken_contexts && is_saved {
+            peer.copied_contexts = round;
+        }
         match agreement {
             LedgerAgreement::Includes => peer.heard = round,
             LedgerAgreement::Lacks => {}
@@ -237,8 +271,10 @@ impl Peers {
             peer.failed = round;
         }
         // The question was made for a peer that knew more or less than this one does.
-        let is_unfinished = !is_told || !theirs.policy.includes(&sent.policy);
+        let is_unfinished =
+            !is_told || !has_taken_contexts || !theirs.policy.includes(&sent.policy);
         if agreement == LedgerAgreement::Lacks
+            || !has_given_contexts
             || is_unfinished && peer.summary.as_ref() != Some(&theirs)
         {
             peer.next_at = None;

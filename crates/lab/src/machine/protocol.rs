@@ -1,13 +1,15 @@
 //! What goes into the machine, and what comes out of it.
 
+use context::DepositContext;
 use directory::{
     DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit, Restoration,
-    RetirementNotice, Settlement,
+    RetirementNotice, SealedName, Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 use spectra::Provenance;
 
+use super::contexts::VersionedContext;
 use super::ledger::Fact;
 use super::refusal::Refusal;
 use super::sync_message::SyncMessage;
@@ -40,8 +42,17 @@ pub enum Request {
     /// Is answered when the node has the policy of each peer that answers soon.
     HearPolicies,
     ChangePolicy(PolicyEdit),
+    SetContext(ContextOf, DepositContext),
     /// A peer says what it knows, and asks what this node does.
     Compare(SyncMessage),
+}
+
+/// What is given a context.
+#[derive(Clone, Copy, Debug)]
+pub enum ContextOf {
+    /// A file that is being deposited. If it has a number and a context already, it keeps that.
+    Upload(Digest),
+    Deposit(DepositName),
 }
 
 /// How a curator names a deposit.
@@ -65,6 +76,8 @@ pub enum Response {
     /// With the peers that do not have the new policy yet.
     PolicyChanged(Vec<PeerId>),
     Compared(Box<SyncMessage>),
+    /// The one that the deposit has.
+    Context(DepositContext),
 }
 
 /// Something that has happened. From `Read` on, each ends the [`Action`] that names it.
@@ -99,11 +112,14 @@ pub enum Event {
     /// Searches now get an index with these contents.
     Index(IndexContents),
 
-    /// Some of the directory's records, for their names, which the ledger's file lacks.
+    /// Records that have been given new names.
     Names(Vec<RecordedDeposit>),
 
     Read(Result<DepositPage, DirectoryError>),
     Changed(Result<(), DirectoryError>),
+    /// With those of the page's contexts that the node can decrypt.
+    NamesRead(Result<(DepositPage, Vec<VersionedContext>), DirectoryError>),
+    ContextsRecorded(Result<(), DirectoryError>),
     Recorded {
         digest: Digest,
         era: Era,
@@ -149,9 +165,15 @@ pub enum Action {
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still
     /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
     Read { after: u32, notes_start: bool },
+    /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
+    ReadNames { after: u32 },
+    /// Encrypts each context, and has the directory keep it with that name. Ends in
+    /// [`Event::ContextsRecorded`].
+    RecordContexts(Era, Vec<(SealedName, VersionedContext)>),
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
-    /// Ends in [`Event::Recorded`].
+    /// The record takes the deposit's context along, so that every node which counts the deposit
+    /// knows that it has one. Ends in [`Event::Recorded`].
     Record(Era, NewDeposit, RecordBasis),
     /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
     Publish(Era, u32),

@@ -104,6 +104,7 @@ impl LabMachine {
             is_retired: ledger.is_retired(record.number),
             is_withdrawn: ledger.is_withdrawn(&record.digest),
             is_lost: self.services.inventory.lost().contains(&record.number),
+            context: None,
         };
         let recorded = old.filter(|it| !replaced.contains(&shorten(&it.digest))).map(listed);
         let unrecorded = ledger.withdrawn().iter().filter(|it| ledger.number_of(it).is_none());

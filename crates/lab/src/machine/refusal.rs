@@ -23,12 +23,12 @@ pub enum Refusal {
     #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
-        "deposit {0} is another file than the digest names, so nothing was withdrawn; a restore may \
+        "deposit {0} is another file than the digest names, so nothing was withdrawn or changed; a restore may \
          have changed the numbers, which `spectramesh lab deposits` lists"
     )]
     OtherDeposit(u32),
     #[error(
-        "this lab's numbers were given anew after a restore, so nothing was withdrawn. Send the \
+        "this lab's numbers were given anew after a restore, so nothing was withdrawn or changed. Send the \
          digest of the deposit's receipt too, in the header If-Match: \"DIGEST\", or run \
          `spectramesh withdraw DIGEST`"
     )]
@@ -83,6 +83,18 @@ pub enum Refusal {
          again, or start one"
     )]
     NoPeer,
+    #[error(
+        "a context needs two of the lab's nodes, and no other answers or has room for it; it may \
+         still take effect, and it is safe to try again"
+    )]
+    ContextUncopied,
+    #[error("the node cannot write the context to its disk; make room there, and try again")]
+    ContextUnsaved,
+    #[error(
+        "the directory has not recorded the context in time; it may still take effect, and it is \
+         safe to try again"
+    )]
+    ContextUnrecorded,
     #[error("{}", DirectoryError::OtherRules)]
     OtherRules,
     #[error("the deposit is recorded but not confirmed, and may still appear; try again")]

@@ -1,5 +1,6 @@
 //! The parts of the machine that requests use and wait for.
 
+use super::context_mirror::ContextMirror;
 use super::directory_reconciler::DirectoryReconciler;
 use super::indexer::Indexer;
 use super::inventory::Inventory;
@@ -7,6 +8,7 @@ use super::peers::Peers;
 use super::policy::PolicyKeeper;
 use super::publisher::Publisher;
 use super::saver::LedgerSaver;
+use super::sync_message::LedgerTrust;
 
 pub struct Services {
     pub inventory: Inventory,
@@ -16,4 +18,14 @@ pub struct Services {
     pub reconciler: DirectoryReconciler,
     pub publisher: Publisher,
     pub indexer: Indexer,
+    pub mirror: ContextMirror,
+}
+
+impl Services {
+    pub fn standing(&self) -> LedgerTrust {
+        let (standing, contexts) = (self.reconciler.standing(), self.inventory.ledger().contexts());
+        let has_contexts =
+            standing.is_reconciled && self.mirror.has_read() && contexts.lacking().is_empty();
+        LedgerTrust { has_contexts, ..standing }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use context::{ContextTable, DepositContext};
 use directory::{Dispute, RecordedDeposit};
 use search::EraId;
 use spectra::HistoryHash;
@@ -36,6 +37,10 @@ pub struct SearchStatus {
     pub is_open: bool,
     /// None of the lab's other nodes answers, so no deposit can get its second copy.
     pub lacks_peer: bool,
+    /// A search may rely on them only as far as the [lease](super::LabMachine::lease) says.
+    pub contexts: Arc<ContextTable>,
+    /// The ledger has been given the directory's names since the start.
+    pub has_names: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +61,8 @@ pub struct ListedDeposit {
     pub is_retired: bool,
     pub is_withdrawn: bool,
     pub is_lost: bool,
+    /// Nothing if the node lacks the latest, or if nobody will see it.
+    pub context: Option<DepositContext>,
 }
 
 /// What an operator is shown.
@@ -64,6 +71,8 @@ pub struct OperatorReport {
     pub searchable_through: u32,
     pub uncommitted: usize,
     pub lost: Vec<u32>,
+    /// The deposits whose latest contexts the node lacks, and cannot decrypt.
+    pub lost_contexts: Vec<u32>,
     pub has_left: bool,
     /// Why the node cannot get the deposits that it lacks.
     pub cannot_catch_up: Option<String>,

@@ -8,6 +8,7 @@ use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use super::agreements::Agreement;
+use super::contexts::exchange::{ContextPage, ContextProgress};
 use super::ledger::Ledger;
 
 const RECORDS_PER_MESSAGE: usize = 512;
@@ -23,6 +24,7 @@ pub struct Summary {
     pub withdrawn_sum: Digest,
     pub has_left: bool,
     pub policy: PolicyVersion,
+    pub contexts: ContextProgress,
 }
 
 /// How far a node's ledger can be relied on.
@@ -32,6 +34,8 @@ pub struct LedgerTrust {
     pub is_reconciled: bool,
     /// The era of the directory in which every number in it has the same meaning, if that is known.
     pub numbered_in: Option<Era>,
+    /// It has every context that was confirmed before the node started.
+    pub has_contexts: bool,
 }
 
 /// A node's summary, and what the receiver lacked when it last gave its own.
@@ -51,6 +55,7 @@ pub struct SyncMessage {
     pub withdrawn: Option<Vec<Digest>>,
     /// Likewise.
     pub decisions: Option<Box<Decisions>>,
+    pub contexts: ContextPage,
 }
 
 impl SyncMessage {
@@ -68,6 +73,7 @@ impl SyncMessage {
             withdrawn_sum: ledger.withdrawn_sum(),
             has_left: ledger.has_left(),
             policy: PolicyVersion::default(),
+            contexts: ledger.contexts().held().progress().clone(),
         };
         let theirs = theirs.unwrap_or(&summary);
         let base = theirs.count.min(ledger.count());
@@ -81,6 +87,7 @@ impl SyncMessage {
                 .then(|| ledger.withdrawn().iter().copied().collect()),
             agreements: ledger.agreements().to_vec(),
             decisions: None,
+            contexts: ledger.contexts().held().page_for(&theirs.contexts),
             summary,
         }
     }

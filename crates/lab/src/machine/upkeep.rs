@@ -89,6 +89,7 @@ impl Upkeep {
         self.policy_catch_up.take_if(|catch_up| catch_up.is_over(services, turn));
         let Services { inventory, reconciler, .. } = services;
         self.grace.step(inventory.ledger().retired(), self.has_started, turn);
+        inventory.ledger_mut().erase_contexts(self.grace.expired());
         self.spare_index_until.take_if(|until| turn.has_reached(*until));
         let stores = if self.spare_index_until.is_some() { 1 } else { 2 };
         for eraser in &mut self.erasers[..stores] {
@@ -168,12 +169,17 @@ impl Upkeep {
             is_ready,
             is_open: self.settler.is_open(),
             lacks_peer: services.peers.are_all_down(),
+            contexts: inventory.ledger().contexts().table().clone(),
+            has_names: services.mirror.has_read(),
         }
     }
 
     pub fn report(&self, services: &Services) -> OperatorReport {
         let inventory = &services.inventory;
+        let lacking = inventory.ledger().contexts().lacking().keys();
+        let lacking = lacking.filter(|_| services.mirror.has_read());
         OperatorReport {
+            lost_contexts: lacking.filter_map(|it| inventory.ledger().number_of(it)).collect(),
             recorded: inventory.ledger().count(),
             searchable_through: self.status(services).through,
             uncommitted: inventory.uncommitted().len(),

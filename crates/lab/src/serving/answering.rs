@@ -141,6 +141,7 @@ impl Answerer {
         let for_notices = sender.clone();
         let context = JobContext {
             snapshot: searchable.snapshot,
+            contexts: searchable.contexts,
             retired: searchable.retired,
             replies: replies.clone(),
             notices: Arc::new(move |notices| for_notices.send_or_close(wire::encode_up(notices))),

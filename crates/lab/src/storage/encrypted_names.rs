@@ -5,17 +5,22 @@
 //! of one lab tell each other these keys, and keep each other's only in memory.
 //!
 //! A name is the one part of a record that can be amended. So it also carries the digest of the
-//! entries for a deposit that was recorded without one, after a zero byte.
+//! entries for a deposit that was recorded without one, after a zero byte. The deposit's context
+//! follows it, encrypted by itself, since any of the lab's nodes may correct that.
 
 use std::sync::Mutex;
 
-use directory::{RecordedDeposit, SealedName};
+use context::DepositContext;
+use directory::{ContextVersion, RecordedDeposit, SealedName};
 use library::Digest;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use spectra::ShortDigest;
 
+use crate::machine::VersionedContext;
+
 /// A name is padded with zeros to a multiple of this, to hide its length.
 const PADDING: usize = 32;
+const CONTEXT_PADDING: usize = 128;
 /// Bounds the keys of peers that were given new private keys again and again.
 const MAX_KEYS: usize = 64;
 
@@ -44,17 +49,34 @@ impl EncryptedNames {
     }
 
     pub fn seal(&self, digest: &Digest, name: &str) -> SealedName {
+        SealedName(self.encrypt(name, PADDING, digest))
+    }
+
+    /// The same name, with this context.
+    pub fn with_context(&self, name: &SealedName, context: &VersionedContext) -> SealedName {
+        let VersionedContext { digest, version, context } = context;
+        let sealed = self.encrypt(context.encoded(), CONTEXT_PADDING, &subject(digest, *version));
+        SealedName::of_parts(name.parts().0, Some((*version, &sealed)))
+    }
+
+    pub fn open_context(&self, record: &RecordedDeposit) -> Option<VersionedContext> {
+        let (digest, (version, sealed)) = (record.digest, record.name.parts().1?);
+        let text = self.decrypt_part(sealed, &subject(&digest, version))?;
+        Some(VersionedContext { digest, version, context: DepositContext::decode(&text).ok()? })
+    }
+
+    fn encrypt(&self, text: &str, padding: usize, subject: &[u8]) -> Vec<u8> {
         let nonce: [u8; NONCE_LEN] = rand::random();
-        let mut bytes = name.as_bytes().to_vec();
-        bytes.resize(name.len().next_multiple_of(PADDING), 0);
+        let mut bytes = text.as_bytes().to_vec();
+        bytes.resize(text.len().next_multiple_of(padding), 0);
         cipher(&self.own_key)
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
-                Aad::from(digest),
+                Aad::from(subject),
                 &mut bytes,
             )
             .expect("a name is short");
-        SealedName([&nonce[..], &bytes].concat())
+        [&nonce[..], &bytes].concat()
     }
 
     pub fn seal_with_entries(
@@ -75,16 +97,24 @@ impl EncryptedNames {
     }
 
     fn decrypt(&self, record: &RecordedDeposit) -> Option<String> {
-        let (nonce, sealed) = record.name.0.split_first_chunk()?;
+        self.decrypt_part(record.name.parts().0, &record.digest)
+    }
+
+    fn decrypt_part(&self, part: &[u8], subject: &[u8]) -> Option<String> {
+        let (nonce, sealed) = part.split_first_chunk()?;
         let open_with = |key: &NameKey| {
             let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
-            let name =
-                cipher(key).open_in_place(nonce, Aad::from(&record.digest), &mut bytes).ok()?;
+            let name = cipher(key).open_in_place(nonce, Aad::from(subject), &mut bytes).ok()?;
             Some(String::from_utf8_lossy(name).trim_end_matches('\0').to_owned())
         };
         open_with(&self.own_key)
             .or_else(|| self.peers_keys.lock().unwrap().iter().find_map(open_with))
     }
+}
+
+/// What an encrypted context is bound to, so that it cannot pass for another deposit's or a later one.
+fn subject(digest: &Digest, version: ContextVersion) -> Vec<u8> {
+    [&digest[..], &version.counter.to_le_bytes(), &version.author.to_le_bytes()].concat()
 }
 
 fn cipher(key: &NameKey) -> LessSafeKey {
@@ -96,6 +126,24 @@ mod tests {
     use directory::{MAX_DEPOSIT_NAME, MAX_SEALED_NAME};
 
     use super::*;
+
+    #[test]
+    fn the_longest_context_fits_and_leaves_the_name_readable() {
+        let (node, digest, long) = (EncryptedNames::of_node("key"), [1; 32], "x".repeat(120));
+        let text = format!("{long}\t{long}\t{long}\t{long}\t\t{}", &long[..27]);
+        let (version, context) =
+            (ContextVersion::default(), DepositContext::decode(&text).unwrap());
+        let context = VersionedContext { digest, version, context };
+        let name = node.with_context(&node.seal(&digest, "run"), &context);
+        assert_eq!(name.parts().1.unwrap().1.len(), directory::MAX_SEALED_CONTEXT);
+        let record =
+            RecordedDeposit { number: 1, digest, name, reading: directory::Reading::of(1) };
+        assert_eq!(
+            node.open(&record).zip(node.open_context(&record)),
+            Some(("run".into(), context))
+        );
+        assert_eq!(EncryptedNames::of_node("other").open_context(&record), None);
+    }
 
     #[test]
     fn only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit() {

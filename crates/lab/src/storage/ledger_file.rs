@@ -1,7 +1,8 @@
 //! `data_dir/ledger`: the node's own copy of what the directory has told it.
 //!
 //! It is needed only when the directory loses records. Each line is one fact and its checksum, so a
-//! damaged or old file knows less, and nothing false. It holds no file name.
+//! damaged or old file knows less, and nothing false. It holds no file name. It holds the deposits'
+//! contexts, and is written anew when a deposit that has one is withdrawn.
 //!
 //! The lab's departure is also kept outside `data_dir`, which its operator may well empty then.
 
@@ -10,11 +11,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use directory::{Era, Reading, RecordedDeposit, SealedName};
+use context::DepositContext;
+use directory::{ContextVersion, Era, Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex, short_from_hex};
 use spectra::{LabId, Provenance, Revision};
 
-use crate::machine::{Agreement, Fact};
+use crate::machine::{Agreement, Fact, VersionedContext};
 use crate::synced_file;
 
 pub struct LedgerFile {
@@ -64,7 +66,7 @@ impl LedgerFile {
 
     /// Durable when it returns.
     pub fn replace(&self, facts: &[Fact]) -> io::Result<()> {
-        net::replace_file(&self.path, &lines(facts), 0o644).map_err(io::Error::other)?;
+        net::replace_file(&self.path, &lines(facts), 0o600).map_err(io::Error::other)?;
         self.mark_departure(facts)
     }
 
@@ -95,6 +97,10 @@ fn lines(facts: &[Fact]) -> String {
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
             Fact::Left => "left".to_owned(),
+            Fact::Context(VersionedContext { digest, version, context }) => {
+                let ContextVersion { counter, author } = version;
+                format!("context {} {counter:x} {author:x} {}", hex(digest), context.encoded())
+            }
         };
         format!("{text} {}\n", checksum(&text))
     };
@@ -121,6 +127,14 @@ fn parse(line: &str) -> Option<Fact> {
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
         ["left"] => Fact::Left,
+        ["context", digest, counter, author, ref words @ ..] => Fact::Context(VersionedContext {
+            digest: digest_of(digest)?,
+            version: ContextVersion {
+                counter: u64::from_str_radix(counter, 16).ok()?,
+                author: u32::from_str_radix(author, 16).ok()?,
+            },
+            context: DepositContext::decode(&words.join(" ")).ok()?,
+        }),
         _ => return None,
     })
 }

@@ -25,6 +25,7 @@ pub struct Sent {
     pub researcher: &'static str,
     pub queries: Vec<Query>,
     pub options: SearchOptions,
+    pub filter: Option<std::sync::Arc<context::ContextFilter>>,
     pub is_on_lease: bool,
 }
 
@@ -225,6 +226,9 @@ impl World {
             let is_blocked =
                 sent.researcher == ADA && blocked_at.is_some_and(|time| time <= sent.at);
             assert!(!is_blocked || hits.iter().all(|hit| hit.1 != *ordinal), "a block is lost");
+            if sent.filter.as_ref().is_some_and(|filter| !filter.keeps_all()) {
+                self.count("labs covered under a filter");
+            }
             self.count(if sent.is_on_lease {
                 "labs covered on their word"
             } else {
@@ -267,7 +271,8 @@ impl World {
             };
             readings = readings.iter().flat_map(extend).collect();
         }
-        readings.iter().any(|reading| exact_hits(sent, reading) == hits_in(answer))
+        let is_kept = |lab, deposit: (u32, &Digest)| self.is_kept(sent, answer, lab, deposit);
+        readings.iter().any(|reading| exact_hits(sent, reading, &is_kept) == hits_in(answer))
     }
 
     /// The lists of deposits that the lab's count may stand for, without a promise being broken.
@@ -307,10 +312,15 @@ fn hits_in(answer: &Answer) -> Vec<ShownHit> {
 }
 
 /// Over these labs with these deposits.
-fn exact_hits(sent: &Sent, labs: &[(u16, &Member, &[Digest])]) -> Vec<ShownHit> {
+fn exact_hits(
+    sent: &Sent,
+    labs: &[(u16, &Member, &[Digest])],
+    is_kept: &dyn Fn(u16, (u32, &Digest)) -> bool,
+) -> Vec<ShownHit> {
     let of_query = |(entry, query)| {
         let all = labs.iter().flat_map(|(ordinal, member, deposits)| {
             let live = (1..).zip(*deposits).filter(|(number, _)| !member.retired.contains(number));
+            let live = live.filter(|&deposit| is_kept(*ordinal, deposit));
             live.filter_map(|deposit| files::hit(query, &sent.options, *ordinal, deposit))
         });
         let best = files::best(all, &sent.options).into_iter();

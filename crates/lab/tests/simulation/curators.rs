@@ -63,6 +63,7 @@ impl World {
                             let is_futile = was_retired.is_some() && is_retired == was_retired;
                             assert!(!is_futile, "a retired deposit gets a receipt");
                             world.note_receipt(node, number, digest);
+                            world.give_context(node, digest, |_| ());
                         }
                     },
                 );
@@ -71,7 +72,7 @@ impl World {
         self.request(node, Request::Admit, move |world, admitted| {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
             if admitted.is_ok() && machine.recognise(digest, None).removal.is_none() {
-                world.store_file(node, digest, save);
+                world.give_context(node, digest, move |world| world.store_file(node, digest, save));
             }
         });
     }

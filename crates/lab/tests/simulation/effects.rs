@@ -45,8 +45,13 @@ impl World {
                 move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
-            Action::Record(era, deposit, basis) => {
+            Action::ReadNames { after } => self.read_names(id, after),
+            Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
+            Action::Record(era, mut deposit, basis) => {
                 let digest = deposit.digest;
+                if let Some(context) = running.machine.context_of(&digest) {
+                    deposit.name = crate::contexts::sealed(id, context);
+                }
                 self.call_directory(
                     host,
                     move |world| {

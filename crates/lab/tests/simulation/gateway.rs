@@ -203,6 +203,7 @@ impl World {
     }
 
     pub fn search_for(&mut self, id: usize, researcher: &'static str, precursors: &[u8], k: u16) {
+        let filter = self.some_filter();
         let (at, cut_off, gateway) = (self.now, self.now + DEADLINE, &mut self.gateways[id]);
         if !gateway.freshness.is_ready() {
             return;
@@ -213,10 +214,11 @@ impl World {
         let params = BatchParams {
             options: options.clone(),
             researcher: researcher.into(),
+            context: filter.clone(),
             ..Default::default()
         };
         let pinning = Pinning::new(params, PackedBatch::new(&queries), cut_off, at);
-        let sent = Sent { at, cut_off, researcher, queries, options, is_on_lease: false };
+        let sent = Sent { at, cut_off, researcher, queries, options, filter, is_on_lease: false };
         gateway.last_search += 1;
         gateway.searches.insert(gateway.last_search, (sent, Stage::Pinning(pinning.into(), None)));
         self.step_searches(id);

@@ -5,6 +5,7 @@
 //! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
 
 mod checker;
+mod contexts;
 mod curators;
 mod directory_host;
 mod disk;
@@ -135,6 +136,15 @@ fn they_do_so_too_if_the_earlier_release_wrote_those_tails() {
         run_with(seed, plan).tally
     });
     assert!(seeds() != USUAL_SEEDS || total.get("settlements with all disks kept") > Some(&10));
+}
+
+#[test]
+fn they_do_so_too_if_deposits_have_contexts() {
+    let total = run_all(|seed| run_with(seed, World::plan_contexts).tally);
+    for what in ["corrections", "contexts that stay", "labs covered under a filter"] {
+        assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&1000), "too few {what}");
+    }
+    assert!(seeds() != USUAL_SEEDS || total.get("contexts given again") < Some(&30));
 }
 
 /// F781.

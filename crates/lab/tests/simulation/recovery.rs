@@ -34,6 +34,7 @@ impl World {
         for second in 1.. {
             self.run_for(ms(1000));
             (0..self.labs.len()).for_each(|lab| self.send_lost_files_again(lab));
+            (0..self.labs.len()).for_each(|lab| self.give_lost_contexts_again(lab));
             (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
@@ -99,7 +100,7 @@ impl World {
             require(machine.report().uncommitted == 0, "a deposit is unsettled")?;
             require(waiting.is_empty(), "a request has no answer")?;
         }
-        Ok(())
+        self.fault_in_contexts(lab).map_or(Ok(()), Err)
     }
 
     /// As an operator does, with what a node lists as lost. A file that no disk has lost must not be.

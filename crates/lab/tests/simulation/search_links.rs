@@ -218,16 +218,21 @@ impl World {
                 (request.targets[0], &request.params.options);
             let mut reply = Reply::covering(request);
             let left_out = &status.retired[..pin.retired as usize];
+            let filter = request.params.context.as_ref();
+            let only = filter.and_then(|filter| status.contexts.kept_by(filter));
+            let scope = index::Scope { only: only.as_deref(), ..index::Scope::EVERYTHING };
             for entry in request.entries.pack().iter() {
                 let query = entry.query.unpack();
                 let deposits = snapshot
                     .deposits
                     .iter()
-                    .filter(|(n, _)| pin.spans(*n) && !left_out.contains(n));
+                    .filter(|(n, _)| pin.spans(*n) && !left_out.contains(n) && scope.holds(*n));
                 let hits = deposits
                     .filter_map(|(n, digest)| files::hit(&query, options, ordinal, (*n, digest)));
                 for hit in files::best(hits.filter(|hit| hit.score >= entry.threshold), options) {
-                    reply.hits.push(entry.number, (&hit).into());
+                    let context =
+                        filter.map_or("", |_| status.contexts.get(hit.deposit).for_a_hit());
+                    reply.hits.push_with_context(entry.number, (&hit).into(), context.as_bytes());
                 }
             }
             actions.replies.push(Up::Reply(reply));

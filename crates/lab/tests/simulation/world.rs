@@ -10,6 +10,7 @@ use search::Answer;
 
 use crate::Tally;
 use crate::checker::{Promises, Sent};
+use crate::contexts::ContextModel;
 use crate::directory_host::DirectoryHost;
 use crate::gateway::Gateway;
 use crate::node::Node;
@@ -58,6 +59,7 @@ pub struct World {
     pub tier: Tier,
     /// By lab.
     pub promises: Vec<Promises>,
+    pub contexts: ContextModel,
     pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
@@ -98,6 +100,7 @@ impl World {
             gateways: vec![Gateway::new(0), Gateway::new(0)],
             tier: Tier::default(),
             promises: labs.iter().map(|_| Promises::default()).collect(),
+            contexts: ContextModel::default(),
             answers: Vec::new(),
             nodes,
             labs,

@@ -4,10 +4,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{DeclineCause, Declined, OmittedList, Status};
+use api::{DeclineCause, Declined, DepositContexts, OmittedList, Status};
 use search::{Answer, Decline, EraId, Member, Reason};
 use serde::{Serialize, Serializer};
 
+use super::contexts::deposits;
 use super::retired::RetiredLists;
 
 /// What an answer says about the gateway's view, to which its batch was pinned.
@@ -25,6 +26,8 @@ struct SearchAnswer<'a, Coverage, Results> {
     results: Results,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     contacts: BTreeMap<&'a str, &'a str>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    deposits: DepositContexts,
 }
 
 #[derive(Serialize)]
@@ -35,6 +38,8 @@ struct LookupAnswer<'a, Coverage, Findings> {
     findings: Findings,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     contacts: BTreeMap<&'a str, &'a str>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    deposits: DepositContexts,
 }
 
 #[derive(Serialize)]
@@ -172,8 +177,14 @@ fn contacts(answer: &Answer, with_results: impl Iterator<Item = u16>) -> BTreeMa
 pub fn lookup_to_json(answer: &Answer, findings: impl Serialize, view: ViewFacts) -> Vec<u8> {
     let (status, coverage) = (status(answer, view), coverage(answer, view));
     let contacts = contacts(answer, answer.counts.keys().copied());
-    serde_json::to_vec(&LookupAnswer { status, coverage, findings, contacts })
-        .expect("an answer has only string keys")
+    serde_json::to_vec(&LookupAnswer {
+        status,
+        coverage,
+        findings,
+        contacts,
+        deposits: deposits(answer),
+    })
+    .expect("an answer has only string keys")
 }
 
 pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {
@@ -191,7 +202,13 @@ pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {
     let mut json = Vec::with_capacity(64 * ids.len() + 200 * hits.len() + 20 * answer.roster.len());
     serde_json::to_writer(
         &mut json,
-        &SearchAnswer { status, coverage, results: Array(results), contacts },
+        &SearchAnswer {
+            status,
+            coverage,
+            results: Array(results),
+            contacts,
+            deposits: deposits(answer),
+        },
     )
     .expect("an answer has only string keys");
     json
@@ -225,7 +242,7 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
         era: Some(era),
     };
     let contacts = owned(contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab)));
-    let deposits = BTreeMap::new();
+    let deposits = deposits(answer);
     api::SearchAnswer { status: status(answer, view), coverage, results, contacts, deposits }
 }
 

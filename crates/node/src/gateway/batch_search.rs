@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use api::{Problem, SearchRequest};
+use context::ContextFilter;
 use search::{Answer, Batch, BatchParams, PackedBatch, Pinned, Selection, Work};
 use spectra::{Query, SearchOptions};
 
@@ -27,6 +28,7 @@ pub(super) struct Search {
     pub options: SearchOptions,
     pub selection: Selection,
     pub work: Work,
+    pub context: Option<Arc<ContextFilter>>,
 }
 
 /// What the labs answered.
@@ -41,18 +43,22 @@ impl Search {
     /// `options` and `queries` are those of `request`, once it has been checked.
     pub fn of(mut request: SearchRequest, options: SearchOptions, queries: &[Query]) -> Search {
         let selection = selection::take(&mut request);
+        let context = request.context_filter().expect("it has been checked").map(Arc::new);
         let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
-        Search { ids, packed: PackedBatch::new(queries), options, selection, work: Work::Search }
+        Search {
+            ids,
+            packed: PackedBatch::new(queries),
+            options,
+            selection,
+            work: Work::Search,
+            context,
+        }
     }
 
-    pub fn lookup(work: Work, selection: Selection) -> Search {
-        Search {
-            ids: Vec::new(),
-            packed: PackedBatch::for_lookup(),
-            options: SearchOptions::default(),
-            selection,
-            work,
-        }
+    /// `request` has no spectra, and has been checked.
+    pub fn lookup(work: Work, request: SearchRequest) -> Search {
+        let search = Search::of(request, SearchOptions::default(), &[]);
+        Search { packed: PackedBatch::for_lookup(), work, ..search }
     }
 }
 
@@ -60,7 +66,7 @@ impl Search {
 pub(super) async fn search(
     gateway: &Arc<Gateway>,
     caller: &mut Caller,
-    Search { ids, packed, options, selection, work }: Search,
+    Search { ids, packed, options, selection, work, context }: Search,
     deadline: Deadline,
 ) -> Result<Searched, Problem> {
     let cut_off =
@@ -71,7 +77,9 @@ pub(super) async fn search(
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
     selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
     let (researcher, priority) = ((*caller.researcher).into(), caller.priority);
+    let keeps_all = context.as_ref().is_none_or(|filter| filter.keeps_all());
     let params = BatchParams {
+        context,
         options,
         researcher,
         batch: rand::random(),
@@ -82,7 +90,7 @@ pub(super) async fn search(
     let (Pinned { batch, members, late_read }, census, head_start) =
         freshness::pin_batch(gateway, params, packed, &selection, cut_off).await?;
     // A researcher who narrows a search also chooses which lab wins it.
-    let is_even_contest = selection == Selection::default();
+    let is_even_contest = keeps_all && selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
     let (era, params) = (batch.params.era, batch.params.clone());

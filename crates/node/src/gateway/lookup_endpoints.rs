@@ -4,31 +4,36 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{DigestRequest, LookupRequest, Problem, SequencesRequest};
+use api::{DigestRequest, LookupRequest, Problem, SearchRequest, SequencesRequest};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
-use search::{Answer, Forms, Selection, Work};
+use search::{Answer, Forms, Work};
 use serde::Serialize;
 use spectra::{SequenceKey, residues};
 
 use super::batch_search::{self, Search, Searched};
-use super::{Gateway, answer, caller, selection};
+use super::contexts::{self, FormShares};
+use super::{Gateway, answer, caller};
 
 /// Room for the longest sequences, and for the counts of all labs in `after` and `as_of`.
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// Writing out a byte of forms takes about as long as parsing so many bytes of a body.
 const WORK_PER_FORM_BYTE: usize = 16;
+/// The JSON of one entry of `by_context` is as long as that of so many bytes of forms.
+const BYTES_PER_SHARE: usize = 3;
 
 const _: () = assert!(api::MAX_LOOKUP_SEQUENCES == search::MAX_SEQUENCES);
 
 /// An [`api::LabCount`] that borrows its texts.
-#[derive(Clone, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct LabCount<'a> {
     lab: &'a str,
     spectra: u64,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     forms: BTreeMap<&'a str, u64>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    by_context: BTreeMap<u32, u64>,
 }
 
 #[derive(Default, Serialize)]
@@ -62,15 +67,15 @@ pub(super) async fn one(
 ) -> Response {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let (wanted, length) =
+        let (wanted, options) =
             gateway.shares.parse(&caller.researcher, 0, || read_query(query)).await?;
         drop(caller.admit(gateway, body).await?);
         let work = match &wanted {
             Wanted::Modified(peptide, _) => Work::Lookup(peptide.into()),
             Wanted::Unmodified(bare) | Wanted::Sequence(bare) => work_of([bare]),
         };
-        let (search, deadline) =
-            (Search::lookup(work, Selection::default()), caller.deadline(length));
+        let (deadline, search) =
+            (caller.deadline(options.deadline()), Search::lookup(work, options));
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         let write =
@@ -90,7 +95,7 @@ pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) 
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         let write = || {
-            let labs = labs_by_sequence(&answer, &sequences)?;
+            let labs = labs_by_sequence(&answer, &sequences, &|_| true)?;
             let results = Vec::from_iter(sequences.iter().map(|sequence| SequenceResult {
                 sequence,
                 labs: labs.get(&plain(sequence)).map_or(&[], Vec::as_slice),
@@ -143,11 +148,11 @@ fn digest_to_json(request: &DigestRequest) -> Result<Vec<u8>, Problem> {
 
 fn read_query(
     query: Result<Query<LookupRequest>, QueryRejection>,
-) -> Result<(Wanted, Duration), Problem> {
+) -> Result<(Wanted, SearchRequest), Problem> {
     const EXAMPLE: &str = "ask as in /v1/peptides?peptide=LVNELTEFAK, or with ?sequence=LVNELTEFAK";
     let Query(request) =
         query.map_err(|error| Problem::bad_request(format!("{error}; {EXAMPLE}")))?;
-    let deadline = request.deadline()?;
+    let options = request.options()?;
     let wanted = match (request.peptide, request.sequence) {
         (Some(peptide), None) => {
             let peptide = formats::Peptide::parse(&peptide).map_err(|error| {
@@ -170,7 +175,7 @@ fn read_query(
             )));
         }
     };
-    Ok((wanted, deadline))
+    Ok((wanted, options))
 }
 
 /// The sequences, their look-up, and its deadline.
@@ -186,9 +191,10 @@ fn read_body(body: &[u8]) -> Result<(Vec<String>, Search, Duration), Problem> {
             error.to_string()
         ))
     })?;
-    let mut options = request.options()?;
-    let search = Search::lookup(work_of(&request.sequences), selection::take(&mut options));
-    Ok((request.sequences, search, options.deadline()))
+    let options = request.options()?;
+    let (deadline, search) =
+        (options.deadline(), Search::lookup(work_of(&request.sequences), options));
+    Ok((request.sequences, search, deadline))
 }
 
 fn work_of<'a>(sequences: impl IntoIterator<Item = &'a String>) -> Work {
@@ -198,7 +204,7 @@ fn work_of<'a>(sequences: impl IntoIterator<Item = &'a String>) -> Work {
 }
 
 fn work_to_write(answer: &Answer) -> usize {
-    answer.counts.values().map(|count| count.forms.byte_count() * WORK_PER_FORM_BYTE).sum()
+    answer.counts.values().map(|count| count.byte_count() * WORK_PER_FORM_BYTE).sum()
 }
 
 fn plain(peptide: &str) -> Vec<u8> {
@@ -207,28 +213,27 @@ fn plain(peptide: &str) -> Vec<u8> {
 
 impl Wanted {
     fn find_in<'a>(&'a self, answer: &'a Answer) -> Result<OneFinding<'a>, Problem> {
-        let labs_of = |sequence: &String| {
-            let all = labs_by_sequence(answer, std::slice::from_ref(sequence))?;
+        let labs_of = |sequence: &String, wants: &dyn Fn(&str) -> bool| {
+            let all = labs_by_sequence(answer, std::slice::from_ref(sequence), wants)?;
             Ok::<_, Problem>(all.into_values().next().unwrap_or_default())
         };
-        let without_forms = |lab, spectra| LabCount { lab, spectra, forms: BTreeMap::new() };
         Ok(match self {
             Wanted::Sequence(sequence) => {
-                OneFinding { peptide: sequence, labs: labs_of(sequence)?, ..Default::default() }
+                let labs = labs_of(sequence, &|_| true)?;
+                OneFinding { peptide: sequence, labs, ..Default::default() }
             }
             Wanted::Unmodified(peptide) => {
-                let (mut labs, mut other_forms) = (Vec::new(), labs_of(peptide)?);
-                for row in &mut other_forms {
-                    let Some(spectra) = row.forms.remove(peptide.as_str()) else { continue };
-                    row.spectra -= spectra;
-                    labs.push(without_forms(row.lab, spectra));
-                }
-                other_forms.retain(|row| row.spectra > 0);
+                let mut labs = labs_of(peptide, &|form| form == peptide)?;
+                labs.iter_mut().for_each(|row| row.forms.clear());
+                let other_forms = labs_of(peptide, &|form| form != peptide)?;
                 OneFinding { peptide, labs, other_forms, ..Default::default() }
             }
             Wanted::Modified(peptide, doubts) => {
-                let labs = (answer.counts.iter()).map(|(&lab, count)| {
-                    without_forms(&answer.roster[usize::from(lab)].name, count.spectra)
+                let labs = answer.counts.iter().map(|(&lab, count)| LabCount {
+                    lab: &answer.roster[usize::from(lab)].name,
+                    spectra: count.spectra,
+                    forms: BTreeMap::new(),
+                    by_context: FormShares::of(count).take(0),
                 });
                 OneFinding {
                     peptide,
@@ -245,6 +250,7 @@ impl Wanted {
 fn labs_by_sequence<'a>(
     answer: &'a Answer,
     sequences: &[String],
+    wants: &dyn Fn(&str) -> bool,
 ) -> Result<HashMap<Vec<u8>, Vec<LabCount<'a>>>, Problem> {
     let too_large = || {
         Problem::too_large(
@@ -260,18 +266,25 @@ fn labs_by_sequence<'a>(
             return Err(too_large());
         }
         let lab = &*answer.roster[usize::from(ordinal)].name;
-        for (peptide, spectra) in count.forms.iter() {
+        let mut shares = FormShares::of(count);
+        for ((peptide, spectra), form) in
+            count.forms.iter().zip(0..).filter(|((it, _), _)| wants(it))
+        {
             let sequence = plain(peptide);
             let Some(times) = times_asked.get(&sequence) else { continue };
+            let by_context = shares.take(form);
             // A sequence that is asked for twice is written twice.
-            room = room.checked_sub(times * peptide.len()).ok_or_else(too_large)?;
+            room = room
+                .checked_sub(times * (peptide.len() + BYTES_PER_SHARE * by_context.len()))
+                .ok_or_else(too_large)?;
             let rows = labs.entry(sequence).or_default();
             let row = match rows.last_mut() {
                 Some(row) if row.lab == lab => row,
-                _ => rows.push_mut(LabCount { lab, spectra: 0, forms: BTreeMap::new() }),
+                _ => rows.push_mut(LabCount { lab, ..LabCount::default() }),
             };
             row.spectra = row.spectra.saturating_add(spectra);
             row.forms.insert(peptide, spectra);
+            contexts::add(&mut row.by_context, by_context);
         }
     }
     Ok(labs)

@@ -4,6 +4,7 @@ mod answer;
 mod batch_search;
 mod caller;
 mod cancel_on_hangup;
+mod contexts;
 mod deadline;
 mod directory_cache;
 mod directory_reads;

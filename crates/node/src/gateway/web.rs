@@ -1,5 +1,6 @@
 //! The web page, whose files are built into the binary. It loads nothing from anywhere else.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -36,6 +37,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "logo.svg",
         "style.css",
         "app.js",
+        "context.js",
         "coverage.js",
         "dom.js",
         "download.js",
@@ -63,8 +65,9 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "zstd.js"
     ];
     let example_is_generated = example.is_none() || generated_data;
-    let about =
-        json!({"generated_data": generated_data, "generated_example": example_is_generated});
+    let terms = BTreeMap::from_iter(context::terms().map(|(_, term, name)| (term, name)));
+    let about = json!({"generated_data": generated_data, "generated_example": example_is_generated,
+            "terms": terms});
     let example = match example {
         Some(path) => {
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?

@@ -156,7 +156,7 @@ impl LeafLink {
             let target = &mut waiting.request.targets[0];
             (target.pin.deposits, target.history) = (history.deposits, history);
         }
-        let verdict = self.admit(&waiting, state, access);
+        let mut verdict = self.admit(&waiting, state, access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
             actions.needs_lease |=
@@ -167,6 +167,9 @@ impl LeafLink {
                     actions.replies.push(Up::Reply(late));
                 }
                 return self.held.hold(waiting);
+            }
+            if waiting.request.waive_contexts() {
+                verdict = self.admit(&waiting, state, access);
             }
         }
         let (request, verdict) = (waiting.request, verdict.map_err(Obstacle::reason));
@@ -191,6 +194,7 @@ impl LeafLink {
         let has_budget =
             *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
         state.check(self.lab, request, *round)?;
+        state.lease.check_contexts(request, *round)?;
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
         }

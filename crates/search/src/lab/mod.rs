@@ -1,6 +1,7 @@
 //! A lab's half of the search protocol: whom it answers, and for which of its states.
 
 pub(crate) mod access;
+mod contexts;
 mod held;
 pub(crate) mod leaf_link;
 pub(crate) mod searchable;

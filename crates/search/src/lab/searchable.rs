@@ -43,12 +43,14 @@ pub struct Lease {
     pub heard: u64,
     /// Nothing more is to be expected of the rounds up to this.
     pub tried: u64,
+    /// As `heard`, for the deposits' contexts. Nothing while the node knows that it may lack some.
+    pub contexts_heard: Option<u64>,
 }
 
 impl Lease {
     /// For a node that needs nobody's word.
     pub fn without_peers(published: u32) -> Lease {
-        Lease { published: Some(published), ..Lease::default() }
+        Lease { published: Some(published), contexts_heard: Some(0), ..Lease::default() }
     }
 }
 

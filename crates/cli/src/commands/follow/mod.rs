@@ -93,6 +93,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut request = SearchRequest {
         fragment_da: *fragment_da,
         deadline_ms: Some(*deadline_ms),
+        context: Some(true),
         ..Default::default()
     };
     let options =
@@ -300,13 +301,16 @@ impl Follower {
                 let mut line = json!(hit);
                 (line["id"], line["margin"], line["contact"]) =
                     (json!(id), json!(found.margin), json!(contact));
+                line["context"] = json!(client::context_of(hit, &assessed.search.deposits));
                 line.to_string()
             } else {
                 let api::Hit { peptide, charge, score, lab, deposit, .. } = hit;
                 let contact =
                     contact.map(|contact| format!(", contact {contact}")).unwrap_or_default();
+                let context = client::describe_context_of(hit, &assessed.search.deposits);
+                let context = context.map(|words| format!(" ({words})")).unwrap_or_default();
                 format!(
-                    "{id}: {peptide}/{charge}, score {score:.3}, at {lab} in deposit {deposit}{contact}"
+                    "{id}: {peptide}/{charge}, score {score:.3}, at {lab} in deposit {deposit}{context}{contact}"
                 )
             };
             writeln!(std::io::stdout(), "{}", printable(&line))?;

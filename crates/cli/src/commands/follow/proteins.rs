@@ -75,6 +75,7 @@ impl Follower {
         let options = |after| SequencesRequest {
             deadline_ms: self.request.deadline_ms,
             after,
+            context: Some(true),
             ..Default::default()
         };
         if let Some(progress) = self.state.batches.get(key) {
@@ -103,7 +104,9 @@ impl Follower {
         for (sequence, labs) in &run.labs {
             let Some(places) = sequences.places.get(sequence) else { continue };
             let background = places[0].1.background.as_deref();
-            for LabCount { lab, forms, .. } in labs {
+            for LabCount { lab, forms, by_context, .. } in labs {
+                let shares = client::describe_shares(lab, by_context, &run.deposits);
+                let contexts = Vec::from_iter(shares.into_iter().map(|(words, _)| words));
                 let contact = run.summary.contacts.get(lab);
                 for (form, spectra) in forms {
                     if !self.state.reported.insert((format!("{sequence} at {lab}"), form.clone())) {
@@ -114,7 +117,8 @@ impl Follower {
                             json!({"accession": protein, "start": it.start, "end": it.end})
                         }));
                         json!({"proteins": proteins, "sequence": sequence, "peptide": form, "lab": lab,
-                            "spectra": spectra, "background": background, "contact": contact})
+                            "spectra": spectra, "background": background, "contact": contact,
+                            "contexts": contexts})
                         .to_string()
                     } else {
                         let places = Vec::from_iter(
@@ -127,8 +131,10 @@ impl Follower {
                         let contact = contact.map(|contact| format!(", contact {contact}"));
                         let [background, contact] =
                             [background, contact].map(Option::unwrap_or_default);
+                        let contexts =
+                            String::from_iter(contexts.iter().map(|it| format!(" ({it})")));
                         format!(
-                            "{}: {form}{background} at {lab}, spectra: {spectra}{contact}",
+                            "{}: {form}{background} at {lab}, spectra: {spectra}{contexts}{contact}",
                             places.join(", ")
                         )
                     };

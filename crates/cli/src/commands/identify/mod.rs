@@ -182,7 +182,7 @@ fn what_is_searched(
             facts.modified()?
         ]));
     }
-    let options = SearchRequest { deadline_ms: None, ..settings.request.clone() };
+    let options = SearchRequest { deadline_ms: None, context: None, ..settings.request.clone() };
     let version = env!("CARGO_PKG_VERSION");
     Ok(json!({
         "version": version,

@@ -1,6 +1,7 @@
 //! `spectramesh lab`: what a lab holds, who has searched it, and what it is to deposit by itself.
 
 pub mod approve;
+pub mod deposit_context;
 pub mod deposits;
 pub mod log;
 pub mod settle;
@@ -12,12 +13,14 @@ use std::process::ExitCode;
 pub enum Command {
     /// List a lab's deposits.
     Deposits(deposits::Arguments),
+    /// Show or correct the contexts of a lab's deposits: organism, tissue, place, time and more.
+    Context(Box<deposit_context::Arguments>),
     /// List who searched a lab.
     Log(log::Arguments),
     /// Say which of two files keeps a number that is in dispute after a restore.
     Settle(settle::Arguments),
     /// Deposit the files that appear in a folder.
-    Watch(watch::Arguments),
+    Watch(Box<watch::Arguments>),
     /// List the files that `lab watch` holds back, and approve or decline them.
     Approve(approve::Arguments),
 }
@@ -26,9 +29,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Context(arguments) => deposit_context::run(*arguments),
             Self::Log(arguments) => log::run(arguments),
             Self::Settle(arguments) => settle::run(arguments),
-            Self::Watch(arguments) => watch::run(arguments),
+            Self::Watch(arguments) => watch::run(*arguments),
             Self::Approve(arguments) => approve::run(arguments),
         }
     }

@@ -17,13 +17,14 @@ use crate::text::inert;
 
 pub const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
 #[rustfmt::skip]
-const COLUMNS: [&str; 30] = [
+const COLUMNS: [&str; 31] = [
     "sequence", "PSM_ID", "accession", "unique", "database", "database_version", "search_engine",
     "search_engine_score[1]", "modifications", "retention_time", "charge", "exp_mass_to_charge",
     "calc_mass_to_charge", "spectra_ref", "pre", "post", "start", "end",
     "opt_global_query_id", "opt_global_rank", "opt_global_proforma", "opt_global_library_precursor_mz",
     "opt_global_matched_peaks", "opt_global_lab", "opt_global_deposit", "opt_global_index",
     "opt_global_usi", "opt_global_contact", "opt_global_status", "opt_global_labs_missing",
+    "opt_global_context",
 ];
 
 #[derive(Default)]
@@ -89,12 +90,14 @@ impl Layout for MzTab {
                 let (peptide, lab) = (labs_text(&hit.peptide), or_null(&hit.lab));
                 let usi = labs_text(hit.usi.as_deref().unwrap_or_default());
                 let contact = labs_text(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let context = crate::context_of(hit, &answer.deposits);
+                let context = labs_text(&crate::contexts::context_cell(context));
                 writeln!(
                     out,
                     "PSM\t{sequence}\t{}\tnull\tnull\t{lab}\t{deposit}\t{SOFTWARE}\t{score:.6}\t\
                      {modifications}\tnull\t{charge}\t{query_mz}\tnull\tms_run[{ms_run}]:{reference}\t\
                      null\tnull\tnull\tnull\t{id}\t{rank}\t{peptide}\t{precursor_mz}\t{matched_peaks}\t\
-                     {lab}\t{deposit}\t{index}\t{usi}\t{contact}\t{status}\t{missing}",
+                     {lab}\t{deposit}\t{index}\t{usi}\t{contact}\t{status}\t{missing}\t{context}",
                     self.rows
                 )?;
             }

@@ -35,7 +35,7 @@ impl Comparison {
     pub fn begin(theirs: SyncMessage, services: &mut Services, turn: &mut Turn) -> Comparison {
         take_in(&theirs, services, turn);
         let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
-        let mut answer = SyncMessage::of(ledger, services.reconciler.standing(), Some(&theirs));
+        let mut answer = SyncMessage::of(ledger, services.standing(), Some(&theirs));
         answer.holds_unsettled = services.inventory.holds_unsettled();
         Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
     }

@@ -6,6 +6,7 @@ mod catch_up;
 pub mod commit;
 pub mod comparison;
 mod confirmation;
+pub mod context_change;
 pub mod policy_change;
 mod removal;
 mod settlement;
@@ -14,6 +15,7 @@ use self::admission::Admission;
 use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
+use self::context_change::ContextChange;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
@@ -30,6 +32,7 @@ enum Progress {
     PolicyCatchUp(PolicyCatchUp),
     PolicyChange(PolicyChange),
     Comparison(Box<Comparison>),
+    ContextChange(ContextChange),
 }
 
 #[derive(Default)]
@@ -60,6 +63,9 @@ impl Requests {
             Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
+            }
+            Request::SetContext(subject, context) => {
+                Progress::ContextChange(ContextChange::begin(subject, context, services, turn))
             }
             Request::Compare(theirs) => {
                 Progress::Comparison(Box::new(Comparison::begin(theirs, services, turn)))
@@ -93,6 +99,7 @@ impl Requests {
                 Progress::PolicyChange(change) => {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
                 }
+                Progress::ContextChange(change) => change.step(services, turn),
                 Progress::Comparison(comparison) => {
                     comparison.step(services).map(|own| Ok(Response::Compared(Box::new(own))))
                 }

@@ -79,30 +79,36 @@ impl Removal {
     }
 
     fn enter(&self, services: &mut Services) -> Result<(), Refusal> {
-        let Services { inventory, reconciler, .. } = services;
         match self.removed {
-            Removed::Deposit(DepositName { number, digest }) => {
-                let record = inventory.ledger().record(number);
-                let record = record.filter(|_| number <= reconciler.recorded_count());
-                let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
-                if digest.is_some_and(|digest| digest != recorded) {
-                    return Err(Refusal::OtherDeposit(number));
-                }
-                let (_, is_renumbered) = reconciler.numbering();
-                if digest.is_none() && is_renumbered {
-                    return Err(Refusal::DigestNeeded);
-                }
-                inventory.withdraw(recorded);
-                tracing::info!(deposit = number, "withdrawing a deposit");
+            Removed::Deposit(name) => {
+                let digest = digest_named(name, services)?;
+                services.inventory.withdraw(digest);
+                tracing::info!(deposit = name.number, "withdrawing a deposit");
             }
             Removed::File(digest) => {
-                inventory.withdraw(digest);
+                services.inventory.withdraw(digest);
                 tracing::info!(digest = library::hex(&digest), "withdrawing a file");
             }
-            Removed::Lab => _ = inventory.leave(),
+            Removed::Lab => _ = services.inventory.leave(),
         }
         Ok(())
     }
+}
+
+/// To be called after a read of the directory.
+pub(super) fn digest_named(name: DepositName, services: &Services) -> Result<Digest, Refusal> {
+    let (DepositName { number, digest }, reconciler) = (name, &services.reconciler);
+    let record = services.inventory.ledger().record(number);
+    let record = record.filter(|_| number <= reconciler.recorded_count());
+    let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
+    if digest.is_some_and(|digest| digest != recorded) {
+        return Err(Refusal::OtherDeposit(number));
+    }
+    let (_, is_renumbered) = reconciler.numbering();
+    if digest.is_none() && is_renumbered {
+        return Err(Refusal::DigestNeeded);
+    }
+    Ok(recorded)
 }
 
 fn reworded(refusal: Refusal) -> Refusal {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use context::ContextTable;
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{Hits, InboundLimit, Reason, Reply, Request, Retirements, Up, relative_cost, wire};
@@ -29,6 +30,7 @@ pub struct JobContext {
     pub snapshot: Arc<Snapshot>,
     /// A pin says how many of them to leave out.
     pub retired: Retirements,
+    pub contexts: Arc<ContextTable>,
     pub replies: Replies,
     pub notices: Notices,
     pub long_replies: Arc<LongReplies>,
@@ -54,7 +56,7 @@ pub enum Unfinished {
     Overran,
 }
 
-/// Invariant: all requests have one target, the same pin and the same options.
+/// Invariant: all requests have one target, and the same pin, options and filter.
 pub struct SearchJob {
     requests: Vec<Request>,
     /// For each request, when the leaf has no more use for a reply.
@@ -218,7 +220,13 @@ impl SearchJob {
         let may_go_on = |now| now < last_expiry && !self.is_cancelled() && !is_out_of_time(now);
         let pin = self.requests[0].targets[0].pin;
         let without = &self.context.retired.first_ascending(pin.retired as usize);
-        let scope = Scope { after: pin.after, through: pin.deposits, without, only: None };
+        let (filter, contexts) = (&self.requests[0].params.context, &self.context.contexts);
+        let kept = filter.as_ref().and_then(|filter| contexts.kept_by(filter));
+        let scope =
+            Scope { after: pin.after, through: pin.deposits, without, only: kept.as_deref() };
+        if scope.only.is_some_and(<[_]>::is_empty) {
+            entries.clear();
+        }
         if self.requests[0].params.work.is_lookup() {
             let keep_going = || may_go_on(Instant::now());
             match self.count(scope, keep_going) {
@@ -249,7 +257,9 @@ impl SearchJob {
                     let each = if request.is_first_wave { FIRST_WAVE_HITS } else { USUAL_HITS };
                     *hits = Hits::with_capacity(each * request.entries.len().min(part.len()));
                 }
-                hits.push(number, HitRef { lab: request.targets[0].ordinal, ..hit });
+                let context = filter.as_ref().map_or("", |_| contexts.get(hit.deposit).for_a_hit());
+                let hit = HitRef { lab: request.targets[0].ordinal, ..hit };
+                hits.push_with_context(number, hit, context.as_bytes());
             },
         );
         if has_overrun || self.is_replaced.load(Relaxed) {

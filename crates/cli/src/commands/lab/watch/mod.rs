@@ -12,7 +12,7 @@ mod rule;
 mod sending;
 mod state;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ use client::report::printable;
 use tokio::runtime::Runtime;
 
 use self::agenda::Agenda;
-use self::folder::{Content, Folder};
+use self::folder::{Content, Folder, Stamp};
 use self::marks::{digest_of, run_of};
 use self::pairing::{Candidate, Step};
 use self::questions::{Answer, Question, Questions, name_of};
@@ -60,6 +60,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { folder: path, settle, state, selection, lab } = arguments;
     let rules = selection.table_rules()?;
+    selection.context.read()?;
     let (runtime, lab) = lab.connect()?;
     let name = printable(&runtime.block_on(await_lab(&lab))?.lab).into_owned();
     let mut folder = Folder::with_rules(Duration::from_secs(settle), rules);
@@ -75,8 +76,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
 
     let (agenda, sources, hear_at) = (Agenda::default(), HashMap::new(), Instant::now());
-    let mut watcher =
-        Watcher { runtime, lab, selection, state, questions, agenda, sources, hear_at };
+    let (sdrf, refused) = Default::default();
+    let mut watcher = Watcher {
+        runtime,
+        lab,
+        selection,
+        state,
+        questions,
+        agenda,
+        sources,
+        hear_at,
+        sdrf,
+        refused,
+    };
     loop {
         let noted = watcher.take_note(&folder);
         if noted.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_err()
@@ -113,6 +125,10 @@ struct Watcher {
     /// The files from which each run was deposited.
     sources: HashMap<String, Candidate>,
     hear_at: Instant,
+    /// The SDRF file at the latest look.
+    sdrf: Option<Stamp>,
+    /// These are tried again when that changes, since it may have lacked their rows.
+    refused: HashSet<PathBuf>,
 }
 
 impl Watcher {
@@ -135,6 +151,12 @@ impl Watcher {
                 .block_on(sending::hear_lab(&self.lab.without_retries(), &mut self.state));
         }
 
+        let sdrf = self.selection.context.sdrf.as_deref().map(Stamp::of);
+        if std::mem::replace(&mut self.sdrf, sdrf) != sdrf {
+            let refused = std::mem::take(&mut self.refused);
+            self.agenda
+                .reopen(|step| matches!(step, Step::Deposit(it) if refused.contains(&it.spectra)));
+        }
         let stamps = folder.files.iter().map(|(path, file)| (name_of(path), file.stamp));
         let questions = &mut self.questions;
         questions.drop_outdated(&stamps.collect())?;
@@ -197,10 +219,13 @@ impl Watcher {
                 return true;
             }
             Ok(Outcome::Changed) => return false,
-            Err(Failure::OfTheFile(error)) => warn(format_args!(
-                "error: {error:#}\n{file} is left until it changes. Correct the file, and it will \
+            Err(Failure::OfTheFile(error)) => {
+                self.refused.insert(spectra.clone());
+                warn(format_args!(
+                    "error: {error:#}\n{file} is left until it changes. Correct the file, and it will \
                  be tried again."
-            )),
+                ));
+            }
             Err(Failure::Passing(error)) => {
                 warn(format_args!("error: {error:#}\n{file} will be tried again."));
                 return false;

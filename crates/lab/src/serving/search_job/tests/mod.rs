@@ -28,6 +28,7 @@ fn lab(index: Index) -> (JobContext, Receiver<Vec<Reply>>) {
 fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
+        contexts: Arc::default(),
         long_replies: LongReplies::new(drop),
         notices: Arc::new(|_| ()),
         effort: Arc::default(),

@@ -1,0 +1,219 @@
+//! SDRF-Proteomics: a table with a row for each sample in each data file.
+//!
+//! Only the columns of a deposit's context are read, so a patient's age or name never leaves the
+//! file. A term's name counts before its accession, which spreadsheets often count up by mistake.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use context::{DepositContext, Field};
+
+use crate::FileError;
+use crate::lines::Lines;
+use crate::problem::Finding;
+use crate::sheet::{Header, Opened, Sheet, fold};
+
+const DATA_FILE: &str = "commentdatafile";
+const SYNTHETIC: &str = "syntheticpeptide";
+/// Folded, and without `characteristics` or `comment`.
+const COLUMNS: [(Field, &str); 10] = [
+    (Field::Organism, "organism"),
+    (Field::Tissue, "organismpart tissue"),
+    (Field::Disease, "disease"),
+    (Field::Country, "country geographiclocation geographiclocationcountryandorsea"),
+    (Field::Collected, "collectiondate samplecollectiondate samplingdate collected"),
+    (Field::Instrument, "instrument"),
+    (Field::Fragmentation, "dissociationmethod fragmentationmethod"),
+    (Field::Label, "label"),
+    (Field::Dataset, "proteomexchangeaccessionnumber proteomexchangeaccession dataset"),
+    (Field::Origin, "syntheticpeptide origin"),
+];
+/// Folded.
+const NO_VALUES: [&str; 6] =
+    ["", "notavailable", "notapplicable", "anonymized", "pooled", "unknown"];
+const ENDINGS: [&str; 12] = [
+    ".gz", ".zip", ".tar", ".raw", ".d", ".wiff", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt",
+    ".blib",
+];
+
+/// For each field, by name in lower case: the name as it was first written, and its accessions.
+type Values = BTreeMap<Field, BTreeMap<String, (String, BTreeSet<String>)>>;
+
+/// What an SDRF file says of each of its data files.
+#[derive(Default)]
+pub struct Sdrf {
+    runs: BTreeMap<String, Values>,
+    all: Values,
+}
+
+impl Sdrf {
+    pub fn read(path: &Path) -> Result<Sdrf, FileError> {
+        let file = path.to_string_lossy();
+        let unreadable = |reason: String| FileError::Unreadable { file: file.to_string(), reason };
+        let faulty = |Finding { fault, line, .. }| {
+            let place = line.map_or(file.to_string(), |line| format!("{file}, line {line}"));
+            FileError::unreadable(&place, fault)
+        };
+        let lines = Lines::open(crate::open(path)?, &file)?;
+        let opened = Sheet::open(lines, |header| header.column(DATA_FILE).is_some());
+        let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
+            return Err(unreadable(
+                "this is no SDRF file: it has no column comment[data file]".into(),
+            ));
+        };
+        sheet.deny_row_names();
+        let (data_file, columns) = (sheet.header.column(DATA_FILE), columns_of(&sheet.header));
+        // One published file in seven has no line break at its end.
+        let last = sheet.header.folded.len() - 1;
+        if data_file == Some(last) {
+            sheet.is_whole =
+                |name| ENDINGS.iter().any(|it| name.to_ascii_lowercase().ends_with(it.as_bytes()));
+        } else if columns.iter().all(|(column, ..)| *column != last) {
+            sheet.is_whole = |_| true;
+        }
+        let mut sdrf = Sdrf::default();
+        while let Some(row) = sheet.next().map_err(faulty)? {
+            let Some(run) = row.text(data_file) else { continue };
+            let of_run = sdrf.runs.entry(run_of(&run)).or_default();
+            for (column, field, name) in &columns {
+                let cell = row.text(Some(*column)).unwrap_or_default();
+                let Some((value, accession)) = value_in(&cell, *field, name) else { continue };
+                for values in [&mut *of_run, &mut sdrf.all] {
+                    let known = values.entry(*field).or_default().entry(value.to_lowercase());
+                    let (_, accessions) = known.or_insert_with(|| (value.clone(), BTreeSet::new()));
+                    accessions.extend(accession.map(str::to_owned));
+                }
+            }
+        }
+        Ok(sdrf)
+    }
+
+    /// By the rows whose data file has this name, whatever its ending. With it come warnings of the
+    /// fields that had to be left out.
+    pub fn context_of(&self, file_name: &str) -> Option<(DepositContext, Vec<(Field, String)>)> {
+        self.runs.get(&run_of(file_name)).map(context_from)
+    }
+
+    /// Likewise by all rows, for a library that was made of all the data files.
+    pub fn context_of_all(&self) -> (DepositContext, Vec<(Field, String)>) {
+        context_from(&self.all)
+    }
+}
+
+/// Each with its place and its folded name.
+fn columns_of(header: &Header) -> Vec<(usize, Field, String)> {
+    let column = |(place, folded): (usize, &String)| {
+        let name = ["characteristics", "comment"].iter().find_map(|it| folded.strip_prefix(it))?;
+        let (field, _) = COLUMNS.iter().find(|(_, names)| names.split(' ').any(|it| it == name))?;
+        Some((place, *field, name.to_owned()))
+    };
+    header.folded.iter().enumerate().filter_map(column).collect()
+}
+
+fn run_of(file: &str) -> String {
+    let name = file.rsplit(['/', '\\']).next().unwrap_or(file).to_lowercase();
+    ENDINGS.iter().fold(&name[..], |name, ending| name.strip_suffix(ending).unwrap_or(name)).into()
+}
+
+/// A cell is a name, or is like `NT=Q Exactive;AC=MS:1001911`.
+fn value_in<'a>(cell: &'a str, field: Field, column: &str) -> Option<(String, Option<&'a str>)> {
+    let part = |key: &str| {
+        let mut pairs = cell.split(';').filter_map(|pair| pair.split_once('='));
+        pairs.find(|(it, _)| it.trim().eq_ignore_ascii_case(key)).map(|(_, value)| value.trim())
+    };
+    let name = part("NT").or(part("AC")).unwrap_or(cell);
+    let value = match field {
+        _ if NO_VALUES.contains(&&*fold(name)) => return None,
+        Field::Origin if column == SYNTHETIC && fold(name) != "synthetic" => return None,
+        // A day or a town says more of a patient than a context may.
+        Field::Collected => name.get(..7).filter(|it| field.check(it).is_ok()).unwrap_or(name),
+        Field::Country => name.split([':', ',']).map(str::trim).find(|part| {
+            column == "country" || context::name_of(field, part).is_some() && name.starts_with(part)
+        })?,
+        _ => name,
+    };
+    Some((value.to_owned(), part("AC").filter(|accession| *accession != value)))
+}
+
+fn context_from(values: &Values) -> (DepositContext, Vec<(Field, String)>) {
+    let (mut context, mut warnings) = (DepositContext::default(), Vec::new());
+    for (&field, values) in values {
+        let spell = |(name, accessions): &(String, BTreeSet<String>)| {
+            let is_known = |text| context::name_of(field, text).is_some();
+            match accessions.first().filter(|_| accessions.len() == 1 && field != Field::Origin) {
+                Some(term) if !is_known(name) && !is_known(term) => format!("{name} ({term})"),
+                _ => name.clone(),
+            }
+        };
+        let reagent = reagent_of(values.keys()).filter(|_| field == Field::Label);
+        let joined = || Vec::from_iter(values.values().map(spell)).join(" | ");
+        match context.with([(field, &*reagent.map_or_else(joined, str::to_owned))]) {
+            Ok(longer) => context = longer,
+            Err(error) => warnings.push((field, error.to_string())),
+        }
+    }
+    (context, warnings)
+}
+
+/// An SDRF file names each sample's channel, and a context names the set of reagents.
+fn reagent_of<'a>(channels: impl Iterator<Item = &'a String>) -> Option<&'static str> {
+    let channels = Vec::from_iter(channels.map(|channel| fold(channel)));
+    let are_of = |family| channels.iter().all(|it| it.starts_with(family) && !it.contains("plex"));
+    let has = |marks: &[&str]| channels.iter().any(|it| marks.iter().any(|mark| it.contains(mark)));
+    Some(match () {
+        () if are_of("tmt") && has(&["pro", "132", "133", "134", "135"]) => "TMTpro",
+        () if are_of("tmt") && has(&["131c"]) => "TMT11plex",
+        () if are_of("tmt1") && has(&["n", "c"]) => "TMT10plex",
+        () if are_of("tmt1") => "TMT6plex",
+        () if are_of("itraq") && has(&["113", "118", "119", "121"]) => "iTRAQ8plex",
+        () if are_of("itraq") && has(&["11"]) => "iTRAQ4plex",
+        () if are_of("silac") => "SILAC",
+        () => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(rows: &[&str]) -> Result<Sdrf, FileError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = format!("\u{feff}{}", rows.join("\r\n").replace(" / ", "\t"));
+        std::fs::write(&file, text).unwrap();
+        Sdrf::read(file.path())
+    }
+
+    #[test]
+    fn a_run_gets_what_all_its_rows_say_and_nothing_finer_than_a_month_or_a_country() {
+        let sdrf = read(&[
+            "source name / Characteristics[organism] / characteristics[disease] / characteristics[age] \
+             / characteristics[geographic location] / characteristics[collection date] / comment[label] \
+             / comment[instrument] / comment[data file]",
+            "Ann / Homo sapiens / COVID-19 / 61Y / Kenya: Kisumu / 2026-11-03 / TMT126 / NT=Q Exactive;AC=MS:1001911 / A.1.raw",
+            "Bo / homo sapiens / normal / 7Y / 0.1S 34.7E / 2026-11-09 / TMT127N / AC=MS:1001912; NT=Q Exactive / A.1.raw",
+            "Cy / NT=Vicugna pacos;AC=NCBITaxon:30538 / not available / 2Y / not applicable / 03.11.2026 / label free sample / LTQ / A.2.d.zip",
+        ]);
+        let sdrf = sdrf.unwrap();
+        let (first, warnings) = sdrf.context_of("a.1.mzML.gz").unwrap();
+        let wanted = "Homo sapiens\t\tCOVID-19 | normal\tKenya\t2026-11\tQ Exactive\t\tTMT10plex";
+        assert_eq!((first.encoded(), warnings.len()), (wanted, 0));
+        let (second, warnings) = sdrf.context_of("A.2.mgf").unwrap();
+        let wanted = "Vicugna pacos (NCBITaxon:30538)\t\t\t\t\tLTQ\t\tlabel free sample";
+        assert_eq!((second.encoded(), warnings[0].0), (wanted, Field::Collected));
+        assert!(sdrf.context_of("A.3.mgf").is_none());
+    }
+
+    #[test]
+    fn a_last_value_that_may_be_cut_off_is_never_used() {
+        let header = "characteristics[organism] / comment[data file]";
+        assert!(read(&[header, "mouse / run1"]).is_err());
+        assert!(read(&["comment[data file] / comment[instrument]", "a.raw / Q Exactive"]).is_err());
+        assert!(read(&[&format!("{header} / factor value[time]"), "mouse / run1 / 1"]).is_ok());
+    }
+
+    #[test]
+    fn another_table_is_refused_by_the_column_that_it_lacks() {
+        let error = read(&["peptide / scan", "PEPK / 1"]).err().unwrap();
+        assert!(error.to_string().contains("comment[data file]"));
+    }
+}

@@ -1,0 +1,47 @@
+//! Correcting a deposit's context.
+
+use std::sync::Arc;
+
+use api::{ContextRecord, Problem};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode};
+use context::{DepositContext, unknown_terms};
+
+use super::context::{CuratorApi, deposit_named};
+use super::given_context::set;
+use crate::machine::{ContextOf, DepositName, Refusal};
+
+/// Room for the longest context, even if JSON escapes all of it.
+const MAX_BODY_BYTES: usize = 16 * DepositContext::MAX_BYTES;
+
+/// `PUT /v1/deposits/N/context`.
+pub async fn correct(
+    State(api): State<Arc<CuratorApi>>,
+    Path(number): Path<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<ContextRecord>, Problem> {
+    api.authorize(&headers)?;
+    let name @ DepositName { number: deposit, .. } = deposit_named(&number, &headers)?;
+    let wrong = |error: String| {
+        Problem::bad_request(format!(
+            r#"the body is not like {{"organism": "human"}}: {error:.300}"#
+        ))
+    };
+    let body =
+        axum::body::to_bytes(body, MAX_BODY_BYTES).await.map_err(|it| wrong(it.to_string()))?;
+    let fields = serde_json::from_slice(&body).map_err(|error| wrong(error.to_string()))?;
+    let saving = set(&api.driver, ContextOf::Deposit(name), DepositContext::from_map(&fields)?);
+    let context = api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {
+        Refusal::Withdrawn | Refusal::Retired(_) => Problem::new(
+            StatusCode::CONFLICT,
+            format!("deposit {deposit} was withdrawn or retired, and so takes no context"),
+        ),
+        other => other.into(),
+    })?;
+    tracing::info!(deposit, "corrected a deposit's context");
+    let (lab, warnings) = (api.lab.clone(), unknown_terms(&context));
+    Ok(Json(ContextRecord { lab, deposit, context: context.to_map(), warnings }))
+}

@@ -1,0 +1,66 @@
+//! The context that comes with an upload.
+
+use std::sync::Arc;
+
+use api::ContextFields;
+use context::{DepositContext, unknown_terms};
+use library::Digest;
+
+use crate::driver::Driver;
+use crate::machine::{ContextOf, Refusal, Request, Response};
+
+#[derive(Clone)]
+pub struct GivenContext {
+    pub driver: Arc<Driver>,
+    pub context: DepositContext,
+}
+
+impl GivenContext {
+    /// Blocks. A deposit that is given no context takes that of the one that it `replaces`.
+    pub fn save_before_file(
+        &self,
+        digest: Digest,
+        replaces: Option<&Digest>,
+    ) -> Result<(), Refusal> {
+        let inherited = replaces.and_then(|old| self.held(old)).filter(|_| self.context.is_empty());
+        let context = inherited.unwrap_or_else(|| self.context.clone());
+        // An earlier upload that failed may have left one.
+        if !context.is_empty() || self.held(&digest).is_some() {
+            let saving = set(&self.driver, ContextOf::Upload(digest), context);
+            tokio::runtime::Handle::current().block_on(saving)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the context that the saved deposit has, and what its curator should know of that.
+    pub async fn confirm(&self, digest: Digest) -> Result<(ContextFields, Vec<String>), Refusal> {
+        if self.context.is_empty() {
+            return Ok((self.held(&digest).unwrap_or_default().to_map(), Vec::new()));
+        }
+        let kept = set(&self.driver, ContextOf::Upload(digest), self.context.clone()).await?;
+        let mut warnings = unknown_terms(&kept);
+        if kept != self.context {
+            warnings.push(
+                "this deposit has another context already, and keeps it. To correct that, run \
+                 `spectramesh lab context` (PUT /v1/deposits/N/context)"
+                    .to_owned(),
+            );
+        }
+        Ok((kept.to_map(), warnings))
+    }
+
+    fn held(&self, digest: &Digest) -> Option<DepositContext> {
+        self.driver.query(|machine| Some(machine.context_of(digest)?.context.clone()))
+    }
+}
+
+pub async fn set(
+    driver: &Arc<Driver>,
+    subject: ContextOf,
+    context: DepositContext,
+) -> Result<DepositContext, Refusal> {
+    match driver.request(Request::SetContext(subject, context)).await? {
+        Response::Context(context) => Ok(context),
+        _ => unreachable!("a change of context is answered with the context"),
+    }
+}

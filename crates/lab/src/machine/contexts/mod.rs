@@ -1,0 +1,138 @@
+//! The contexts of the lab's deposits, as one node's ledger holds them.
+//!
+//! Each deposit's context is one value with a version, and the highest version counts. It is kept by
+//! digest, so that it follows its file whatever number that has or gets. The nodes
+//! [pass it on](exchange), and the directory has [an encrypted copy](super::context_mirror), from which a node with
+//! an old disk learns what it lacks.
+//!
+//! # When a node knows every confirmed context
+//!
+//! A [change](super::requests::context_change) is confirmed only after the directory, and then two
+//! nodes, have it. A node that has restarted since counts only once it has read the directory's
+//! copies, and lacks none of their versions. The rest of the argument is that of
+//! [`lease`](super::lease): a node of three must hear a peer after a search has come.
+
+pub mod exchange;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use context::{ContextTable, DepositContext};
+use directory::ContextVersion;
+use library::Digest;
+use serde::{Deserialize, Serialize};
+
+use self::exchange::ChangeList;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionedContext {
+    pub digest: Digest,
+    pub version: ContextVersion,
+    pub context: DepositContext,
+}
+
+/// A version's counter is odd until two nodes have it, and then goes up by one. So a change that
+/// reached only one disk can never outrank a later one that is confirmed.
+pub fn copied(version: ContextVersion) -> ContextVersion {
+    ContextVersion { counter: version.counter.saturating_add(version.counter % 2), ..version }
+}
+
+#[derive(Default)]
+pub struct Contexts {
+    held: ChangeList,
+    /// The versions that the directory is known to have, and this node has not.
+    lacking: BTreeMap<Digest, ContextVersion>,
+    /// These are in no file any more, and stay in memory while batches may count their deposits.
+    withdrawn: BTreeSet<Digest>,
+    table: Arc<ContextTable>,
+}
+
+impl Contexts {
+    pub fn get(&self, digest: &Digest) -> Option<&VersionedContext> {
+        self.held.get(digest)
+    }
+
+    pub fn held(&self) -> &ChangeList {
+        &self.held
+    }
+
+    /// Only for changes that concern no context.
+    pub fn held_mut(&mut self) -> &mut ChangeList {
+        &mut self.held
+    }
+
+    /// All but those of withdrawn deposits.
+    pub fn lasting(&self) -> impl Iterator<Item = &VersionedContext> {
+        self.held.iter().filter(|it| !self.withdrawn.contains(&it.digest))
+    }
+
+    pub fn lacking(&self) -> &BTreeMap<Digest, ContextVersion> {
+        &self.lacking
+    }
+
+    pub fn table(&self) -> &Arc<ContextTable> {
+        &self.table
+    }
+
+    /// It outranks all that is known, and all that was written before the latest of so many `starts`
+    /// of the lab's nodes, which an old disk may have forgotten.
+    pub fn next_version(&self, digest: &Digest, starts: u64) -> ContextVersion {
+        let known = self.get(digest).map(|it| it.version).max(self.lacking.get(digest).copied());
+        let counter = copied(known.unwrap_or_default()).counter.max(starts << 32) | 1;
+        ContextVersion { counter, author: self.held.author() as u32 }
+    }
+
+    /// Says whether it was news. `number` is that of its deposit, if that has one.
+    pub(super) fn take(&mut self, new: &VersionedContext, number: Option<u32>) -> bool {
+        if self.get(&new.digest).is_some_and(|own| own.version >= new.version) {
+            return false;
+        }
+        self.held.insert(new.clone());
+        if let Some(version) = self.lacking.remove(&new.digest) {
+            self.expect(new.digest, version);
+        }
+        number.into_iter().for_each(|number| self.note_number(&new.digest, number));
+        true
+    }
+
+    pub(super) fn expect(&mut self, digest: Digest, version: ContextVersion) {
+        let has_it =
+            |own: &VersionedContext| own.version >= version || copied(own.version) == version;
+        if !self.get(&digest).is_some_and(has_it) {
+            let lacking = self.lacking.entry(digest).or_default();
+            *lacking = version.max(*lacking);
+        }
+    }
+
+    pub(super) fn note_number(&mut self, digest: &Digest, number: u32) {
+        if let Some(own) = self.held.get(digest).filter(|it| it.context != *self.table.get(number))
+        {
+            Arc::make_mut(&mut self.table).set(number, own.context.clone());
+        }
+    }
+
+    pub(super) fn truncate(&mut self, count: u32) {
+        Arc::make_mut(&mut self.table).truncate(count);
+    }
+
+    /// Says whether the deposit has a context.
+    pub(super) fn withdraw(&mut self, digest: Digest) -> bool {
+        self.get(&digest).is_some() && self.withdrawn.insert(digest)
+    }
+
+    /// Lets go of what no search can ask for: no batch counts the `expired` deposits any more.
+    pub(super) fn erase(&mut self, expired: &[u32], number_of: impl Fn(&Digest) -> Option<u32>) {
+        if self.withdrawn.is_empty() && self.lacking.is_empty() {
+            return;
+        }
+        let expired = BTreeSet::from_iter(expired);
+        let is_gone = |digest: &Digest| number_of(digest).is_none_or(|it| expired.contains(&it));
+        self.lacking.retain(|digest, _| !is_gone(digest));
+        for digest in self.withdrawn.extract_if(.., is_gone) {
+            self.held.remove(&digest);
+            if let Some(number) = number_of(&digest) {
+                Arc::make_mut(&mut self.table).set(number, DepositContext::default());
+            }
+        }
+    }
+}
