@@ -1,5 +1,6 @@
 // The page's controls: getting spectra in, starting and stopping their search, and saving it.
 
+import { learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
@@ -18,6 +19,7 @@ const list = new SpectrumList((result) => {
   showCoverage(run, result);
 });
 const about = aboutMesh().catch(() => ({}));
+about.then(({ terms }) => learnTerms(terms));
 /** The search on show, or null. */
 let run = null;
 /** Ends the work that the user asked for last. */
@@ -96,6 +98,7 @@ function chosenOptions() {
     isotope_errors: form.isotope_errors.trim().split(/[, ]+/).map(Number),
     min_score: Number(form.min_score),
     deadline_ms: Number(form.deadline_ms),
+    where: whereOf(form.where),
   };
 }
 
@@ -204,6 +207,8 @@ byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
 remember(byId("options"));
 remember(byId("paste-form"));
+// The filter stands outside its form, so its events do not reach that.
+byId("options").elements.where.oninput = () => byId("options").dispatchEvent(new Event("input"));
 window.onhashchange = takeLinkedToken;
 byId("token").onchange = useToken;
 byId("token").oninput = (event) => {
@@ -218,7 +223,7 @@ byId("with-isotopes").onclick = () => {
   byId("options").dispatchEvent(new Event("input"));
   searchAgain();
 };
-offerLookups(byId("lookup-form"), byId("found"), () => ({ token: token(), deadline_ms: chosenOptions().deadline_ms }));
+offerLookups(byId("lookup-form"), byId("found"), () => ({ token: token(), deadline_ms: chosenOptions().deadline_ms, where: chosenOptions().where }));
 byId("go-on").onclick = () => attend(goOn);
 byId("stop").onclick = () => attend(() => {
   run.isWorking = false;

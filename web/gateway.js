@@ -1,5 +1,7 @@
 // Calls to the gateway that served this page.
 
+import { conditionsOf } from "./context.js";
+
 const ATTEMPTS = 6;
 const TRAVEL_TIME_MS = 5000;
 /** A whole run's winners, or a proteome, can be some megabytes. */
@@ -77,12 +79,13 @@ async function inTime(path, token, body, signal) {
 
 export function search(token, spectra, options, signal) {
   const path = canBeJudged(options) ? "v1/identify" : "v1/search";
-  return patiently(() => inTime(path, token, { ...options, spectra }, signal), signal);
+  return patiently(() => inTime(path, token, { ...options, context: true, spectra }, signal), signal);
 }
 
 /** The labs that hold a peptide. A late answer is dropped. */
-export function lookUp(token, peptide, deadline_ms) {
-  return call(`v1/peptides?${new URLSearchParams({ peptide, deadline_ms })}`, token, deadline_ms);
+export function lookUp(token, peptide, deadline_ms, where) {
+  const chosen = where ? { where: conditionsOf(where).join(";") } : { context: true };
+  return call(`v1/peptides?${new URLSearchParams({ peptide, deadline_ms, ...chosen })}`, token, deadline_ms);
 }
 
 /** For the winners of a whole file, in their order. */
@@ -91,7 +94,7 @@ export async function qValuesOf(token, winners, signal) {
   return (await patiently(() => call("v1/q-values", token, LONG_CALL_MS, request), signal)).results;
 }
 
-/** Whether the mesh has `generated_data`, and the page a `generated_example`. */
+/** Whether the mesh has `generated_data`, and the page a `generated_example`. `terms` has the names of ontologies' terms. */
 export const aboutMesh = () => call("web/about.json", "", TRAVEL_TIME_MS);
 
 /** The peaks of a hit. Refused with 403 unless its lab has chosen to show them. */
@@ -105,8 +108,8 @@ export function compositionOf(token, proforma) {
 }
 
 /** The labs that hold any form of up to 2,000 sequences. */
-export function lookUpSequences(token, sequences, deadline_ms, signal) {
-  return patiently(() => inTime("v1/peptides", token, { sequences, deadline_ms }, signal), signal);
+export function lookUpSequences(token, sequences, deadline_ms, where, signal) {
+  return patiently(() => inTime("v1/peptides", token, { sequences, deadline_ms, where, context: true }, signal), signal);
 }
 
 /** The `proteins` of `request.fasta`, each with its peptides. */

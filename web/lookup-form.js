@@ -7,7 +7,8 @@ import { describe } from "./lookup.js";
 import { lookUpProteins } from "./protein-lookup.js";
 import { describeProteins } from "./protein-map.js";
 
-/** @typedef {{token: string, deadline_ms: number}} Caller */
+/** @import { Where } from "./types.js" */
+/** @typedef {{token: string, deadline_ms: number, where?: Where}} Caller */
 
 /**
  * @param {HTMLFormElement} form
@@ -52,7 +53,7 @@ async function answerTo(form, how, title, progress) {
   if (!fasta && !typed.startsWith(">")) {
     title.textContent = `Who holds ${typed}?`;
     if (typed.includes("\n") || background) throw new Error("Type one peptide. Proteins, and a background for them, need FASTA, which starts with a line such as >spike.");
-    return describe(await lookUp(how.token, typed, how.deadline_ms));
+    return describe(await lookUp(how.token, typed, how.deadline_ms, how.where), how.where);
   }
   title.textContent = `Who holds parts of ${fasta?.name ?? "these proteins"}?`;
   const request = {

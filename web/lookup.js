@@ -1,5 +1,6 @@
 // Which labs hold a peptide. Labs charge for a look-up, so it waits for a click.
 
+import { countsInWords, countsOf, filterNote } from "./context.js";
 import { byId, counted, grouped, html } from "./dom.js";
 import { lookUp } from "./gateway.js";
 import { whyUnanswered } from "./run-coverage.js";
@@ -14,7 +15,7 @@ export function offerLookup(hit, { token, options }) {
   button.onclick = async () => {
     outcome.replaceChildren("Asking every lab…");
     try {
-      outcome.replaceChildren(...describe(await lookUp(token, hit.peptide, options.deadline_ms)));
+      outcome.replaceChildren(...describe(await lookUp(token, hit.peptide, options.deadline_ms, options.where), options.where));
     } catch (error) {
       outcome.replaceChildren(error.message);
     }
@@ -23,7 +24,7 @@ export function offerLookup(hit, { token, options }) {
 }
 
 /** The answer about one peptide. */
-export function describe(answer) {
+export function describe(answer, where) {
   const { status, coverage, labs, other_forms = [], contacts = {}, warnings = [] } = answer;
   const covered = Object.keys(coverage.covered).length;
   if (covered === 0) return [html("p", { class: "warning" }, `No lab answered. ${whyUnanswered(answer)}`)];
@@ -32,16 +33,21 @@ export function describe(answer) {
     `${status === "complete" ? "Complete" : "Partial"}: it is at ${grouped(labs.length)} of the ${counted(covered, "lab")} covered.`,
     other_forms.length > 0 ? `Other forms of its sequence are at ${grouped(other_forms.length)}.` : "",
     gapsOf(Object.entries(coverage.missing), coverage.stale_members),
+    filterNote(where),
   ];
-  const rows = [...labs].sort((a, b) => b.spectra - a.spectra).map(({ lab, spectra }) => [lab, grouped(spectra), contacts[lab] ?? ""]);
-  const others = other_forms.flatMap(({ lab, forms }) =>
-    Object.entries(forms).map(([form, spectra]) => [lab, form, grouped(spectra), contacts[lab] ?? ""]));
+  const labOf = (count) => labWith(count.lab, countsInWords(countsOf(count, answer)));
+  const rows = [...labs].sort((a, b) => b.spectra - a.spectra).map((count) => [labOf(count), grouped(count.spectra), contacts[count.lab] ?? ""]);
+  const others = other_forms.flatMap((count) =>
+    Object.entries(count.forms).map(([form, spectra], i) => [i === 0 ? labOf(count) : count.lab, form, grouped(spectra), contacts[count.lab] ?? ""]));
   return [
     html("p", { class: status === "complete" ? "" : "warning" }, summary.filter(Boolean).join(" ")),
     tableOf(["Lab", "Spectra", "Contact"], rows),
     tableOf(["Lab", "Other form", "Spectra", "Contact"], others),
   ];
 }
+
+/** A lab's name, with the words of some contexts below it. */
+export const labWith = (lab, words) => (words ? html("span", {}, lab, html("small", { class: "context" }, words)) : lab);
 
 /** `missing` has each lab with its reason. */
 export function gapsOf(missing, hasStaleMembers) {

@@ -1,40 +1,43 @@
 // Looking up all the peptides of some proteins, and the table of `spectramesh lookup --fasta`.
 
+import { countsCell, countsOf } from "./context.js";
 import { cellOf, inert } from "./download.js";
 import { digestOf, lookUpSequences } from "./gateway.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 
-/** @import { Coverage, LabCount, Protein } from "./types.js" */
+/** @import { Coverage, LabCount, Protein, Where } from "./types.js" */
+/** @typedef {LabCount & {contexts: ReturnType<typeof countsOf>}} DescribedCount */
 /**
  * `labs` has each sequence that was asked for.
- * @typedef {{proteins: Protein[], labs: Map<string, LabCount[]>, coverage: RunCoverage, batches: Coverage[]}} ProteinLookup
+ * @typedef {{proteins: Protein[], labs: Map<string, DescribedCount[]>, coverage: RunCoverage, batches: Coverage[], where?: Where}} ProteinLookup
  */
 
 const BATCH_SEQUENCES = 2000;
 /** 2,000 sequences may have a long answer. */
 const LEAST_DEADLINE_MS = 5000;
-const COLUMNS = ["protein", "start", "end", "sequence", "background", "lab", "peptide", "spectra", "contact", "status", "missing_lab_count", "coverage"];
+const COLUMNS = ["protein", "start", "end", "sequence", "background", "lab", "peptide", "spectra", "contact", "status", "missing_lab_count", "coverage", "sequence_contexts"];
 
 /**
  * @param {{fasta: string, background?: string, semi_tryptic: boolean}} request
- * @param {{token: string, deadline_ms: number, signal: AbortSignal, onProgress: (done: number, all: number) => void}} how
+ * @param {{token: string, deadline_ms: number, where?: Where, signal: AbortSignal, onProgress: (done: number, all: number) => void}} how
  * @returns {Promise<ProteinLookup>}
  */
-export async function lookUpProteins(request, { token, deadline_ms, signal, onProgress }) {
+export async function lookUpProteins(request, { token, deadline_ms, where, signal, onProgress }) {
   /** @type {{proteins: Protein[]}} */
   const { proteins } = await digestOf(token, request, signal);
   const sequences = [...new Set(proteins.flatMap(({ peptides }) => peptides.map(({ sequence }) => sequence)))].sort();
   /** @type {ProteinLookup} */
-  const found = { proteins, labs: new Map(), coverage: new RunCoverage(), batches: [] };
+  const found = { proteins, labs: new Map(), coverage: new RunCoverage(), batches: [], where };
   for (let size = BATCH_SEQUENCES; found.labs.size < sequences.length; ) {
     onProgress(found.labs.size, sequences.length);
     const batch = sequences.slice(found.labs.size, found.labs.size + size);
-    const answer = await lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), signal).catch((error) => {
+    const answer = await lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), where, signal).catch((error) => {
       if (error.status !== 413 || batch.length === 1) throw error;
       size = Math.floor(batch.length / 2);
     });
     if (!answer) continue;
-    for (const [i, sequence] of batch.entries()) found.labs.set(sequence, answer.results[i].labs);
+    const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });
+    for (const [i, sequence] of batch.entries()) found.labs.set(sequence, answer.results[i].labs.map(described));
     found.coverage.add(answer, batch.length);
     found.batches.push(answer.coverage);
     if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
@@ -53,10 +56,10 @@ export function* peptideTable({ proteins, labs, coverage, batches }) {
   yield `${COLUMNS.join("\t")}\n`;
   for (const { accession, peptides } of proteins) {
     for (const { start, end, sequence, background } of peptides) {
-      const held = (labs.get(sequence) ?? []).flatMap(({ lab, forms }) =>
-        Object.entries(forms).map(([form, spectra]) => [lab, inert(form), spectra, inert(coverage.contacts[lab])]));
-      for (const cells of held.length > 0 ? held : [["", "", 0, ""]]) {
-        yield `${[inert(accession), start, end, sequence, inert(background), ...cells, ...brief, whole].map(cellOf).join("\t")}\n`;
+      const held = (labs.get(sequence) ?? []).flatMap(({ lab, forms, contexts }) =>
+        Object.entries(forms).map(([form, spectra]) => [inert(countsCell(contexts)), lab, inert(form), spectra, inert(coverage.contacts[lab])]));
+      for (const [contexts, ...cells] of held.length > 0 ? held : [["", "", "", 0, ""]]) {
+        yield `${[inert(accession), start, end, sequence, inert(background), ...cells, ...brief, whole, contexts].map(cellOf).join("\t")}\n`;
         whole = "";
       }
     }

@@ -1,13 +1,14 @@
 // Which labs hold which parts of some proteins: a bar for each lab, filled where it holds a peptide.
 
+import { countsInWords, filterNote } from "./context.js";
 import { counted, grouped, html, svg } from "./dom.js";
 import { saveTable } from "./download.js";
 import { gapsOf, tableOf } from "./lookup.js";
 import { peptideTable } from "./protein-lookup.js";
 
-/** @import { ProteinLookup } from "./protein-lookup.js" */
-/** @import { LabCount, Peptide, Protein } from "./types.js" */
-/** @typedef {{peptide: Peptide, count: LabCount}} Sighting */
+/** @import { DescribedCount, ProteinLookup } from "./protein-lookup.js" */
+/** @import { Peptide, Protein } from "./types.js" */
+/** @typedef {{peptide: Peptide, count: DescribedCount}} Sighting */
 
 /** A browser cannot draw thousands of labs for each of thousands of proteins. The table has them all. */
 const MOST_BARS = 2000;
@@ -24,6 +25,7 @@ export function describeProteins(found, name) {
     gapsOf([...coverage.missing].map(([lab, { why }]) => [lab, why]), coverage.hasStaleMembers),
     ...[...coverage.declined.values()].map(({ detail }) => detail),
     coverage.isUneven ? "They were not all looked up in the same deposits." : "",
+    filterNote(found.where),
   ];
   const download = html("button", { id: "download-peptides", class: "link" }, "Download all peptides as TSV");
   download.onclick = () => saveTable(`${name}.peptides.tsv`, peptideTable(found));
@@ -71,7 +73,9 @@ function rowOf({ length }, { lab, sightings, residues, sequences }, contact) {
     svg("rect", { x: start - 1, width: end - start + 1, height: 1, class: background ? "background" : "own" }, svg("title", {}, sequence)));
   const bar = svg("svg", { viewBox: `0 0 ${length} 1`, preserveAspectRatio: "none", "aria-hidden": true }, ...boxes);
   const facts = `${((100 * residues) / length).toFixed(1)}%, ${counted(sequences, "peptide")}`;
-  const row = html("details", { class: "share" }, html("summary", {}, html("span", {}, lab), bar, html("span", {}, facts)));
+  const contexts = countsInWords(sightings.flatMap(({ peptide, count }) => (peptide.background ? [] : count.contexts)));
+  const row = html("details", { class: "share" }, html("summary", {}, html("span", {}, lab), bar, html("span", {}, facts),
+    contexts && html("small", { class: "context" }, contexts)));
   row.addEventListener("toggle", () => {
     const forms = sightings.flatMap(({ peptide: { start, end, background }, count }) =>
       Object.entries(count.forms).map(([form, spectra]) => [`${start}–${end}`, form, grouped(spectra), background ? `also in ${background}` : ""]));

@@ -1,10 +1,11 @@
 // One query's result: its ranked hits, and the plot of the chosen one.
 
+import { contextOf, filterNote, inWords } from "./context.js";
 import { byId, html, markCurrent } from "./dom.js";
 import { downloadPlot } from "./download.js";
 import { compositionOf, peaksOf } from "./gateway.js";
 import { annotate, ionsOf, residuesOf } from "./ions.js";
-import { offerLookup } from "./lookup.js";
+import { labWith, offerLookup } from "./lookup.js";
 import { Plot, showSequence } from "./plot.js";
 import { bestPlaceOf, gapOf, isConfident, verdictOf } from "./verdict.js";
 
@@ -27,7 +28,8 @@ export function showResult(result) {
     `m/z ${spectrum.precursor_mz.toFixed(4)}`,
     spectrum.charge ? `${spectrum.charge}+` : "charge unknown",
     `${spectrum.mz.length} peaks`,
-  ].join(" · ");
+    filterNote(result.options.where),
+  ].filter(Boolean).join(" · ");
   rows.replaceChildren(...hits.map((hit, place) => rowOf(hit, place, result)));
   plot.zoomTo(null);
   choose(result, isConfident(result) ? bestPlaceOf(result) : null);
@@ -50,7 +52,7 @@ function rowOf(hit, place, result) {
   const ppmAt = (isotope) =>
     ((result.spectrum.precursor_mz - (isotope * ISOTOPE_STEP) / hit.charge) / hit.precursor_mz - 1) * 1e6;
   const [ppm] = result.options.isotope_errors.map(ppmAt).sort((a, b) => Math.abs(a) - Math.abs(b));
-  const cells = [place + 1, hit.peptide, score, hit.charge, ppm.toFixed(1), hit.matched_peaks, hit.lab];
+  const cells = [place + 1, hit.peptide, score, hit.charge, ppm.toFixed(1), hit.matched_peaks, labWith(hit.lab, inWords(contextOf(hit, result.answer)))];
   const row = html("tr", { tabindex: 0 }, ...cells.map((cell) => html("td", {}, ...[cell].flat())));
   row.onclick = () => choose(result, place);
   row.onkeydown = (event) => {

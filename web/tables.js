@@ -1,6 +1,7 @@
 // A run as the tables of the command line: that of `search`, and `psms.tsv` of `identify`.
 // Both hold the whole run in the order of its file, whatever the list shows.
 
+import { conditionsOf, contextCell, contextOf, FIELDS } from "./context.js";
 import { cellOf, inert } from "./download.js";
 
 /** @import { Run } from "./run.js" */
@@ -9,10 +10,11 @@ import { cellOf, inert } from "./download.js";
 
 const NOT_SEARCHED = "not searched";
 const HIT_COLUMNS = ["file", "id", "query_mz", "query_charge", "rank", "score", "peptide", "charge", "precursor_mz",
-  "matched_peaks", "lab", "deposit", "index", "usi", "contact", "status", "labs_covered", "labs_missing", "batch", "coverage"];
+  "matched_peaks", "lab", "deposit", "index", "usi", "contact", "status", "labs_covered", "labs_missing", "batch", "coverage", ...FIELDS];
 const MATCH_COLUMNS = ["file", "id", "peptide", "charge", "q_value", "identified", "confident", "verdict", "unproven_order",
   "peptide_q_value", "margin", "evidence", "score", "matched_ions", "query_mz", "calculated_mz", "mass_error_ppm",
-  "isotope_error", "lab", "deposit", "index", "usi", "contact", "missing_lab_count", "status", "stale_members", "uneven_coverage"];
+  "isotope_error", "lab", "deposit", "index", "usi", "contact", "missing_lab_count", "status", "stale_members", "uneven_coverage",
+  "context"];
 
 /**
  * A row for each hit, and one for each spectrum that has none or was not searched.
@@ -53,6 +55,7 @@ export function* matchTable(run) {
       ...figuresOf(assessment.target),
       ...sourceOf(hit, result),
       ...(qValues ?? { q_value: 1, identified: false, peptide_q_value: 1 }),
+      context: inert(contextCell(contextOf(hit, answer))),
       confident: assessment.verdict === "confident",
       verdict: assessment.verdict,
       unproven_order: assessment.unproven_order,
@@ -84,10 +87,12 @@ export function commandOf({ source, options }, command) {
   /** @type {Record<string, unknown>} */
   const defaults = { k: 10, distinct: "peptide", precursor_ppm: 20, fragment_da: 0.02, min_score: 0, deadline_ms: 1000,
     isotope_errors: command === "search" ? "0" : "0,1,2" };
-  const flags = Object.entries(options)
+  const { where, ...plain } = options;
+  const filter = conditionsOf(where).map((condition) => `--where '${condition.replaceAll("'", "'\\''")}'`);
+  const flags = Object.entries(plain)
     .filter(([name, value]) => String(value) !== String(defaults[name]))
     .map(([name, value]) => `--${name.replace("_", "-")}=${value}`);
-  return ["spectramesh", command, ...flags, ...(source.leftOut > 0 ? ["--skip-invalid"] : [])].join(" ");
+  return ["spectramesh", command, ...flags, ...filter, ...(source.leftOut > 0 ? ["--skip-invalid"] : [])].join(" ");
 }
 
 /**
@@ -101,7 +106,12 @@ const queryOf = (run, { id, precursor_mz, charge }) => ({ file: run.source.name,
  * @param {Hit} hit
  * @param {Result} result
  */
-const sourceOf = (hit, { answer }) => ({ peptide: inert(hit.peptide), usi: inert(hit.usi), contact: inert(answer.contacts?.[hit.lab]) });
+const sourceOf = (hit, { answer }) => ({
+  ...Object.fromEntries(FIELDS.map((field) => [field, inert(contextOf(hit, answer)?.[field])])),
+  peptide: inert(hit.peptide),
+  usi: inert(hit.usi),
+  contact: inert(answer.contacts?.[hit.lab]),
+});
 
 /** @param {Match} match */
 const figuresOf = (match) => ({

@@ -19,17 +19,22 @@
  *
  * @typedef {{q_value: number, identified: boolean, peptide_q_value: number}} QValues
  *
- * @typedef {{status: string, coverage: Coverage, contacts?: Record<string, string>}} Covering
+ * @typedef {Record<string, string>} Context
+ *
+ * @typedef {Record<string, string[]>} Where
+ *
+ * @typedef {{status: string, coverage: Coverage, contacts?: Record<string, string>,
+ *   deposits?: Record<string, Record<number, Context>>}} Covering
  *
  * @typedef {Covering & {results: {hits: Hit[]}[], assessments?: Assessment[]}} Answer
  *
  * @typedef {{k: number, distinct: string, isotope_errors: number[], min_score: number, deadline_ms: number,
- *   precursor_ppm?: number, precursor_da?: number, fragment_da?: number, fragment_ppm?: number}} Options
+ *   precursor_ppm?: number, precursor_da?: number, fragment_da?: number, fragment_ppm?: number, where?: Where}} Options
  *
  * @typedef {{spectrum: Spectrum, hits: Hit[], assessment?: Assessment, qValues?: QValues, answer: Answer,
  *   options: Options, token: string}} Result
  *
- * @typedef {{lab: string, spectra: number, forms: Record<string, number>}} LabCount
+ * @typedef {{lab: string, spectra: number, forms: Record<string, number>, by_context?: Record<string, number>}} LabCount
  *
  * @typedef {{sequence: string, start: number, end: number, background?: string}} Peptide
  *

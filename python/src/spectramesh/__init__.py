@@ -2,6 +2,7 @@
 
 from .answer import Answer, Coverage, Hit, Result
 from .client import Client
+from .context import ContextCount
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
 from .identification import Identifications, Match
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
@@ -10,6 +11,7 @@ from .spectra import Spectrum
 __all__ = [
     "Answer",
     "Client",
+    "ContextCount",
     "Coverage",
     "Hit",
     "Identifications",

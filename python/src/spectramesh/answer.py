@@ -6,6 +6,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, fields
 from typing import TYPE_CHECKING, Any
 
+from .context import FIELDS, Context
+
 if TYPE_CHECKING:
     import pandas
 
@@ -145,10 +147,13 @@ class Hit:
     index: int
     usi: str | None
     contact: str | None
+    #: What the curator says of the deposit. None if the lab could not make sure that it knows the latest.
+    context: Context | None = field(default=None, compare=False)
 
     @classmethod
     def _of(cls, hit: Mapping[str, Any], batch: Mapping[str, Any]) -> Hit:
-        values = {"usi": None, **hit, "contact": batch.get("contacts", {}).get(hit["lab"])}
+        context = batch.get("deposits", {}).get(hit["lab"], {}).get(str(hit["deposit"]))
+        values = {"usi": None, **hit, "contact": batch.get("contacts", {}).get(hit["lab"]), "context": context}
         # A run has half a million hits, and a frozen class's own constructor sets each field slowly.
         made = object.__new__(cls)
         object.__setattr__(made, "__dict__", values)
@@ -216,9 +221,9 @@ class Answer:
         rows = []
         for result in self.results:
             query = {"id": result.id, **result.coverage._columns(self.coverage)}
-            hits = [{"rank": rank, **vars(hit)} for rank, hit in enumerate(result.hits, 1)]
+            hits = [{"rank": rank, **vars(hit), **(hit.context or {})} for rank, hit in enumerate(result.hits, 1)]
             rows += [query | hit for hit in hits or [{}]]
-        columns = ["id", "rank", *(column.name for column in fields(Hit)), *COVERAGE_COLUMNS]
+        columns = ["id", "rank", *(column.name for column in fields(Hit) if column.name != "context"), *COVERAGE_COLUMNS, *FIELDS]
         integers = dict.fromkeys(["rank", "charge", "matched_peaks", "deposit", "index"], "Int64")
         frame = pandas.DataFrame(rows, columns=columns).astype(integers)
         frame.attrs["coverage"] = asdict(self.coverage)

@@ -12,6 +12,7 @@ from typing import Any, Literal
 
 from . import _native
 from .answer import Answer, Coverage, Hit
+from .context import Where, lists_of, text_of
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
@@ -66,6 +67,7 @@ class Client:
         exclude_labs: str | Iterable[str] | None = None,
         as_of: Answer | Mapping[str, int] | None = None,
         after: Answer | Mapping[str, int] | None = None,
+        where: Where | None = None,
         # It gets a few faulty spectra past; that gain was not measured. It is off so that none is
         # left out unnoticed. Turn it on once you have read the faults. See journal/file-formats.md.
         skip_invalid: bool = False,
@@ -78,6 +80,9 @@ class Client:
         `labs` and `exclude_labs` choose labs by name. `as_of` searches exactly what an earlier
         answer covered, and `after` only the deposits that it did not. Both take the answer or its
         `coverage.covered`. Given the answer, `as_of` also takes over the options that you leave out.
+
+        `where={"organism": "human", "origin": ["clinical", "environmental"]}` searches only the
+        deposits that have one of the given values in every named field of their context.
         """
         options = {
             "k": k,
@@ -93,6 +98,7 @@ class Client:
             "exclude_labs": _names(exclude_labs),
             "as_of": _counts(as_of),
             "after": _counts(after),
+            "where": lists_of(where),
         }
         options = _with_earlier_options(options, as_of)
         return self._search_all("search", spectra, options, skip_invalid, as_of, after)[0]
@@ -112,6 +118,7 @@ class Client:
         exclude_labs: str | Iterable[str] | None = None,
         as_of: Answer | Mapping[str, int] | None = None,
         after: Answer | Mapping[str, int] | None = None,
+        where: Where | None = None,
         skip_invalid: bool = False,  # As in `search`.
     ) -> Identifications:
         """Searches each spectrum with a decoy, and gives its best match a verdict and a q-value.
@@ -134,6 +141,7 @@ class Client:
             "exclude_labs": _names(exclude_labs),
             "as_of": _counts(as_of),
             "after": _counts(after),
+            "where": lists_of(where),
         }
         options = _with_earlier_options(options, as_of)
         if options["isotope_errors"] is None:
@@ -143,9 +151,10 @@ class Client:
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
         return Identifications._of(answer, assessments, json.loads(_native.q_values(json.dumps(winners), fdr)))
 
-    def lookup(self, peptide: str, *, deadline_ms: int = 1000) -> Lookup:
+    def lookup(self, peptide: str, *, where: Where | None = None, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
-        answer = self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms})
+        chosen = {"where": text_of(where)} if where else {"context": "true"}
+        answer = self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms, **chosen})
         for doubt in answer.get("warnings", ()):
             warnings.warn(doubt, stacklevel=2)
         found = Lookup._of(answer)
@@ -153,9 +162,11 @@ class Client:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=2)
         return found
 
-    def lookup_sequences(self, sequences: str | Iterable[str], *, deadline_ms: int = 5000) -> SequenceLookup:
+    def lookup_sequences(
+        self, sequences: str | Iterable[str], *, where: Where | None = None, deadline_ms: int = 5000
+    ) -> SequenceLookup:
         """Asks which labs hold any form of any number of bare sequences, with I and L alike."""
-        return self._lookup_all(_names(sequences) or [], deadline_ms)
+        return self._lookup_all(_names(sequences) or [], where, deadline_ms)
 
     def lookup_proteins(
         self,
@@ -163,6 +174,7 @@ class Client:
         *,
         background: str | os.PathLike[str] | None = None,
         semi_tryptic: bool = False,
+        where: Where | None = None,
         deadline_ms: int = 5000,
     ) -> ProteinLookup:
         """Looks up the tryptic peptides of a FASTA file, and marks those that the file `background` has too.
@@ -175,17 +187,18 @@ class Client:
             for protein in self._gateways.post("digest", request)["proteins"]
             for it in protein["peptides"]
         ]
-        found = self._lookup_all([peptide.sequence for peptide in peptides], deadline_ms)
-        return ProteinLookup(found.results, found.contacts, found.coverage, peptides)
+        found = self._lookup_all([peptide.sequence for peptide in peptides], where, deadline_ms)
+        return ProteinLookup(found.results, found.contacts, found.coverage, found.contexts, peptides)
 
-    def _lookup_all(self, sequences: Sequence[str], deadline_ms: int) -> SequenceLookup:
+    def _lookup_all(self, sequences: Sequence[str], where: Where | None, deadline_ms: int) -> SequenceLookup:
         """A batch whose answer would be too large is halved."""
         rest, size, answers = list(dict.fromkeys(sequences)), BATCH_SEQUENCES, []
         if not rest:
             raise ValueError("give at least one sequence")
+        options = {"where": lists_of(where), "context": True, "deadline_ms": deadline_ms}
         while batch := rest[:size]:
             try:
-                answers.append(self._gateways.post("peptides", {"sequences": batch, "deadline_ms": deadline_ms}))
+                answers.append(self._gateways.post("peptides", {"sequences": batch, **options}))
                 del rest[:size]
             except Rejected as refusal:
                 if refusal.status != 413 or len(batch) == 1:
@@ -255,7 +268,7 @@ class Client:
             warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
-        batches = self._gateways.run(endpoint, spectra, given, skipped if skip_invalid else None)
+        batches = self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None)
         answers = list(map(Hit._put_into, batches))
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")

@@ -7,6 +7,7 @@ from dataclasses import asdict, dataclass, fields
 from typing import TYPE_CHECKING, Any, Literal
 
 from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit
+from .context import cell_of
 
 if TYPE_CHECKING:
     import pandas
@@ -100,9 +101,9 @@ class Identifications:
         of_hit = ["lab", "deposit", "index", "usi", "contact"]
         rows = [
             [*(getattr(each, name) for name in own), *(getattr(each.hit, name) for name in of_hit)]
-            + [*each.coverage._columns(self.coverage).values()]
+            + [*each.coverage._columns(self.coverage).values(), cell_of(each.hit.context)]
             for each in self
         ]
-        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, *COVERAGE_COLUMNS])
+        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, *COVERAGE_COLUMNS, "context"])
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame

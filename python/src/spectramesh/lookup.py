@@ -7,12 +7,15 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from .answer import Coverage
+from .context import ContextCount, counts_cell, counts_of
 
 if TYPE_CHECKING:
     import pandas
 
 #: Lab to each peptide that it holds, to its count of spectra at any charge.
 Forms = Mapping[str, Mapping[str, int]]
+#: Lab to the contexts of those spectra. A lab that gives no contexts is absent.
+Contexts = Mapping[str, Sequence[ContextCount]]
 
 
 @dataclass(frozen=True)
@@ -28,11 +31,14 @@ class Lookup:
     coverage: Coverage
     #: For a peptide without modifications: the other forms of its sequence, with I and L alike.
     other_forms: Forms = field(default_factory=dict)
+    #: Those of the spectra in `labs`.
+    contexts: Contexts = field(default_factory=dict)
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Lookup:
         labs = {count["lab"]: count["spectra"] for count in answer["labs"]}
-        return cls(answer["peptide"], labs, answer.get("contacts", {}), Coverage._of(answer), _forms(answer.get("other_forms", ())))
+        other_forms, contexts = _forms(answer.get("other_forms", ())), counts_of(answer["labs"], answer)
+        return cls(answer["peptide"], labs, answer.get("contacts", {}), Coverage._of(answer), other_forms, contexts)
 
 
 @dataclass(frozen=True)
@@ -43,12 +49,15 @@ class SequenceLookup:
     results: Mapping[str, Forms]
     contacts: Mapping[str, str]
     coverage: Coverage
+    #: By sequence, for all its forms together.
+    contexts: Mapping[str, Contexts]
 
     @classmethod
     def _of(cls, answers: Sequence[Mapping[str, Any]]) -> SequenceLookup:
         results = {result["sequence"]: _forms(result["labs"]) for answer in answers for result in answer["results"]}
         contacts = {lab: contact for answer in answers for lab, contact in answer.get("contacts", {}).items()}
-        return cls(results, contacts, Coverage.common_to([Coverage._of(answer) for answer in answers]))
+        contexts = {result["sequence"]: counts_of(result["labs"], answer) for answer in answers for result in answer["results"]}
+        return cls(results, contacts, Coverage.common_to([Coverage._of(answer) for answer in answers]), contexts)
 
     def to_pandas(self) -> pandas.DataFrame:
         """A row for each form at each lab, and one with 0 spectra for each sequence that no covered lab holds."""
@@ -63,7 +72,9 @@ class SequenceLookup:
             labs = self.results[head["sequence"]].items()
             held = [(lab, form, spectra, self.contacts.get(lab)) for lab, forms in labs for form, spectra in forms.items()]
             rows += [{**head, **dict(zip(columns, cells))} for cells in held] or [{**head, **dict.fromkeys(columns), "spectra": 0}]
-        return pandas.DataFrame(rows).assign(status=self.coverage.status, missing_lab_count=len(self.coverage.missing))
+        contexts = [counts_cell(self.contexts[row["sequence"]].get(row["lab"], ())) for row in rows]
+        frame = pandas.DataFrame(rows).assign(status=self.coverage.status, missing_lab_count=len(self.coverage.missing))
+        return frame.assign(sequence_contexts=contexts)
 
 
 @dataclass(frozen=True)

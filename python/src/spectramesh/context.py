@@ -1,0 +1,63 @@
+"""What curators say of their deposits' samples."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+FIELDS = ["organism", "tissue", "disease", "country", "collected", "instrument", "fragmentation", "label", "dataset", "origin"]
+
+#: A field to its value.
+Context = Mapping[str, str]
+#: A field to the value, or to one of the values, that a deposit must have.
+Where = Mapping[str, "str | Iterable[str]"]
+
+
+@dataclass(frozen=True)
+class ContextCount:
+    """So many of a lab's spectra are from deposits with this context. It is empty if their curators gave none."""
+
+    context: Context
+    spectra: int
+
+
+def lists_of(where: Where | None) -> dict[str, list[str]] | None:
+    if where is None:
+        return None
+    if not isinstance(where, Mapping):
+        raise TypeError('where takes a dict, such as {"organism": "human"}')
+    return {field: _texts(values) for field, values in where.items()}
+
+
+def _texts(values: object) -> list[str]:
+    """A year may be given as a number."""
+    return [str(values)] if isinstance(values, str) or not isinstance(values, Iterable) else list(map(str, values))
+
+
+def text_of(where: Where) -> str:
+    """As the look-up of one peptide takes it."""
+    lists = lists_of(where) or {}
+    if not all(lists.values()):
+        raise ValueError("where lists no value for a field; list one, or leave the field out")
+    return ";".join(f"{field}={value}" for field, values in lists.items() for value in values)
+
+
+def counts_of(labs: Sequence[Mapping[str, Any]], answer: Mapping[str, Any]) -> dict[str, list[ContextCount]]:
+    """For the labs that have contexts. The one with most spectra comes first."""
+
+    def of_lab(row: Mapping[str, Any]) -> list[ContextCount]:
+        known = answer.get("deposits", {}).get(row["lab"], {})
+        counts = [ContextCount(known[deposit], spectra) for deposit, spectra in row["by_context"].items() if deposit in known]
+        return sorted(counts, key=lambda count: -count.spectra)
+
+    return {row["lab"]: of_lab(row) for row in labs if "by_context" in row}
+
+
+def cell_of(context: Context | None) -> str:
+    """As in the tables of the command."""
+    return ", ".join(f"{field}={value}" for field, value in sorted((context or {}).items()))
+
+
+def counts_cell(counts: Iterable[ContextCount]) -> str:
+    return "; ".join(sorted(f"{cell_of(count.context) or 'no context'} ({count.spectra})" for count in counts))
