@@ -14,6 +14,8 @@ use crate::world::{World, ms, trace};
 
 /// The longest fault may only just have begun, and then a withdrawal waits 9 s to be erased.
 const SECONDS_TO_RECOVER: u32 = 60;
+/// A node that has just started lacks contexts too, and nobody must help it.
+const SECONDS_TO_FIND_CONTEXTS: u32 = 45;
 /// No curator has sent it before.
 const LAST_FILE: u8 = 255;
 
@@ -34,7 +36,9 @@ impl World {
         for second in 1.. {
             self.run_for(ms(1000));
             (0..self.labs.len()).for_each(|lab| self.send_lost_files_again(lab));
-            (0..self.labs.len()).for_each(|lab| self.give_lost_contexts_again(lab));
+            if second > SECONDS_TO_FIND_CONTEXTS {
+                (0..self.labs.len()).for_each(|lab| self.give_lost_contexts_again(lab));
+            }
             (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };

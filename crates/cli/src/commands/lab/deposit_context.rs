@@ -51,6 +51,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     // All are checked before any is changed.
     let wanted = chosen.into_iter().map(|record| {
+        if corrects && record.context_lost {
+            let deposit = record.deposit;
+            warn(format_args!(
+                "warning: the lab lacks the latest context of deposit {deposit}, so check all its fields"
+            ));
+        }
         let context = source.apply(&record.name, &DepositContext::from_map(&record.context)?)?;
         anyhow::Ok((record, context.to_map()))
     });
