@@ -153,7 +153,7 @@ class Client:
 
     def lookup(self, peptide: str, *, where: Where | None = None, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
-        chosen = {"where": text_of(where)} if where else {"context": "true"}
+        chosen: dict[str, Any] = {"where": text_of(where)} if where else {"context": True}
         answer = self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms, **chosen})
         for doubt in answer.get("warnings", ()):
             warnings.warn(doubt, stacklevel=2)
