@@ -111,25 +111,34 @@ fn score_enough<'a>(
     ranker: &mut Ranker<'a>,
 ) -> Result<(), Stopped> {
     // Replicates share one place.
-    let mut enough = 2 * usize::from(job.options.k);
-    if own.len() > 2 * enough {
+    let step = 3 * usize::from(job.options.k);
+    let (mut scored, mut hopeful, mut kth_score) = (0, own.len(), 0);
+    if hopeful > step + step / 2 {
         own.sort_unstable_by_key(|candidate| Reverse(candidate.found.millionths));
-    } else {
-        enough = own.len();
     }
-    loop {
-        let (first, rest) = own.split_at_mut(enough.min(own.len()));
-        job.cancel_check.spend(first.len() as u32)?;
-        let scorer = job.scorer_for(first[0].index_query);
-        for candidate in first.iter_mut().filter(|it| it.found.matched_peaks == 0) {
-            candidate.found = scorer.score(candidate.record.row);
-        }
-        if rest.is_empty() || ranker.rank(job, first)? > rest[0].found.millionths {
-            rest.iter_mut().for_each(|candidate| candidate.found = Match::default());
-            return Ok(());
-        }
-        enough += enough / 2;
+    // Ranking costs as much as half a step.
+    while hopeful - scored > step + step / 2 {
+        score(job, &mut own[scored..scored + step])?;
+        scored += step;
+        own[..scored].iter().for_each(|candidate| candidate.record.prefetch_peptide());
+        kth_score = ranker.rank(job, &own[..scored])?;
+        hopeful = scored + own[scored..].partition_point(|it| it.found.millionths >= kth_score);
     }
+    score(job, &mut own[scored..hopeful])?;
+    if kth_score > 0 {
+        let hopeless = own.iter_mut().filter(|it| it.found.millionths < kth_score);
+        hopeless.for_each(|candidate| candidate.found = Match::default());
+    }
+    Ok(())
+}
+
+#[inline]
+fn score(job: &mut Job<'_, '_>, own: &mut [Candidate<'_>]) -> Result<(), Stopped> {
+    job.cancel_check.spend(own.len() as u32)?;
+    for one in own.iter_mut().filter(|it| it.found.matched_peaks == 0) {
+        one.found = job.scorer_for(one.index_query).score(one.record.row);
+    }
+    Ok(())
 }
 
 impl<'a> Ranker<'a> {

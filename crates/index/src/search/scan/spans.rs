@@ -11,6 +11,9 @@ use crate::stored::{Place, keys_in, place_of};
 use crate::window::Windows;
 use crate::{IndexQuery, Snapshot, prefetch};
 
+/// A sorted frame's queries lie all over it, so each one's precursor is asked for this long before.
+const KEYS_AHEAD: usize = 12;
+
 /// The rows of one block that lie in one window of a query. There is at least one.
 pub(super) struct Span<'a> {
     pub index_query: u32,
@@ -127,6 +130,7 @@ impl<'a> Locator<'a> {
         self.overlaps.reserve(places.len() * self.layers.len() + 1);
         let mut windows = std::mem::take(&mut self.windows);
         for place in places {
+            index_queries.get(place + KEYS_AHEAD).inspect(|it| prefetch::start(it.query.bytes()));
             let query = index_queries[place].query;
             let (key, charge) = (query.key(), query.charge());
             if charge != 0 && options.isotope_errors.len() == 1 {
