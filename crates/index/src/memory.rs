@@ -42,6 +42,8 @@ impl Memory {
         // SAFETY: the file is in a folder of this process alone, which never changes a finished one.
         #[allow(unsafe_code)]
         let map = unsafe { memmap2::MmapOptions::new().map_copy(file)? };
+        #[cfg(target_os = "linux")]
+        allow_huge_pages(map.len());
         let mut claim = Claim::default();
         claim.set(map.len(), map.len());
         Ok(Memory { bytes: 0..map.len(), map, claim })
