@@ -16,7 +16,7 @@ const SHEET_ROWS: u64 = 800_000;
 /// So there a layer is rewritten for any newcomer up to this size, which takes a tenth of a second.
 const RECENT_ROWS: u64 = 128_000;
 /// While there is time for it, the sheets take in the rest once that is this fraction of them.
-const EAGER_GROWTH: u64 = 400;
+const EAGER_GROWTH: u64 = 1000;
 /// There is time while merging has taken under one part in this many of a core.
 const TIME_SHARE: u32 = 40;
 /// However much was merged at once, there is time again after this long.
