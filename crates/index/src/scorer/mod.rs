@@ -85,17 +85,11 @@ impl Scorer {
         rows: &Rows<'_>,
         own: Range<usize>,
         at_least: u32,
-        mut meanwhile: impl FnMut(),
+        meanwhile: impl FnMut(),
     ) {
         for first in own.clone().step_by(LANES) {
             *lanes_at(&mut sieve.scales, first) = [self.scale; LANES];
             *lanes_at(&mut sieve.thresholds, first) = [at_least as f32; LANES];
-        }
-        if at_least <= 1 && own.len() <= LANES {
-            // Nearly all would pass, and so few need no order.
-            *lanes_at(&mut sieve.dots, own.start) = [Row::NORM_MASK; LANES];
-            *lanes_at(&mut sieve.last_dots, own.start) = [0; LANES];
-            return own.step_by(2).for_each(|_| meanwhile());
         }
         match &self.lookup {
             Lookup::Portable(table) => table.bound(sieve, rows, own, meanwhile),
