@@ -52,6 +52,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [compact-index.md](compact-index.md) | The index before that, in 158 bytes a spectrum |
 | [kernel.md](kernel.md) | The fragment index that it replaced |
 | [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
+| [scan-in-stages.md](scan-in-stages.md) | A fifth off that scan, and why a mesh hardly notices |
+| [recent-layers.md](recent-layers.md) | Merging by a budget of time, so that recent deposits cost a large lab little |
 | [segments.md](segments.md) | When to merge |
 | [layers.md](layers.md) | Merging one range of precursors at a time, and filling a lab without a second copy |
 

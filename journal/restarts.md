@@ -18,3 +18,23 @@ The fourth is off by default. An ordinary `/dev/shm` has no huge pages, and a ma
 An index that has a deposit which the log lacks is dropped at the start, since the data folder may have been emptied or restored.
 
 Two smaller changes help every lab. The index's files are read by four threads, and a code of the log is read from one word in place of two reads of 128 bits.
+
+## Measured
+
+These are the seconds from starting a killed node to a complete answer and a 200 at `/healthz`. The machine was a Zen 5 with about twice as much other work as it had cores.
+Each row is one run, and the last is three. **We did not restart a lab of 50 million.** The last column scales the first by the spectra, apart from the 2 s in which every start checks its log.
+
+| The index | Spectra | Back after | CPU | At 50 million |
+|---|---|---|---|---|
+| On the disk, in the page cache | 10 million | 2.5 | 1.8 | About 5 |
+| On the disk, dropped from the cache | 10 million | 2.6 | 2.6 | About 5 on this disk, and 18 on one of 500 MB/s |
+| Rebuilt from the log | 10 million | 36 | 44 | **About 170, or 30 on eight idle cores** |
+| In shared memory | 20 million | 2.2 to 2.3 | 1.8 to 2.2 | About 3 |
+
+So a rebuild still misses the aim, and a full-size run that kills labs needs `shared_memory_dir`. We did not time the two smaller changes by themselves.
+Reading the log's columns fell from 1.7 times the cost of preparing the peaks to 1.2 times.
+
+## Wrong guesses
+
+- **"A `tmpfs` with huge pages is mapped in huge pages."** After a restart none of it was, since the allocator turns them off for the process. Now 94% is. We checked that, and did not time searches on it.
+- **"A complete answer shows that the lab is back."** With five random spectra it was complete 1.8 s into a rebuild, presumably because the lab's bins ruled them out. The runs above use 200.
