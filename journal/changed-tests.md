@@ -338,3 +338,23 @@ All keep their names, unless the table says otherwise.
 | `the_second_leaf_is_first_while_the_first_is_gone` | It moved from the lab's `leaf_preference.rs`, which is gone, to `directory/src/tree/tests.rs` | Not yet checked |
 | The directory's test cluster, `catching_up.rs` and `recovering.rs` | They follow `ReplicaConfig`. The cluster's replicas announce no address, so that its relays still cut them | Not yet checked |
 | `every_aggregator_and_replica_moves`, which is new | Its first form failed, since it emptied the disk of a node whose file named no address that still existed. A moved node's own file now names one replica rightly | Not yet checked |
+
+## The read beside the search
+
+None of these has been checked yet. `Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra.
+
+| Old test | New test | Why |
+|---|---|---|
+| `a_lab_that_is_ahead_is_asked_again_alone_…`, `a_look_up_keeps_the_counts_of_both_tries`, `a_late_reply_for_a_pin_that_has_moved_…` | The same names | A lab's word has another form. The second request has an exact pin in place of `has_fresh_pins`. The answers are the same |
+| `a_lab_that_is_ahead_and_then_covers_its_old_pin_costs_the_others_nothing` | The same name | The lab is now covered too, at the count for which its other node has vouched. It was missing |
+| `a_batch_that_expects_a_second_try_has_no_first_wave` | Deleted | So is the rule: a lab that is ahead needs no second try |
+| `the_second_wave_waits_for_the_renewed_view_and_takes_its_pins` | `a_second_wave_that_follows_the_read_takes_its_pins`, `no_answer_leaves_before_the_read_…` | The answer waits for the read, and the wave no longer does |
+| `a_lab_of_the_first_wave_keeps_the_pin_that_it_has_vouched_for`, `one_that_cannot_vouch_is_asked_again_for_the_renewed_pin` | `a_lab_keeps_the_pin_that_it_has_vouched_for`, `one_that_has_not_vouched_is_asked_again_only_if_the_read_has_more` | The rules now hold for every lab |
+| `a_first_wave_is_void_if_one_of_its_labs_has_had_a_deposit_retired` | `thresholds_are_repaired_if_a_deposit_behind_them_has_been_retired` | The same answer, and the second wave has already used the thresholds |
+| `the_second_wave_must_vouch_too_if_the_view_could_not_be_renewed` | `without_a_read_only_the_labs_that_have_not_vouched_are_asked_to` | Most have vouched by then |
+| `a_lab_that_could_not_vouch_is_asked_alone_…`, `it_is_not_asked_again_in_another_era_or_among_other_members` | The same names | They go through the one batch, and not a second search. The late read's retirement now counts for the other lab too |
+| `a_node_names_a_count_that_it_has_yet_to_index`, `a_node_of_three_vouches_only_with_a_round_…`, `a_node_of_an_earlier_era_leaves_a_pin_…`, `a_lab_does_not_leave_out_other_deposits_…`, and the model lab of `cut_off_gateway.rs` | The same names | The node searches the state that it names, where it used to refuse. The same counts are demanded |
+| `a_count_of_the_next_era_is_not_pinned_in_this_one` | The same name | The view no longer keeps counts ahead of its roster, so it asks `route` |
+| `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch, and demands retirements too. `check` no longer excuses a lab that is ahead |
+| `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `probes/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
+| The three tests of F781, F782 and F783 | The same names, in `two_histories.rs` | Staged scenes in place of seeds, which shift with the schedules |

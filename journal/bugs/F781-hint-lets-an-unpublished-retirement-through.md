@@ -25,7 +25,7 @@ A lab that cannot read the directory is `behind` after the retirement of an unpu
 
 ## Tests
 
-`a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through` runs the two seeds, which failed before the fix. A change of the schedules would make it test nothing, and a staged scene is still owed.
+`a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through` stages it in 24 worlds, and fails without the fix. It first ran the two seeds, which a change of the schedules made useless.
 
 ## Tried by somebody else
 

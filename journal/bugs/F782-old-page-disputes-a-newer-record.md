@@ -13,4 +13,4 @@ A dispute counts only if the ledger had the record when the read began. Otherwis
 
 ## Tests
 
-`an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer` runs the seed, which failed before the fix.
+`an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer` stages it, with the node paused at each of twenty moments of its start. It fails without the fix.

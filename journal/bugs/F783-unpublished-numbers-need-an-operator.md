@@ -21,4 +21,4 @@ None was built. A ledger could note each publication before the receipt is given
 
 ## Tests
 
-`two_numbers_that_were_never_published_need_no_operator` is expected to fail. The simulation's rule that an ordinary restore needs no operator is unchanged, so a million schedules can fail it a few times.
+`two_numbers_that_were_never_published_need_no_operator` stages the three steps, and is expected to fail. The simulation's rule that an ordinary restore needs no operator is unchanged, so a million schedules can fail it a few times.

@@ -22,8 +22,13 @@ A later batch or the next refresh mends the view. In the check, the three batche
 ## Fix
 
 The view also takes the lab's word if its entry lies between the pinned history and the named one, and has the pin's retirements. The entry is then just what the lab has vouched for, so it mixes no two histories.
-Its finder proposed that, without the lower bound. With the bound, `a_labs_word_on_one_history_is_not_added_to_another` holds unchanged. Nobody else has tried to break the fix.
+Its finder proposed that, without the lower bound. With the bound, `a_labs_word_on_one_history_is_not_added_to_another` holds unchanged.
+
+That was not all. The promise check showed it three more times, in seeds 9101 to 9103. The view still dropped a lab's word if an overlapping batch had brought a retirement, even one that the lab named again.
+It now takes the word if that has all of the entry's retirements. We did not trace the three, so that cause is a guess, and a second rule makes the guess needless:
+a lab that must vouch is asked about a count in `as_of` that the view lacks. It searches that count if it knows it to be published. So no state of the view makes a lab `behind` for a count that it has given.
 
 ## Tests
 
 `probes/as_of_own_counts_is_behind.py` is the staging above. With the fix, none of 1,089 labs was `behind`, in one run of a debug build. `a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more` has the rule.
+`a_labs_word_overtakes_one_that_has_named_the_same_retirement` and `without_a_directory_the_lab_says_whether_it_has_the_count_of_as_of` have the two later rules, and each fails without its own.

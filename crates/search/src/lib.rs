@@ -6,14 +6,11 @@
 //!
 //! # Invariants
 //!
-//! - Every request pins each lab to the deposits in the gateway's [`View`]. All replies about a lab
-//!   therefore agree, and it does not matter how many of them arrive, or in which order. If the lab
-//!   is ahead and its pin moves, replies about the older pin are dropped whole.
-//! - A lab may instead [extend](Reply::extended) its pin by later deposits. That only adds candidates,
-//!   so replies about several such pins merge into the exact hits of the highest.
-//! - A reply's hits and the labs that it covers are one value: it is merged whole or not at all,
-//!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
-//!   withhold whatever lies strictly below it.
+//! - Every request pins each lab to a state in the gateway's [`View`]. The lab searches just that, or
+//!   a later state that it [names](Named) in its reply.
+//! - A reply's hits, the labs that it covers and the states that they name are one value. A relay merges
+//!   it whole or not at all, so each reply is the top k over its own labs, at its request's thresholds.
+//! - Only the gateway decides what the replies prove, and it asks again for what they do not.
 
 mod aggregator;
 mod bin_index;
@@ -30,8 +27,8 @@ pub use aggregator::Aggregator;
 pub use gateway::coordinator::{BatchId, Coordinator};
 pub use gateway::freshness::{Freshness, Moment, Page, REFRESH_EVERY, TICK};
 pub use gateway::pending_batch::Answer;
-pub use gateway::pinning::{LateRead, LateStep, Members, Pinned, Pinning, PinningStep};
-pub use gateway::reads::{POLL, Read, Reads, Renewal, Wanted};
+pub use gateway::pinning::{Members, Pinned, Pinning, PinningStep};
+pub use gateway::reads::{POLL, Read, Reads, Wanted};
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
 pub use lab::access::{
@@ -58,6 +55,7 @@ pub use protocol::message::{
     BatchParams, Decline, Down, GuardedSearches, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
     Route, ShedCounts, Target, Up, Work,
 };
+pub use protocol::named::{Named, Word};
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;
 pub use protocol::retirements::Retirements;

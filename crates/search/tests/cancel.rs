@@ -57,6 +57,7 @@ fn request(id: u64, precursor_da: f64) -> Down {
         id,
         budget_ms: 60_000,
         is_first_wave: false,
+        word: Default::default(),
         params: BatchParams { options, researcher: "r".into(), ..BatchParams::default() }.into(),
         targets: [Target::new(LabId(0), 0, Pin { deposits: 1, retired: 0, after: 0 })].into(),
         entries: QuerySubset::all(Arc::new(PackedBatch::new(&vec![query; 200]))),

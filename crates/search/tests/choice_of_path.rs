@@ -118,6 +118,7 @@ fn a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_seco
                 id: tick.into(),
                 budget_ms: 900,
                 is_first_wave: false,
+                word: Default::default(),
                 params: BatchParams::default().into(),
                 targets: [Target::new(LAB, 0, Pin { deposits: 1, ..Pin::default() })].into(),
                 entries: QuerySubset::all(Arc::new(one_query())),

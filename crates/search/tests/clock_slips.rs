@@ -128,6 +128,7 @@ impl Pair {
             id: self.true_time.as_millis() as u64,
             budget_ms: 1000,
             is_first_wave: true,
+            word: Default::default(),
             params: BatchParams::default().into(),
             targets: [Target::new(LAB, 0, Pin::default())].into(),
             entries: QuerySubset::all(Arc::new(packed)),

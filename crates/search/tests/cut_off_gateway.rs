@@ -12,7 +12,7 @@ struct Mesh {
     view: View,
     deposits: u32,
     retired: Vec<u32>,
-    /// What the lab deposits after each request that it refuses.
+    /// What the lab deposits after each request.
     gains: u32,
 }
 
@@ -47,13 +47,10 @@ impl Mesh {
         let budgets = Budgets::new(u64::MAX, 0, 0);
         let mut access = Access { policy: Policy::default(), budgets };
         let actions = LeafLink::new(LAB).handle_frame(frame, &state, &mut access, now);
-        if actions.replies.iter().any(|reply| matches!(reply, Up::Reply(_))) {
+        if !actions.searches.is_empty() {
             self.deposits += self.gains;
         }
-        let covered = actions.searches.iter().flatten().map(|request| {
-            let outcomes = [(0, Outcome::Covered)].into();
-            Up::Reply(Reply { id: request.id, outcomes, ..Reply::default() })
-        });
+        let covered = actions.searches.iter().flatten().map(Reply::covering).map(Up::Reply);
         covered.chain(actions.replies).collect()
     }
 
@@ -81,13 +78,11 @@ impl Mesh {
         self.view.route(params, PackedBatch::new(&[]), &selection)
     }
 
-    /// Whether the lab is covered. The gateway learns what it can.
+    /// Whether the lab is covered at the view's pin. The gateway learns what it can.
     fn ask(&mut self, work: Work, as_of: Option<u32>) -> bool {
         let answer = self.answer(self.route(work, as_of));
-        if let Some(&Reason::Ahead(deposits)) = answer.missing.get(&0) {
-            self.view.note_ahead(&answer.roster[0], deposits, answer.also_retired_by(0));
-        }
-        answer.missing.is_empty()
+        answer.follow_labs_ahead(&mut self.view);
+        answer.missing.is_empty() && answer.labs_ahead.is_empty()
     }
 
     fn refreshes_until_covered(&mut self) -> Option<usize> {
@@ -159,8 +154,5 @@ fn nothing_is_excused_until_a_lab_has_named_all_its_retirements() {
     };
     let answer = answer_after(600);
     assert_eq!((answer.missing.len(), answer.roster[0].retired.len()), (0, 600));
-    assert_eq!(
-        answer_after(3000).missing.get(&0),
-        Some(&Reason::Ahead(spectra::History { deposits: 11, hash: [0; 8] }))
-    );
+    assert_eq!(answer_after(3000).missing.get(&0), Some(&Reason::Ahead));
 }

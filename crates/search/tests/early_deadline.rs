@@ -60,6 +60,7 @@ impl Scene {
             id: self.requests,
             budget_ms,
             is_first_wave: true,
+            word: Default::default(),
             params: BatchParams::default().into(),
             targets: [Target::new(LAB, 0, Pin::default())].into(),
             entries: QuerySubset::all(Arc::new(packed)),

@@ -134,6 +134,7 @@ fn request(labs: u16, spectra: usize) -> Request {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: Arc::default(),
         targets: (0..labs).map(|lab| Target::new(LabId(lab.into()), lab, pin)).collect(),
         entries: QuerySubset::all(Arc::new(PackedBatch::new(&vec![query(); spectra]))),

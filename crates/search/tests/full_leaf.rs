@@ -74,6 +74,7 @@ impl Leaf {
             id: self.requests,
             budget_ms: 900,
             is_first_wave: false,
+            word: Default::default(),
             params: self.params.clone(),
             targets: (0..LABS).map(|lab| Target::new(LabId(lab.into()), lab, pin)).collect(),
             entries: QuerySubset::all(Arc::new(packed)),

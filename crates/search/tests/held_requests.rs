@@ -17,6 +17,7 @@ fn request(deposits: u32, require_lease: bool) -> Request {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: params.into(),
         targets: [Target::new(LAB, 0, Pin { deposits, ..Pin::default() })].into(),
         entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query]))),
@@ -105,10 +106,42 @@ fn a_request_for_a_new_retirement_is_searched_when_the_node_has_heard_of_it() {
 fn a_node_names_a_count_that_it_has_yet_to_index() {
     let mut node = Node::new();
     node.state.lease = Lease::without_peers(2);
-    assert_eq!(
-        outcomes(node.ask(request(1, true))),
-        [Outcome::Missing(Reason::Ahead(spectra::History { deposits: 2, hash: [0; 8] }))]
-    );
+    assert_eq!(outcomes(node.ask(request(1, true))), []);
+    (node.state.through, node.state.lease) = (2, Lease::without_peers(3));
+    assert_eq!(searched_and_named(node.after(10)), (2, vec![2], true));
+}
+
+/// The deposits that are searched, those that the reply names, and whether it vouches.
+fn searched_and_named(actions: FrameActions) -> (u32, Vec<u32>, bool) {
+    let request = &actions.searches[0][0];
+    let Reply { named, unvouched, .. } = Reply::covering(request);
+    let counts = named.iter().map(|(_, named)| named.history.deposits).collect();
+    (request.targets[0].pin.deposits, counts, unvouched.is_empty())
+}
+
+#[test]
+fn a_tentative_request_waits_neither_for_a_peer_nor_for_the_index() {
+    let ask = |mut node: Node, published, through| {
+        let mut request = request(1, false);
+        Arc::make_mut(&mut request.params).is_tentative = true;
+        (node.state.lease.published, node.state.through) = (published, through);
+        searched_and_named(node.ask(request))
+    };
+    assert_eq!(ask(Node::new(), Some(1), 2), (1, vec![], true));
+    assert_eq!(ask(Node::new(), Some(2), 3), (2, vec![2], true));
+    assert_eq!(ask(Node::new(), Some(3), 2), (2, vec![2], false));
+    assert_eq!(ask(Node::new(), None, 2), (1, vec![], false));
+    assert_eq!(ask(Node::of_three(), Some(2), 2), (2, vec![2], false));
+}
+
+#[test]
+fn a_batch_that_is_asked_again_stands_once_in_the_log() {
+    let mut node = Node::new();
+    let logged = [(1, false), (1, true), (2, true), (2, true)].map(|(batch, is_repeat)| {
+        let params = BatchParams { batch, is_repeat, ..(*request(1, false).params).clone() }.into();
+        node.ask(Request { params, ..request(1, false) }).log.len()
+    });
+    assert_eq!(logged, [1, 0, 1, 0]);
 }
 
 #[test]
@@ -153,10 +186,8 @@ fn a_node_of_three_vouches_only_with_a_round_that_began_after_the_request_came()
     assert_eq!(outcomes(node.after(1)), [Outcome::Covered], "only the first was asked for");
     node.state.lease =
         Lease { published: Some(2), next_round: 7, heard: 6, tried: 5, ..Lease::default() };
-    assert_eq!(
-        outcomes(node.after(1)),
-        [Outcome::Missing(Reason::Ahead(spectra::History { deposits: 2, hash: [0; 8] }))]
-    );
+    node.state.through = 2;
+    assert_eq!(searched_and_named(node.after(1)), (2, vec![2], true));
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl Leaf {
             id: 1,
             budget_ms: 900,
             is_first_wave: false,
+            word: Default::default(),
             params: params.into(),
             targets: (0..2)
                 .map(|ordinal| Target::new(LabId(ordinal.into()), ordinal, pin))

@@ -42,8 +42,15 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
     let entries = QuerySubset::all(Arc::new(PackedBatch::new(&vec![query; ENTRIES.into()])));
     for id in 0..batches {
         let (params, targets, entries) = (params.clone(), targets[..].into(), entries.clone());
-        let request =
-            Request { id, budget_ms: 900, is_first_wave: false, params, targets, entries };
+        let request = Request {
+            id,
+            budget_ms: 900,
+            is_first_wave: false,
+            word: Default::default(),
+            params,
+            targets,
+            entries,
+        };
         leaf.handle_parent_message(parent, Down::Request(request), now);
     }
 

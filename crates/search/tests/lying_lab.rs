@@ -35,6 +35,7 @@ fn takes(params: BatchParams, packed: PackedBatch, reply: Reply) -> bool {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: params.into(),
         targets: [Target::new(lab, 0, Pin { deposits: 1, ..Pin::default() })].into(),
         entries: QuerySubset::all(Arc::new(packed)),

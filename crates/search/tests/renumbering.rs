@@ -17,9 +17,13 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         history: Default::default(),
         is_confirmed: false,
     });
-    // So that the lab excuses what it has retired later.
-    let params = BatchParams { has_fresh_pins: true, ..BatchParams::default() };
-    !ask(&view, params, at_lab).searches.is_empty()
+    let searches = ask(&view, BatchParams::default(), at_lab).searches.concat();
+    for request in &searches {
+        let named = request.word.named.clone().unwrap_or_default();
+        let left_out = &at_lab[..request.targets[0].pin.retired as usize];
+        assert_eq!([at_gateway, &named.retired].concat(), left_out);
+    }
+    !searches.is_empty()
 }
 
 /// What a node of the first era does, which has ten deposits and has retired `at_lab`.
@@ -39,6 +43,7 @@ fn ask_for(
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: batch.params,
         targets: batch.targets.into_iter().collect(),
         entries: QuerySubset::all(batch.packed),
@@ -59,7 +64,7 @@ fn ask_for(
     LeafLink::new(LabId(0)).handle_frame(frame, &state, &mut access, Instant::now())
 }
 
-/// After `Ahead`, no other node of the lab is tried, and only a lab that had to vouch is asked again.
+/// That is, unless they must all vouch.
 #[test]
 fn a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_nodes() {
     let mut view = View::default();
@@ -75,14 +80,14 @@ fn a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_n
         history: Default::default(),
         is_confirmed: true,
     });
-    for (require_lease, reason) in [
-        (false, Reason::Unproven),
-        (true, Reason::Ahead(spectra::History { deposits: 10, hash: [0; 8] })),
-    ] {
-        let actions = ask(&view, BatchParams { require_lease, ..BatchParams::default() }, &[]);
+    for is_tentative in [false, true] {
+        let actions = ask(&view, BatchParams { is_tentative, ..BatchParams::default() }, &[]);
         let [Up::Reply(reply)] = &actions.replies[..] else { panic!("it must refuse") };
-        assert_eq!(reply.outcomes[..], [(0, Outcome::Missing(reason))]);
+        assert_eq!(reply.outcomes[..], [(0, Outcome::Missing(Reason::Unproven))]);
     }
+    let actions = ask(&view, BatchParams { require_lease: true, ..BatchParams::default() }, &[]);
+    let named = actions.searches[0][0].word.named.as_ref().unwrap();
+    assert_eq!((named.history.deposits, named.is_of_another_era), (10, true));
 }
 
 #[test]
@@ -106,12 +111,31 @@ fn a_count_of_the_next_era_is_not_pinned_in_this_one() {
         history: Default::default(),
         is_confirmed: true,
     });
-    view.note_recorded(id, EraId(1), 11, spectra::History { deposits: 11, hash: [0; 8] });
     let as_of =
         Selection { as_of: Some([("lab".into(), 11)].into_iter().collect()), ..Default::default() };
-    assert!(view.lags_behind(&as_of));
+    let route = |view: &View| view.route(BatchParams::default(), PackedBatch::new(&[]), &as_of);
+    assert_eq!(route(&view).left_out, [(0, Reason::Behind)]);
+    let later = Member { deposits: 11, ..view.roster()[0].clone() };
     view.set_era(EraId(1));
-    assert!(!view.lags_behind(&as_of));
+    view.set_member(later);
+    assert_eq!((route(&view).left_out.len(), route(&view).params.era), (0, EraId(1)));
+}
+
+/// However overlapping batches have left the view, the count of an answer can be asked for again.
+#[test]
+fn without_a_directory_the_lab_says_whether_it_has_the_count_of_as_of() {
+    let (mut view, id, is_confirmed) = (View::default(), LabId(0), true);
+    let (name, contact, retired) = ("lab".into(), "".into(), Retirements::default());
+    let history = spectra::History { deposits: 4, hash: [0; 8] };
+    view.set_member(Member { id, name, contact, deposits: 4, history, retired, is_confirmed });
+    let pins = [8, 10, 11].map(|count| {
+        let selection =
+            Selection { as_of: Some([("lab".into(), count)].into()), ..Default::default() };
+        let params = BatchParams { require_lease: true, ..BatchParams::default() };
+        let searches = ask_for(&view, params, &selection, &[6]).searches.concat();
+        searches.first().map(|it| (it.targets[0].pin.deposits, it.targets[0].pin.retired))
+    });
+    assert_eq!(pins, [Some((8, 1)), Some((10, 1)), None]);
 }
 
 #[test]
@@ -169,4 +193,17 @@ fn a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more() {
         let member = &view.roster()[0];
         assert_eq!((member.deposits, member.history), (deposits, history(deposits)));
     }
+}
+
+#[test]
+fn a_labs_word_overtakes_one_that_has_named_the_same_retirement() {
+    let history = |deposits| spectra::History { deposits, hash: [deposits as u8; 8] };
+    let (name, contact, retired) = ("lab".into(), "".into(), Retirements::default());
+    let (mut view, id, is_confirmed) = (View::default(), LabId(0), false);
+    let pinned =
+        Member { id, name, contact, deposits: 4, history: history(4), retired, is_confirmed };
+    view.set_member(pinned.clone());
+    view.note_ahead(&pinned, history(5), &[2]);
+    view.note_ahead(&pinned, history(6), &[2, 3]);
+    assert_eq!((view.roster()[0].deposits, &view.roster()[0].retired[..]), (6, &[2, 3][..]));
 }

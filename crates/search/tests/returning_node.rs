@@ -27,6 +27,7 @@ fn regional(costs: [u8; 2], now: Instant) -> (Aggregator, [ChildId; 2]) {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: BatchParams::default().into(),
         targets: [Target::new(LAB, 0, Pin::default())].into(),
         entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query]))),

@@ -20,6 +20,7 @@ fn request() -> Down {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
+        word: Default::default(),
         params: params.into(),
         targets: [target].into(),
         entries,
@@ -113,15 +114,11 @@ fn retirements_follow_only_a_reply_with_a_lab_that_is_ahead() {
     assert_eq!(wire::encode_up(std::slice::from_ref(&behind))[1..], [0, 1, 1, 3, 2, 4, 0, 0, 0]);
 
     let ahead = Reply {
-        also_retired: vec![(3, vec![8, 2])],
-        ..refusal(Reason::Ahead(spectra::History { deposits: 9, hash: [0; 8] }))
+        named: vec![(3, Named { retired: vec![8, 2], ..Named::default() })],
+        unvouched: vec![3],
+        ..refusal(Reason::Ahead)
     };
-    let sent = [
-        Up::Reply(ahead),
-        behind,
-        Up::Reply(refusal(Reason::Ahead(spectra::History { deposits: 9, hash: [0; 8] }))),
-        Up::Heartbeat,
-    ];
+    let sent = [Up::Reply(ahead), behind, Up::Reply(refusal(Reason::Ahead)), Up::Heartbeat];
     let received: Result<Vec<Up>, _> = wire::decode_from_lab(&wire::encode_up(&sent)).collect();
     assert_eq!(format!("{:?}", received.unwrap()), format!("{sent:?}"));
 }

@@ -60,6 +60,7 @@ async fn a_lab_that_runs_out_of_time_never_claims_coverage() {
         id: 1,
         budget_ms,
         is_first_wave: false,
+        word: Default::default(),
         params: BatchParams {
             options: options.clone(),
             researcher: (&researcher).into(),

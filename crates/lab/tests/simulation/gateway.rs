@@ -16,13 +16,12 @@ use crate::world::{Host, World, ms};
 
 const DEADLINE: Duration = ms(930);
 
-/// How far a researcher's batch has come.
-enum Stage {
-    /// With its first wave, if that has begun.
-    Pinning(Box<Pinning>, Option<BatchId>),
-    Asking(BatchId, Option<LateRead>),
-    AwaitingRead(Answer, LateRead),
-    AskingAgain(BatchId, Answer),
+/// A researcher's batch.
+struct Search {
+    sent: Sent,
+    pinning: Pinning,
+    /// Once it has gone out.
+    id: Option<BatchId>,
 }
 
 /// What `ChangeFeed` and the gateway's reader keep.
@@ -50,7 +49,7 @@ pub struct Gateway {
     view: View,
     freshness: Freshness<Instant>,
     reader: Reader,
-    searches: BTreeMap<u64, (Sent, Stage)>,
+    searches: BTreeMap<u64, Search>,
     last_search: u64,
 }
 
@@ -162,7 +161,6 @@ impl World {
         let members = delta.labs.into_iter().map(|lab| {
             let LabUpdate { id, deposits, history, is_confirmed, .. } = lab;
             view.add_bins(id, &lab.new_bins);
-            view.note_recorded(id, era, deposits, history);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
             (Member { id, name, contact, deposits, history, retired, is_confirmed }, lab.revoked)
@@ -217,10 +215,11 @@ impl World {
             context: filter.clone(),
             ..Default::default()
         };
-        let pinning = Pinning::new(params, PackedBatch::new(&queries), cut_off, at);
+        let pinning =
+            Pinning::new(params, PackedBatch::new(&queries), Selection::default(), cut_off, at);
         let sent = Sent { at, cut_off, researcher, queries, options, filter, is_on_lease: false };
         gateway.last_search += 1;
-        gateway.searches.insert(gateway.last_search, (sent, Stage::Pinning(pinning.into(), None)));
+        gateway.searches.insert(gateway.last_search, Search { sent, pinning, id: None });
         self.step_searches(id);
     }
 
@@ -233,50 +232,42 @@ impl World {
     fn step_search(&mut self, id: usize, key: u64) {
         let (now, host) = (self.now, Host::Gateway(id));
         let Gateway { view, freshness, reader, coordinator, searches, .. } = &mut self.gateways[id];
-        let Some((mut sent, stage)) = searches.remove(&key) else { return };
-        let (stage, again_at) = match stage {
-            Stage::Pinning(mut pinning, begun) => {
-                match pinning.step(freshness, view, &Selection::default(), |_| Vec::new(), now) {
-                    PinningStep::Wait(until) => (Stage::Pinning(pinning, begun), Some(until)),
-                    PinningStep::WantsRead(first_wave) => {
-                        let begun =
-                            first_wave.and_then(|it| coordinator.begin(it, sent.cut_off, now));
-                        reader.is_awaited = true;
-                        let soon =
-                            reader.last_begun.map_or(now, |it| freshness.reads.next_after(it).0);
-                        let pause = soon.saturating_duration_since(now);
-                        self.after(pause, host, move |world| world.read_if_due(id));
-                        (Stage::Pinning(pinning, begun), Some(now))
+        let Some(search) = searches.get_mut(&key) else { return };
+        let again_at = match search.pinning.step(freshness, view, |_| Vec::new(), now) {
+            PinningStep::Wait(until) => Some(until),
+            PinningStep::WantsRead => {
+                reader.is_awaited = true;
+                let soon = reader.last_begun.map_or(now, |it| freshness.reads.next_after(it).0);
+                let pause = soon.saturating_duration_since(now);
+                self.after(pause, host, move |world| world.read_if_due(id));
+                Some(now)
+            }
+            PinningStep::Pinned(pinned) => {
+                let BatchParams { require_lease, is_tentative, .. } = *pinned.batch.params;
+                match search.id {
+                    None => {
+                        search.id =
+                            Some(coordinator.submit(pinned.batch, search.sent.cut_off, now));
+                        search.sent.is_on_lease = require_lease;
                     }
-                    PinningStep::Pinned(pinned) => {
-                        let Pinned { batch, late_read, .. } = *pinned;
-                        sent.is_on_lease = batch.params.require_lease;
-                        let batch = match begun {
-                            Some(begun) => coordinator.resume(begun, batch, sent.cut_off, now),
-                            None => coordinator.submit(batch, sent.cut_off, now),
-                        };
-                        (Stage::Asking(batch, late_read), None)
-                    }
-                    PinningStep::Waking => {
-                        begun.into_iter().for_each(|begun| coordinator.cancel(begun, now));
-                        return self.count("batches refused by a waking gateway");
+                    Some(own) => {
+                        if coordinator.renew(own, pinned.batch, now) {
+                            search.sent.is_on_lease = require_lease;
+                        }
                     }
                 }
-            }
-            Stage::AwaitingRead(mut answer, mut late_read) => {
-                match late_read.step(&freshness.reads, view, &mut answer, now) {
-                    LateStep::Wait(until) => (Stage::AwaitingRead(answer, late_read), Some(until)),
-                    LateStep::Ask(batch) => {
-                        let batch = coordinator.submit(batch, sent.cut_off, now);
-                        self.count("second searches after a late read");
-                        (Stage::AskingAgain(batch, answer), None)
-                    }
-                    LateStep::Done => return self.deliver(id, sent, answer),
+                if is_tentative {
+                    self.count("batches sent before their reads");
                 }
+                Some(now)
             }
-            asking => return drop(searches.insert(key, (sent, asking))),
+            PinningStep::Waking => {
+                search.id.into_iter().for_each(|begun| coordinator.cancel(begun, now));
+                searches.remove(&key);
+                return self.count("batches refused by a waking gateway");
+            }
+            PinningStep::Done => None,
         };
-        self.gateways[id].searches.insert(key, (sent, stage));
         if let Some(time) = again_at {
             self.after(time - now, host, move |world| world.step_search(id, key));
         }
@@ -284,30 +275,16 @@ impl World {
     }
 
     pub fn finish_batch(&mut self, id: usize, batch: BatchId, answer: Answer) {
-        let Gateway { view, freshness, coordinator, searches, .. } = &mut self.gateways[id];
+        let Gateway { view, coordinator, searches, .. } = &mut self.gateways[id];
         let is_invalid = answer.missing.values().any(|reason| *reason == Reason::Invalid);
         assert!(!is_invalid, "a lab has sent an invalid reply");
-        freshness.follow_labs_ahead(view, &answer, self.now);
+        answer.follow_labs_ahead(view);
         for hint in answer.catch_up_hints(view) {
             coordinator.hint_catch_up(hint, self.now);
         }
-        let is_its = |_: &u64, (_, stage): &mut (Sent, Stage)| matches!(stage, Stage::Asking(own, _) | Stage::AskingAgain(own, _) if *own == batch);
         // A lease refresh has no researcher.
-        let Some((key, (sent, stage))) = searches.extract_if(.., is_its).next() else { return };
-        match stage {
-            Stage::Asking(_, Some(late_read)) => {
-                searches.insert(key, (sent, Stage::AwaitingRead(answer, late_read)));
-                self.step_search(id, key);
-            }
-            Stage::AskingAgain(_, mut first) => {
-                first.fill_in(answer, &sent.options);
-                self.deliver(id, sent, first);
-            }
-            _ => self.deliver(id, sent, answer),
-        }
-    }
-
-    fn deliver(&mut self, id: usize, sent: Sent, answer: Answer) {
+        let own = searches.extract_if(.., |_, search| search.id == Some(batch)).next();
+        let Some((_, Search { sent, .. })) = own else { return };
         self.check_answer(&sent, &answer);
         self.gateways[id].last_answer = Some(self.answers.len());
         self.answers.push((sent, answer));

@@ -113,6 +113,7 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
             "confirmed lists",
             "blocks",
             "labs covered on their word",
+            "batches sent before their reads",
         ] {
             assert!(total.get(what) > Some(&100), "there were too few {what}");
         }
@@ -145,27 +146,6 @@ fn they_do_so_too_if_deposits_have_contexts() {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&1000), "too few {what}");
     }
     assert!(seeds() != USUAL_SEEDS || total.get("contexts given again") < Some(&30));
-}
-
-/// F781.
-#[test]
-fn a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through() {
-    for seed in [21_578_330, 21_732_757] {
-        run_with(seed, World::plan_tails);
-    }
-}
-
-/// F782.
-#[test]
-fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
-    run(23_036_437);
-}
-
-/// F783, which is open.
-#[test]
-#[should_panic(expected = "an ordinary restore needs an operator")]
-fn two_numbers_that_were_never_published_need_no_operator() {
-    run(23_049_780);
 }
 
 #[test]

@@ -34,6 +34,14 @@ impl World {
         }
     }
 
+    fn run_until(&mut self, has_happened: impl Fn(&World) -> bool) {
+        let end = self.now + ms(20_000);
+        while !has_happened(self) {
+            assert!(self.now < end, "the scene did not come about");
+            self.run_for(ms(1));
+        }
+    }
+
     fn copy_disks(&self) -> Vec<Disk> {
         self.nodes.iter().map(|node| Disk { is_from_backup: true, ..node.disk.clone() }).collect()
     }
@@ -199,5 +207,82 @@ fn a_record_that_a_deposed_leader_published_takes_no_receipts_number() {
             world.start_lab();
             world.expect_dispute((digest(2), digest(1)), digest(keep));
         }
+    }
+}
+
+#[test]
+fn a_forged_hint_lets_no_old_retirement_of_an_unpublished_number_through() {
+    for mut world in worlds() {
+        (0..world.nodes.len()).for_each(|node| world.stop_node(node, false));
+        world.change_lab(0, None, LabChange::Record(files::describe(digest(1)))).unwrap();
+        world.promises[0].asked_to_retire.insert(digest(1));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 1 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(2000));
+        let for_long = world.now + ms(100_000);
+        world.cuts.insert((Host::Gateway(0), Host::Directory), for_long);
+        world.run_for(ms(100));
+        world.go_back(EMPTY, None);
+        world.start_lab();
+        world.save([2]);
+        world.run_for(ms(11_000));
+        for node in 0..world.nodes.len() {
+            world.cuts.insert((Host::Node(node), Host::Directory), for_long);
+            world.hint_that_it_is_retired(node, 1);
+        }
+        assert_eq!(world.search_all(), Some(Reason::Behind));
+    }
+}
+
+fn labs_of_three() -> impl Iterator<Item = World> {
+    worlds().filter(|world| world.nodes.len() == 3)
+}
+
+/// The first node is paused at each moment of its start, and so also with a page on its way.
+#[test]
+fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
+    for moment in (0..200).step_by(10) {
+        for mut world in labs_of_three() {
+            (0..3).for_each(|node| world.stop_node(node, false));
+            world.change_lab(0, None, LabChange::Record(files::describe(digest(1)))).unwrap();
+            world.directory.begin_era();
+            world.start_node(0);
+            world.run_for(ms(moment));
+            world.nodes[0].paused_until = world.now + ms(2700);
+            world.directory.restore(EMPTY);
+            world.directory.begin_era();
+            (1..3).for_each(|node| world.start_node(node));
+            world.run_for(ms(300));
+            world.deposit(1, digest(2));
+            for _ in 0..8000 {
+                world.run_for(ms(1));
+                assert_eq!(world.nodes[0].running.as_ref().and_then(|it| it.status.dispute), None);
+            }
+            assert!(world.directory.present_history(0).contains(&digest(2)));
+        }
+    }
+}
+
+/// F783, which is open.
+#[test]
+#[should_panic(expected = "an ordinary restore needs an operator")]
+fn two_numbers_that_were_never_published_need_no_operator() {
+    for mut world in labs_of_three() {
+        // The other two will record this file first, once they can.
+        let cut = [1, 2].map(|node| ((Host::Node(node), Host::Directory), world.now + ms(2000)));
+        world.cuts.extend(cut);
+        world.deposit(1, digest(2));
+        world.run_for(ms(300));
+        world.deposit(0, digest(1));
+        world.run_until(|world| !world.directory.present_history(0).is_empty());
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
+        world.go_back(EMPTY, None);
+        (1..3).for_each(|node| world.start_node(node));
+        world.run_until(|world| !world.directory.present_history(0).is_empty());
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.directory.begin_era();
+        world.start_lab();
+        world.settle_disputes(0);
     }
 }

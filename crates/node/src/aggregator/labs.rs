@@ -189,6 +189,7 @@ mod tests {
             id: 1,
             budget_ms: 60_000,
             is_first_wave: true,
+            word: Default::default(),
             params: BatchParams::default().into(),
             targets: [Target::new(LAB, 0, Pin { deposits: 1, ..Pin::default() })].into(),
             entries: QuerySubset::all(Arc::new(packed)),

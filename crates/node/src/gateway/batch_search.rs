@@ -5,21 +5,22 @@ use std::time::Instant;
 
 use api::{Problem, SearchRequest};
 use context::ContextFilter;
-use search::{Answer, Batch, BatchParams, PackedBatch, Pinned, Selection, Work};
+use search::{Answer, Batch, BatchParams, PackedBatch, Pinning, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::answer::ViewFacts;
 use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
-use super::freshness::{self, HeadStart};
-use super::pacing::Turn;
+use super::freshness::Pinner;
 use super::resource_shares::out_of_memory;
 use super::retired::RetiredLists;
 use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
+/// What a name takes in a [`Selection`].
+const SELECTED_LAB_BYTES: usize = 64;
 
 /// A request, with its spectra prepared and packed.
 pub(super) struct Search {
@@ -75,7 +76,6 @@ pub(super) async fn search(
     let pacing = &gateway.shares.pacing;
     let turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
-    selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
     let (researcher, priority) = ((*caller.researcher).into(), caller.priority);
     let keeps_all = context.as_ref().is_none_or(|filter| filter.keeps_all());
     let params = BatchParams {
@@ -87,28 +87,31 @@ pub(super) async fn search(
         work,
         ..BatchParams::default()
     };
-    let (Pinned { batch, members, late_read }, census, head_start) =
-        freshness::pin_batch(gateway, params, packed, &selection, cut_off).await?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = keeps_all && selection == Selection::default();
-    // It can be as large as the body, whose memory is about to be given back.
-    drop(selection);
-    let (era, params) = (batch.params.era, batch.params.clone());
-    caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
+    let selection_bytes = selection.names().count() * SELECTED_LAB_BYTES;
+    let pinning = Pinning::new(params, packed, selection, cut_off, Instant::now());
+    let mut pinner = Pinner::new(gateway, pinning);
+    let (batch, footing) = pinner.next_pins().await?;
+    let (era, bytes) = (batch.params.era, usual_answer_bytes(&batch, &ids) + selection_bytes);
+    caller.memory.resize(bytes).map_err(out_of_memory)?;
+    let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
+    let room = batch.params.is_costly().then(admit).transpose()?;
+    let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
+    let costly = room.map(|room| CancelOnDrop::new(gateway, id, room));
     let search = async {
-        let mut answer = ask_labs(gateway, caller, batch, head_start, turn, cut_off).await?;
-        if let Some(late_read) = late_read
-            && let Some(batch) = freshness::route_unproven(gateway, late_read, &mut answer).await
-            && let Ok(later) =
-                ask_labs(gateway, caller, batch, HeadStart::none(gateway), None, cut_off).await
-        {
-            answer.fill_in(later, &params.options);
+        let answer =
+            async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
+        let backlog = || gateway.driver.handle(|waiters, _| waiters.backlog());
+        match (costly, turn) {
+            (Some(costly), _) => costly.wait(answer).await,
+            (None, Some(turn)) => turn.wait_for(answer, backlog).await,
+            (None, None) => answer.await,
         }
-        Ok::<_, Problem>(answer)
     };
-    let (answer, is_fresh) =
-        freshness::check_members_beside(gateway, (members, census), search).await;
+    let (answer, is_fresh) = pinner.follow(id, footing, search).await?;
     let (answer, is_stale) = (answer?, !is_fresh);
+    lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);
     }
@@ -120,29 +123,4 @@ fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
     let id_bytes: usize = ids.iter().map(String::len).sum();
     let coverage = batch.roster.len() * USUAL_LAB_BYTES + RetiredLists::usual_bytes(&batch.roster);
     hits * USUAL_HIT_BYTES + id_bytes + coverage
-}
-
-async fn ask_labs(
-    gateway: &Arc<Gateway>,
-    caller: &Caller,
-    batch: Batch,
-    mut head_start: HeadStart<'_>,
-    turn: Option<Turn>,
-    cut_off: Instant,
-) -> Result<Answer, Problem> {
-    let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
-    let room = batch.params.is_costly().then(admit).transpose()?;
-    let begun = head_start.id.take();
-    let (id, answer) =
-        gateway.driver.handle(|waiters, now| waiters.submit(batch, begun, cut_off, now));
-    let answer =
-        async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
-    let backlog = || gateway.driver.handle(|waiters, _| waiters.backlog());
-    let answer = match (room, turn) {
-        (Some(room), _) => CancelOnDrop::new(gateway, id, room).wait(answer).await?,
-        (None, Some(turn)) => turn.wait_for(answer, backlog).await?,
-        (None, None) => answer.await?,
-    };
-    lease_refresh::follow_up(gateway, &answer);
-    Ok(answer)
 }

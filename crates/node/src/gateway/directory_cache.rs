@@ -38,10 +38,6 @@ impl DirectoryCache {
         self.freshness.is_fresh(DualClockInstant::now())
     }
 
-    pub fn is_ageing(&self) -> bool {
-        self.freshness.is_ageing(DualClockInstant::now())
-    }
-
     pub fn has_heard_of(&self, lab: &str) -> bool {
         self.view.knows(lab) || self.arriving.contains(lab)
     }
@@ -64,7 +60,6 @@ impl DirectoryCache {
         retired: Vec<Retirements>,
         held: &HeldRevocations,
     ) -> Vec<(Member, bool)> {
-        let era = EraId(delta.cursor.era.number());
         for mut researcher in delta.researchers {
             researcher.groups.retain(|group| {
                 let (researcher, group) = (researcher.name.clone(), group.clone());
@@ -101,7 +96,6 @@ impl DirectoryCache {
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
-            self.view.note_recorded(lab.id, era, lab.deposits, lab.history);
             let (name, contact) = (lab.name.into(), lab.contact.into());
             let (id, deposits, is_confirmed) = (lab.id, lab.deposits, lab.is_confirmed);
             let is_revoked = lab.revoked || held.has_lab(id);

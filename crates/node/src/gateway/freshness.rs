@@ -8,10 +8,8 @@ use std::time::{Duration, Instant};
 use api::Problem;
 use directory::Census;
 use net::DualClockInstant;
-use search::{
-    Answer, Batch, BatchId, BatchParams, LateRead, LateStep, Members, PackedBatch, Pinned, Pinning,
-    PinningStep, Selection, TICK,
-};
+use search::{Batch, BatchId, Members, Pinned, Pinning, PinningStep, TICK};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::Gateway;
@@ -19,67 +17,93 @@ use super::directory_cache::DirectoryCache;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// A first wave that was asked before the view was renewed. Dropping this cancels it.
-pub(super) struct HeadStart<'a> {
+/// A batch's [`Pinning`] at work. Dropping this cancels a batch that could have no answer without it.
+pub(super) struct Pinner<'a> {
     gateway: &'a Gateway,
-    pub id: Option<BatchId>,
+    pinning: Pinning,
+    changes: watch::Receiver<()>,
+    tentative: Option<BatchId>,
 }
 
-/// Returns the census of the view that the batch is pinned to as well.
-pub(super) async fn pin_batch<'a>(
-    gateway: &'a Gateway,
-    params: BatchParams,
-    packed: PackedBatch,
-    selection: &Selection,
-    cut_off: Instant,
-) -> Result<(Pinned, Census, HeadStart<'a>), Problem> {
-    let mut pinning = Pinning::new(params, packed, cut_off, Instant::now());
-    let mut head_start = HeadStart::none(gateway);
-    let mut changes = gateway.directory_reads.changes.subscribe();
-    loop {
-        let (step, census) = {
-            let cache = gateway.directory_cache.read();
-            let (groups_of, now) = (|name: &str| cache.groups_of(name), DualClockInstant::now());
-            (pinning.step(&cache.freshness, &cache.view, selection, groups_of, now), cache.census)
-        };
-        match step {
-            PinningStep::Wait(until) => drop(timeout_at(until.into(), changes.changed()).await),
-            PinningStep::WantsRead(first_wave) => {
-                gateway.directory_reads.is_awaited.notify_one();
-                head_start.id = first_wave.and_then(|batch| {
-                    gateway.driver.handle(|waiters, now| waiters.begin(batch, cut_off, now))
-                });
+/// What is known of the view that a batch is pinned to.
+#[derive(Clone, Copy)]
+pub(super) struct Footing {
+    members: Members,
+    census: Census,
+    is_tentative: bool,
+}
+
+impl Pinner<'_> {
+    pub fn new(gateway: &Gateway, pinning: Pinning) -> Pinner<'_> {
+        let changes = gateway.directory_reads.changes.subscribe();
+        Pinner { gateway, pinning, changes, tentative: None }
+    }
+
+    /// Never returns once the batch has had its last pins.
+    pub async fn next_pins(&mut self) -> Result<(Batch, Footing), Problem> {
+        loop {
+            let (step, census) = {
+                let (cache, now) = (self.gateway.directory_cache.read(), DualClockInstant::now());
+                let groups_of = |name: &str| cache.groups_of(name);
+                (self.pinning.step(&cache.freshness, &cache.view, groups_of, now), cache.census)
+            };
+            match step {
+                PinningStep::Wait(until) => {
+                    _ = timeout_at(until.into(), self.changes.changed()).await
+                }
+                PinningStep::WantsRead => self.gateway.directory_reads.is_awaited.notify_one(),
+                PinningStep::Pinned(pinned) => {
+                    let Pinned { batch, members } = *pinned;
+                    let is_tentative = batch.params.is_tentative;
+                    return Ok((batch, Footing { members, census, is_tentative }));
+                }
+                PinningStep::Waking => return Err(is_waking()),
+                PinningStep::Done => std::future::pending().await,
             }
-            PinningStep::Pinned(pinned) => return Ok((*pinned, census, head_start)),
-            PinningStep::Waking => return Err(is_waking()),
+        }
+    }
+
+    /// Renews the pins of a submitted batch until its `answer` comes. Says too whether the answer's
+    /// members are fresh.
+    pub async fn follow<T>(
+        mut self,
+        id: BatchId,
+        mut footing: Footing,
+        answer: impl Future<Output = T>,
+    ) -> Result<(T, bool), Problem> {
+        let (gateway, mut answer) = (self.gateway, pin!(answer));
+        loop {
+            self.tentative = footing.is_tentative.then_some(id);
+            tokio::select! {
+                // A batch that has been answered cannot be renewed, so no answer is dropped here.
+                renewed = self.renew(id) => footing = renewed?,
+                found = check_members_beside(gateway, footing, &mut answer) => return Ok(found),
+            }
+        }
+    }
+
+    async fn renew(&mut self, id: BatchId) -> Result<Footing, Problem> {
+        loop {
+            let (batch, footing) = self.next_pins().await?;
+            if self.gateway.driver.handle(|waiters, now| waiters.renew(id, batch, now)) {
+                return Ok(footing);
+            }
         }
     }
 }
 
-/// Waits for the read if some labs could not vouch, and returns a batch for those alone.
-pub(super) async fn route_unproven(
-    gateway: &Gateway,
-    mut late_read: LateRead,
-    answer: &mut Answer,
-) -> Option<Batch> {
-    let mut changes = gateway.directory_reads.changes.subscribe();
-    loop {
-        let step = {
-            let cache = gateway.directory_cache.read();
-            late_read.step(&cache.freshness.reads, &cache.view, answer, Instant::now())
-        };
-        match step {
-            LateStep::Wait(until) => drop(timeout_at(until.into(), changes.changed()).await),
-            LateStep::Ask(batch) => return Some(batch),
-            LateStep::Done => return None,
+impl Drop for Pinner<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.tentative {
+            self.gateway.driver.handle(|waiters, now| waiters.cancel(id, now));
         }
     }
 }
 
 /// Waits for `search`, and says too whether the members of the view with this census are fresh.
-pub(super) async fn check_members_beside<T>(
+async fn check_members_beside<T>(
     gateway: &Gateway,
-    (members, census): (Members, Census),
+    Footing { members, census, .. }: Footing,
     search: impl Future<Output = T>,
 ) -> (T, bool) {
     let Members::InDoubt(give_up) = members else {
@@ -126,18 +150,4 @@ pub(super) fn refuse_if_waking(cache: &DirectoryCache) -> Result<(), Problem> {
 
 fn is_waking() -> Problem {
     Problem::unavailable("this gateway was paused, and has not yet read the directory; try again")
-}
-
-impl HeadStart<'_> {
-    pub fn none(gateway: &Gateway) -> HeadStart<'_> {
-        HeadStart { gateway, id: None }
-    }
-}
-
-impl Drop for HeadStart<'_> {
-    fn drop(&mut self) {
-        if let Some(id) = self.id {
-            self.gateway.driver.handle(|waiters, now| waiters.cancel(id, now));
-        }
-    }
 }

@@ -18,8 +18,7 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
             cache.freshness.lease_refresh(&cache.view, DualClockInstant::now())
         };
         let Some((batch, cut_off)) = refresh else { continue };
-        let (_, answer) =
-            gateway.driver.handle(|waiters, now| waiters.submit(batch, None, cut_off, now));
+        let (_, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
         if let Ok(answer) = answer.await {
             follow_up(&gateway, &answer);
             gateway.lease_refreshes.fetch_add(1, Relaxed);
@@ -30,9 +29,8 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
 /// Sees to it that later batches can cover the labs whose counts differed from their pins.
 pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
     // Most answers have no such lab, and must not hold up the others' routing.
-    if answer.labs_ahead().next().is_some() {
-        let cache = &mut *gateway.directory_cache.write();
-        cache.freshness.follow_labs_ahead(&mut cache.view, answer, DualClockInstant::now());
+    if !answer.labs_ahead.is_empty() {
+        answer.follow_labs_ahead(&mut gateway.directory_cache.write().view);
     }
     let hints = answer.catch_up_hints(&gateway.directory_cache.read().view);
     for hint in hints {

@@ -9,8 +9,9 @@ use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use search::{Member, Retirements};
 
-use super::{Gateway, caller};
+use super::{Gateway, caller, directory_reads};
 
+const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 /// What a listed deposit and an omitted list take in an answer, at most and as a rule.
 const LISTED_BYTES: usize = 11;
 const OMITTED_BYTES: usize = 64;
@@ -71,7 +72,13 @@ pub(super) async fn list(
         let Query(RetiredRequest { lab, version }) = query.map_err(|error| {
             Problem::bad_request(format!("{error}; give a lab and a version of `retired_omitted`"))
         })?;
-        let known = gateway.directory_cache.read().view.retirements_of(&lab);
+        let lists = || gateway.directory_cache.read().view.retirements_of(&lab);
+        // A lab may have named a retirement a moment before the view has it.
+        let length = version.split_once('-').and_then(|(length, _)| length.parse().ok());
+        if lists().iter().map(|retired| retired.len()).max() < length {
+            directory_reads::renew_within(gateway, READ_TIMEOUT).await;
+        }
+        let known = lists();
         let bytes = known.iter().map(|retired| retired.len() * LISTED_BYTES).max().unwrap_or(0);
         let write = || {
             let retired = known.iter().find_map(|retired| at_version(retired, &version))?.to_vec();

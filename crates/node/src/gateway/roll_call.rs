@@ -55,14 +55,14 @@ pub(super) async fn hold_when_asked(gateway: Arc<Gateway>) {
         let began = Instant::now();
         let batch = ask_everybody(&gateway.directory_cache.read());
         let (_, answer) =
-            gateway.driver.handle(|waiters, now| waiters.submit(batch, None, now + BUDGET, now));
+            gateway.driver.handle(|waiters, now| waiters.submit(batch, now + BUDGET, now));
         let Ok(answer) = answer.await else { continue };
         lease_refresh::follow_up(&gateway, &answer);
         let mut roll_call = RollCall::default();
         for (member, ordinal) in answer.roster.iter().zip(0..=u16::MAX) {
             match answer.missing.get(&ordinal) {
                 // A search would follow the lab to its newer pin.
-                None | Some(Reason::Ahead(_)) => roll_call.covered.push(member.id),
+                None | Some(Reason::Ahead) => roll_call.covered.push(member.id),
                 Some(reason) => {
                     roll_call.missing.entry(reason.to_string()).or_default().push(member.id)
                 }

@@ -18,24 +18,6 @@ pub fn take(request: &mut SearchRequest) -> Selection {
     }
 }
 
-/// The counts in `as_of` may come from a gateway that has read the directory more recently. If so,
-/// this waits for a read that is newer than the request, but leaves the labs half of the time.
-pub async fn catch_up(
-    gateway: &Gateway,
-    selection: &Selection,
-    arrival: Instant,
-    cut_off: Instant,
-) {
-    let is_worth_waiting = {
-        let directory_cache = gateway.directory_cache.read();
-        !directory_cache.is_ageing() && directory_cache.view.lags_behind(selection)
-    };
-    if is_worth_waiting {
-        let give_up = arrival + cut_off.saturating_duration_since(arrival) / 2;
-        let _ = timeout_at(give_up.into(), directory_reads::begun_after(gateway, arrival)).await;
-    }
-}
-
 /// A misspelt name would silently search a lab that was to be left out, or the reverse. A lab that
 /// has left the mesh may still be named, so that earlier answers and scripts stay usable.
 ///

@@ -46,22 +46,17 @@ impl Waiters {
         metrics.gauge("admitted_share", help, self.coordinator.admitted_share());
     }
 
-    pub fn begin(&mut self, batch: Batch, cut_off: Instant, now: Instant) -> Option<BatchId> {
-        self.coordinator.begin(batch, cut_off, now)
+    pub fn renew(&mut self, id: BatchId, newer: Batch, now: Instant) -> bool {
+        self.coordinator.renew(id, newer, now)
     }
 
-    /// The batch may have been `begun` on an older view.
     pub fn submit(
         &mut self,
         batch: Batch,
-        begun: Option<BatchId>,
         cut_off: Instant,
         now: Instant,
     ) -> (BatchId, oneshot::Receiver<Answer>) {
-        let id = match begun {
-            Some(begun) => self.coordinator.resume(begun, batch, cut_off, now),
-            None => self.coordinator.submit(batch, cut_off, now),
-        };
+        let id = self.coordinator.submit(batch, cut_off, now);
         let (client, receiver) = oneshot::channel();
         self.batches.insert(id, client);
         (id, receiver)

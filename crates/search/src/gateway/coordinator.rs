@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
-use super::next_try::Heard;
-use super::pending_batch::PendingBatch;
+use super::pending_batch::{Outbox, PendingBatch};
 use super::wave::{FirstWave, NEAR};
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
@@ -17,7 +16,7 @@ use crate::relay::{Relay, RelayOutput};
 use crate::tuning::earlier;
 use crate::{
     AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, Command, ParentNode,
-    PeaksFetch, PeaksReply, Priority, Request, Route, Tuning, Up, relative_cost,
+    PeaksFetch, PeaksReply, Priority, Route, Tuning, Up, relative_cost,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
@@ -81,43 +80,28 @@ impl Coordinator {
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
         self.prepare(&mut batch);
         self.charge(&batch);
-        let wave = self.choose_wave(&batch, cut_off, now);
-        self.start(batch, wave, false, cut_off, now)
+        let id = BatchId(self.fresh_id());
+        self.start(id, batch, cut_off, now);
+        id
     }
 
-    /// Asks a batch's first wave, if it has one, while its view is still being renewed. So those
-    /// labs must vouch for their pins. The batch must then be [resumed](Self::resume) or cancelled.
-    pub fn begin(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> Option<BatchId> {
-        self.prepare(&mut batch);
-        let wave = self.choose_wave(&batch, cut_off, now);
-        if wave.is_empty() {
-            return None;
+    /// Lets a batch go on as a later view has pinned it. One that is tentative covers no lab without
+    /// this. Says whether its answer will rest on that view.
+    pub fn renew(&mut self, id: BatchId, mut newer: Batch, now: Instant) -> bool {
+        self.prepare(&mut newer);
+        let Some(pending_batch) = self.pending_batches.get_mut(&id) else { return false };
+        if pending_batch.may_become(&newer) {
+            pending_batch.renew(newer, now);
+            self.advance(id, now);
+        } else if pending_batch.is_tentative() {
+            let cut_off = pending_batch.cut_off;
+            self.cancel(id, now);
+            Arc::make_mut(&mut newer.params).is_repeat = true;
+            self.start(id, newer, cut_off, now);
+        } else {
+            return false;
         }
-        batch.require_lease_of(&wave);
-        self.charge(&batch);
-        Some(self.start(batch, wave, true, cut_off, now))
-    }
-
-    /// Like `submit`, for a batch that was `begun` on an older view.
-    pub fn resume(
-        &mut self,
-        begun: BatchId,
-        mut batch: Batch,
-        cut_off: Instant,
-        now: Instant,
-    ) -> BatchId {
-        self.prepare(&mut batch);
-        if let Some(held) = self.pending_batches.get_mut(&begun) {
-            let heard = Heard { fanout: self.next_id, latest_fanout: self.next_id };
-            let Err(differing) = held.renew(batch, heard) else {
-                self.advance(begun, now);
-                return begun;
-            };
-            batch = *differing;
-        }
-        self.cancel(begun, now);
-        let wave = self.choose_wave(&batch, cut_off, now);
-        self.start(batch, wave, false, cut_off, now)
+        true
     }
 
     /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
@@ -194,26 +178,10 @@ impl Coordinator {
         wave
     }
 
-    fn start(
-        &mut self,
-        batch: Batch,
-        wave: Vec<u16>,
-        is_held: bool,
-        cut_off: Instant,
-        now: Instant,
-    ) -> BatchId {
-        let id = BatchId(self.fresh_id());
-        let (mut pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
-        pending_batch.is_held = is_held;
-        self.ask(request, now);
-        self.pending_batches.insert(id, pending_batch);
+    fn start(&mut self, id: BatchId, batch: Batch, cut_off: Instant, now: Instant) {
+        let wave = self.choose_wave(&batch, cut_off, now);
+        self.pending_batches.insert(id, PendingBatch::new(id.0, batch, wave, cut_off, now));
         self.advance(id, now);
-        id
-    }
-
-    fn ask(&mut self, request: Request, now: Instant) {
-        let fanout = self.fresh_id();
-        self.relay.start(fanout, request, Duration::ZERO, now);
     }
 
     fn handle_output(&mut self, output: RelayOutput, now: Instant) {
@@ -225,8 +193,7 @@ impl Coordinator {
             RelayOutput::Peaks(id, reply) => self.peaks_replies.push((id, reply)),
             RelayOutput::Results(fanout, reply) => {
                 let id = BatchId(reply.id);
-                let heard = Heard { fanout, latest_fanout: self.next_id };
-                self.pending_batches.entry(id).and_modify(|batch| batch.merge(reply, heard));
+                self.pending_batches.entry(id).and_modify(|batch| batch.merge(fanout, reply));
                 self.advance(id, now);
             }
             RelayOutput::Ended(_) | RelayOutput::RoutesChanged | RelayOutput::Silent(_) => {}
@@ -236,14 +203,14 @@ impl Coordinator {
     fn advance(&mut self, id: BatchId, now: Instant) {
         let Entry::Occupied(mut entry) = self.pending_batches.entry(id) else { return };
         let pending_batch = entry.get_mut();
-        if pending_batch.is_over(now) {
+        let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now };
+        if let Some(verdict) = pending_batch.advance(&mut outbox) {
             self.alarms.remove(&(pending_batch.alarm(now), id));
-            return self.answers.push((id, entry.remove().into_answer()));
+            return self.answers.push((id, entry.remove().into_answer(verdict, now)));
         }
-        let requests = pending_batch.next_requests(now);
         self.alarms.insert((pending_batch.alarm(now), id));
-        for request in requests {
-            self.ask(request, now);
+        for (fanout, request) in outbox.requests {
+            self.relay.start(fanout, request, Duration::ZERO, now);
         }
     }
 

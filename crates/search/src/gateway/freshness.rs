@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Sub;
 use std::time::{Duration, Instant};
 
-use spectra::{History, LabId};
+use spectra::LabId;
 
 use super::reads::{Read, Reads};
 use crate::{
@@ -63,15 +63,12 @@ pub struct Freshness<Time> {
     agreed_since: Option<Instant>,
     /// The ticks that are left until the directory counts as silent. None passes during a pause.
     grace: u8,
-    /// When a lab was last found ahead of its pin.
-    last_ahead: Option<Instant>,
 }
 
 impl<Time> Default for Freshness<Time> {
     fn default() -> Self {
-        let (reads, as_of, latest_era, is_mid_read, agreed_since, grace, last_ahead) =
-            Default::default();
-        Freshness { reads, as_of, latest_era, is_mid_read, agreed_since, grace, last_ahead }
+        let (reads, as_of, latest_era, is_mid_read, agreed_since, grace) = Default::default();
+        Freshness { reads, as_of, latest_era, is_mid_read, agreed_since, grace }
     }
 }
 
@@ -114,11 +111,6 @@ impl<Time: Moment> Freshness<Time> {
         self.is_fresh(now) || is_back && !self.is_mid_read
     }
 
-    /// Labs go on changing, and only they tell of it: this gateway alone is cut off.
-    pub(super) fn is_outpaced(&self, now: Instant) -> bool {
-        self.last_ahead.is_some_and(|then| now - then < FRESH_FOR)
-    }
-
     /// Returns when the page is to be [settled](Self::settle), after all that came before it.
     pub fn note_page(&mut self, page: &Page<Time>, now: Instant) -> Instant {
         if let Some(read) = page.read {
@@ -150,8 +142,8 @@ impl<Time: Moment> Freshness<Time> {
         }
     }
 
-    /// A batch that asks every lab what the view lacks, if that is due, and its cut-off. If that were
-    /// first heard from a researcher's batch, every batch then in flight would miss the lab.
+    /// A batch that asks every lab what the view lacks, if that is due, and its cut-off. A lab names
+    /// only so many retirements at once, and a researcher's batch has no time to ask for many more.
     pub fn lease_refresh(&self, view: &View, now: Time) -> Option<(Batch, Instant)> {
         self.is_ageing(now).then(|| {
             let (work, require_lease) = (Work::LeaseRefresh, true);
@@ -160,30 +152,14 @@ impl<Time: Moment> Freshness<Time> {
             (batch, now.into() + REFRESH_BUDGET)
         })
     }
-
-    /// Lets later batches cover the labs that were ahead of their pins.
-    pub fn follow_labs_ahead(&mut self, view: &mut View, answer: &Answer, now: Time) {
-        for (pinned, history, next) in answer.labs_ahead() {
-            view.note_ahead(pinned, history, next);
-            // Any lab may be ahead of a view that is only a moment old.
-            if self.is_ageing(now) {
-                self.last_ahead = Some(now.into());
-            }
-        }
-    }
 }
 
 impl Answer {
-    /// Each as it was pinned, with the history and the next retirements that it has named.
-    pub fn labs_ahead(&self) -> impl Iterator<Item = (&Member, History, &[u32])> {
-        let moved = self.first_pinned.iter().map(|(&ordinal, first)| {
-            let last = &self.roster[usize::from(ordinal)];
-            (first, last.history, &last.retired[first.retired.len()..])
-        });
-        moved.chain(self.missing.iter().filter_map(|(&ordinal, &reason)| {
-            let Reason::Ahead(history) = reason else { return None };
-            Some((&self.roster[usize::from(ordinal)], history, self.also_retired_by(ordinal)))
-        }))
+    /// Pins later batches to what the labs have vouched for.
+    pub fn follow_labs_ahead(&self, view: &mut View) {
+        for (pinned, named) in &self.labs_ahead {
+            view.note_ahead(pinned, named.history, &named.retired);
+        }
     }
 
     /// For the labs that were short of their pins, and may be unable to ask the directory why.
@@ -221,11 +197,10 @@ mod tests {
     }
 
     fn pin_without_a_read(freshness: &Freshness<Instant>, now: Instant) -> PinningStep {
-        let mut pinning = Pinning::new(BatchParams::default(), PackedBatch::new(&[]), now, now);
-        let mut step = || {
-            pinning.step(freshness, &View::default(), &Selection::default(), |_| Vec::new(), now)
-        };
-        assert!(matches!(step(), PinningStep::WantsRead(None)));
+        let (params, selection) = Default::default();
+        let mut pinning = Pinning::new(params, PackedBatch::new(&[]), selection, now, now);
+        let mut step = || pinning.step(freshness, &View::default(), |_| Vec::new(), now);
+        assert!(matches!(step(), PinningStep::WantsRead));
         step()
     }
 

@@ -1,12 +1,12 @@
-//! The root of the tree: a batch is pinned to a view, asked in two waves, and answered.
+//! The root of the tree: a batch is pinned to a view, asked, verified, repaired and answered.
 
 pub(crate) mod coordinator;
+mod findings;
 pub(crate) mod freshness;
-mod next_try;
 pub(crate) mod pending_batch;
 pub(crate) mod pinning;
 pub(crate) mod reads;
 pub(crate) mod selection;
-mod unproven;
+mod standings;
 pub(crate) mod view;
 mod wave;

@@ -1,16 +1,23 @@
-//! One batch at its gateway, from the routed request to the answer.
+//! One batch at its gateway: whom to ask for what, until the [findings](super::findings) prove an answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use super::next_try::{Heard, NextTries};
+use super::findings::{Findings, Round, Spectra, Verdict};
+use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
-use crate::protocol::hits::TopKMerger;
+use crate::tuning::ms;
 use crate::{
-    Batch, BatchParams, Count, Forms, Hits, Member, Outcome, PackedBatch, QuerySubset, Reason,
-    Reply, Request, Roster, Target,
+    Batch, BatchParams, Count, Hits, Member, Named, Outcome, QuerySubset, Reason, Reply, Request,
+    Roster,
 };
+
+/// A lab is asked at most so often for one batch.
+const MOST_TRIES: u8 = 5;
+/// By now all labs but the late ones have answered, and a repair must not wait for those.
+const FIRST_REVIEW: Duration = ms(380);
+const REVIEW_EVERY: Duration = ms(50);
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -19,295 +26,344 @@ pub struct Answer {
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
-    /// For a look-up, by ordinal: the spectra of each covered lab that has any.
-    /// Those that came after [`Forms::MAX_BYTES_OF_ANSWER`] have lost their forms.
+    /// For a look-up, by ordinal: the spectra of each covered lab that has any. Those that came
+    /// after [`Forms::MAX_BYTES_OF_ANSWER`](crate::Forms::MAX_BYTES_OF_ANSWER) have lost their forms.
     pub counts: BTreeMap<u16, Count>,
-    /// For labs that are [`Reason::Ahead`], by ordinal: what each has retired next.
-    pub also_retired: BTreeMap<u16, Vec<u32>>,
-    /// For labs that were ahead, and have a newer pin in the roster: what they had at first.
-    pub first_pinned: BTreeMap<u16, Member>,
+    /// Labs that had to vouch and were beyond their pins: each as it was pinned, and what it named.
+    pub labs_ahead: Vec<(Member, Named)>,
 }
 
-impl Answer {
-    pub fn also_retired_by(&self, ordinal: u16) -> &[u32] {
-        self.also_retired.get(&ordinal).map_or(&[], Vec::as_slice)
-    }
+/// Requests to be sent, each with the number of its fan-out.
+pub(super) struct Outbox<'a> {
+    pub last_id: &'a mut u64,
+    pub requests: Vec<(u64, Request)>,
+    pub now: Instant,
 }
 
-pub(crate) struct PendingBatch {
+pub(super) struct PendingBatch {
     /// That of each of its requests.
     id: u64,
     batch: Batch,
-    cut_off: Instant,
+    pub cut_off: Instant,
     first_wave: Option<FirstWave>,
-    /// Its second wave waits until it is [renewed](Self::renew).
-    pub is_held: bool,
-    next_tries: NextTries,
-    /// By ordinal: absent while the lab is awaited, and never `Late`.
-    outcomes: Vec<Option<Outcome>>,
-    awaited: usize,
-    hits: TopKMerger,
-    counts: BTreeMap<u16, Count>,
-    form_bytes: usize,
-    also_retired: BTreeMap<u16, Vec<u32>>,
-    /// For unheard labs, by ordinal: the highest score that each could give each spectrum.
-    ceilings: Vec<(u16, Vec<u32>)>,
+    labs: Standings,
+    findings: Findings,
+    labs_ahead: Vec<(Member, Named)>,
+    /// Some lab may be due.
+    has_due: bool,
+    /// Something has been heard since the last review.
+    has_news: bool,
+    /// No hit can have become void, and no threshold be too high, so no review needs to come early.
+    is_plain: bool,
+    next_review: Instant,
 }
 
 impl PendingBatch {
-    /// Returns the first request too. `first_wave` holds ordinals, in order; if it is empty, that
-    /// request is for every lab.
-    pub fn start(
+    /// `first_wave` holds ordinals, in order. If it is empty, all labs are asked at once.
+    pub fn new(
         id: u64,
         batch: Batch,
         first_wave: Vec<u16>,
         cut_off: Instant,
         now: Instant,
-    ) -> (PendingBatch, Request) {
-        let targets = match first_wave.is_empty() {
-            true => batch.targets.clone(),
-            false => first_wave.iter().filter_map(|&ordinal| batch.target(ordinal)).collect(),
-        };
-        let pending_batch = PendingBatch {
+    ) -> Self {
+        PendingBatch {
             id,
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
-            is_held: false,
-            next_tries: NextTries::default(),
-            outcomes: outcomes_before_asking(&batch),
-            awaited: batch.targets.len(),
-            hits: TopKMerger::default(),
-            counts: BTreeMap::new(),
-            form_bytes: 0,
-            also_retired: BTreeMap::new(),
-            ceilings: Vec::new(),
+            labs: Standings::new(&batch),
+            findings: Findings::default(),
+            labs_ahead: Vec::new(),
+            has_due: true,
+            has_news: true,
+            is_plain: batch.params.is_read(),
+            next_review: now + FIRST_REVIEW.min(cut_off.saturating_duration_since(now) / 2),
             batch,
+        }
+    }
+
+    pub fn is_tentative(&self) -> bool {
+        self.batch.params.is_tentative
+    }
+
+    /// Whether what has been asked so far can be of use to `newer`.
+    pub fn may_become(&self, newer: &Batch) -> bool {
+        let (own, new) = (&self.batch, newer);
+        let is_same = |(one, other): (&Member, &Member)| {
+            one.id == other.id && (Arc::ptr_eq(&one.name, &other.name) || one.name == other.name)
         };
-        let request = pending_batch.request(targets, pending_batch.batch.packed.clone(), now);
-        (pending_batch, request)
+        (own.params.era, &own.params.groups) == (new.params.era, &new.params.groups)
+            && own.roster.len() == new.roster.len()
+            && own.roster.iter().zip(new.roster.iter()).all(is_same)
     }
 
-    /// Lets a held batch go on as `newer`. The labs of its first wave keep the pins that they vouch
-    /// for. That fails if more has changed for one of them than its count of deposits.
-    pub fn renew(&mut self, mut newer: Batch, heard: Heard) -> Result<(), Box<Batch>> {
-        let wave = self.first_wave.as_ref().map_or(&[][..], FirstWave::ordinals).to_vec();
-        let BatchParams { priority, require_lease, may_extend_pins, .. } = *newer.params;
-        let older = (*self.batch.params).clone();
-        if *newer.params != (BatchParams { priority, require_lease, may_extend_pins, ..older })
-            || !wave.iter().all(|&ordinal| self.batch.may_stand_for(&newer, ordinal))
-        {
-            return Err(Box::new(newer));
+    /// Goes on as `newer`, which it [may become](Self::may_become).
+    pub fn renew(&mut self, newer: Batch, now: Instant) {
+        self.findings.disown(&self.labs.renew(&newer, self.findings.rounds.len() as u32));
+        // A lab that has not vouched yet may be unable to, and by then it is too late to replace its hits.
+        if newer.params.require_lease {
+            self.next_review = now;
         }
-        let mut outcomes = outcomes_before_asking(&newer);
-        for &ordinal in &wave {
-            outcomes[usize::from(ordinal)] = self.outcomes[usize::from(ordinal)];
-            self.next_tries.keep_pin(&self.batch, &mut newer, ordinal);
-        }
-        self.awaited = outcomes.iter().filter(|outcome| outcome.is_none()).count();
-        (self.batch, self.outcomes, self.is_held) = (newer, outcomes, false);
-        for ordinal in wave {
-            if let Some(Outcome::Missing(reason)) = self.outcomes[usize::from(ordinal)]
-                && may_lie_in_vouching(reason)
-            {
-                self.note_missing(ordinal, reason, Vec::new(), heard);
-            }
-        }
-        Ok(())
-    }
-
-    /// The requests that are due: for all other labs, once the first wave has given what it soon
-    /// can, and for those that are asked again.
-    pub fn next_requests(&mut self, now: Instant) -> Vec<Request> {
-        let is_awaited = |ordinal| self.outcomes[usize::from(ordinal)].is_none();
-        let ended = self.first_wave.take_if(|wave| !self.is_held && wave.is_over(is_awaited, now));
-        let second_wave = ended.map(|wave| wave.others_among(&self.batch.targets));
-        let mut requests = Vec::from_iter(second_wave.and_then(|all| self.follow_up(all, now)));
-        for has_fresh_pins in [false, true] {
-            let due = self.next_tries.take_due(has_fresh_pins).into_iter();
-            let unheard = due.filter(|&ordinal| !self.is_covered(ordinal));
-            let targets = unheard.filter_map(|ordinal| self.batch.target(ordinal)).collect();
-            if let Some(mut request) = self.follow_up(targets, now) {
-                Arc::make_mut(&mut request.params).has_fresh_pins |= has_fresh_pins;
-                requests.push(request);
-            }
-        }
-        requests
-    }
-
-    /// Its thresholds are sound, because the hits behind them never leave the answer.
-    fn follow_up(&mut self, targets: Vec<Target>, now: Instant) -> Option<Request> {
-        if targets.is_empty() {
-            return None;
-        }
-        let thresholds = self.thresholds();
-        Some(self.request(targets, Arc::new(self.batch.packed.with_thresholds(&thresholds)), now))
-    }
-
-    fn request(&self, targets: Vec<Target>, packed: Arc<PackedBatch>, now: Instant) -> Request {
-        Request {
-            id: self.id,
-            budget_ms: self.cut_off.saturating_duration_since(now).as_millis() as u32,
-            is_first_wave: self.first_wave.is_some(),
-            params: self.batch.params.clone(),
-            targets: targets.into(),
-            entries: QuerySubset::all(packed),
-        }
-    }
-
-    /// When the pending batch has something to do even if no reply comes.
-    pub fn alarm(&self, now: Instant) -> Instant {
-        let wave = self.first_wave.as_ref().filter(|_| !self.is_held);
-        wave.map_or(self.cut_off, |wave| wave.alarm(now).min(self.cut_off))
+        (self.batch, self.has_due, self.has_news) = (newer, true, true);
     }
 
     /// Takes in a reply that a relay has vetted.
-    pub fn merge(&mut self, mut reply: Reply, heard: Heard) {
-        self.drop_what_is_outdated(&mut reply, heard.fanout);
-        self.hits.add(reply.hits, &self.batch.params.options);
-        for (ordinal, count) in reply.counts {
-            let kept = self.counts.entry(ordinal).or_default();
-            if (count.through, count.spectra) > (kept.through, kept.spectra) {
-                self.form_bytes += count.byte_count();
-                let has_room = self.form_bytes <= Forms::MAX_BYTES_OF_ANSWER;
-                let bare = Count { through: count.through, ..count.spectra.into() };
-                *kept = if has_room { count } else { bare };
+    pub fn merge(&mut self, fanout: u64, reply: Reply) {
+        let rounds = &self.findings.rounds;
+        let Ok(round) = rounds.binary_search_by_key(&fanout, |round| round.fanout) else { return };
+        let (mut covers, mut disowned) = (Vec::with_capacity(reply.outcomes.len()), Vec::new());
+        for &(lab, outcome) in reply.outcomes.iter().filter(|(_, it)| *it != Outcome::Late) {
+            match self.hear(round, lab, outcome, &reply) {
+                Some(deposits) => covers.push((lab, deposits)),
+                None => disowned.extend((outcome == Outcome::Covered).then_some(lab)),
             }
         }
-        for (ordinal, history) in reply.extended {
-            self.next_tries.extend(&mut self.batch, ordinal, history);
+        self.is_plain &= reply.named.is_empty();
+        self.findings.add(round, reply, (covers, disowned), &self.batch.params.options);
+        self.has_news = true;
+    }
+
+    /// Notes one lab's outcome, and returns the deposits that it has searched, if they count.
+    fn hear(&mut self, place: usize, lab: u16, outcome: Outcome, reply: &Reply) -> Option<u32> {
+        let (round, params) = (&mut self.findings.rounds[place], &self.batch.params);
+        if place < self.labs[lab].first_round as usize {
+            return None;
         }
-        self.ceilings.extend(reply.ceilings);
-        // A reply can call a lab missing and then cover it. The pin of such a lab must not move.
-        for &(ordinal, outcome) in &reply.outcomes {
-            if outcome == Outcome::Covered {
-                self.record(ordinal, outcome);
-            }
+        let was_heard = std::mem::replace(&mut round.is_heard[usize::from(lab)], true);
+        self.labs[lab].awaited -= u8::from(!was_heard);
+
+        let pinned = &round.pins[lab];
+        let had_to_vouch = round.requires_lease || !pinned.is_confirmed;
+        let vouches = (had_to_vouch || round.is_tentative)
+            && reply.unvouched.binary_search(&lab).is_err()
+            && !reply.named_by(lab).any(Named::is_cut_short);
+        let mut fits = true;
+        for named in reply.named_by(lab) {
+            fits &= self.labs.hear(lab, pinned, named, params.as_of);
+            self.labs_ahead.extend(had_to_vouch.then(|| (pinned.clone(), named.clone())));
         }
-        for (ordinal, outcome) in reply.outcomes {
-            if let Outcome::Missing(reason) = outcome {
-                let told = reply.also_retired.iter_mut().find(|(lab, _)| *lab == ordinal);
-                let next = told.map(|(_, next)| std::mem::take(next)).unwrap_or_default();
-                self.note_missing(ordinal, reason, next, heard);
-            }
+        let searched = (fits && outcome == Outcome::Covered)
+            .then(|| reply.searched_through(lab, pinned.deposits, params.as_of));
+        let is_ahead = fits && outcome == Outcome::Missing(Reason::Ahead);
+        let told = searched.or_else(|| is_ahead.then(|| self.labs.pins[lab].deposits));
+        if let Some(deposits) = told.filter(|_| vouches) {
+            self.labs[lab].owe_at_most(deposits);
+            self.labs[lab].has_vouched = true;
+        }
+        if searched.is_some() {
+            let standing = &mut self.labs[lab];
+            (standing.searched, standing.reason) = (standing.searched.max(searched), None);
+            return searched;
+        }
+        let reason = if let Outcome::Missing(reason) = outcome { reason } else { Reason::Unproven };
+        let is_excused =
+            had_to_vouch && self.labs.has_exact_pin(lab) && reason.may_lie_in_vouching();
+        let may_do_better = is_ahead || is_excused;
+        let standing = &mut self.labs[lab];
+        // A request that has become needless says nothing of how a repair would fare.
+        if !standing.is_current() || round.is_repair {
+            standing.reason = (!is_excused).then_some(reason);
+            standing.is_due |=
+                may_do_better && standing.awaited == 0 && params.work != crate::Work::LeaseRefresh;
+            self.has_due |= standing.is_due;
+        }
+        None
+    }
+
+    /// Asks for what is due. Returns the last verdict if the batch is over.
+    pub fn advance(&mut self, outbox: &mut Outbox) -> Option<Verdict> {
+        let now = outbox.now;
+        if self.cut_off <= now {
+            return Some(self.review(|_| true));
+        }
+        let (is_open, is_tentative) = (|lab| self.labs[lab].is_open(), self.is_tentative());
+        let ended = self.first_wave.take_if(|wave| wave.is_over(is_open, is_tentative, now));
+        if std::mem::take(&mut self.has_due) || ended.is_some() {
+            self.ask_those_due(outbox);
         }
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
-        if self.awaited <= self.ceilings.len() {
-            self.rule_out();
+        let mut open = self.labs.iter().filter(|(lab, _)| lab.is_open());
+        let may_be_over = open.nth(self.findings.labs_with_ceilings()).is_none();
+        drop(open);
+        let is_early = self.is_plain || now < self.next_review;
+        if is_tentative || !self.has_news || !may_be_over && is_early {
+            return None;
         }
+        self.next_review = self.next_review.max(now + REVIEW_EVERY);
+        let verdict = self.review(is_hopeless);
+        if verdict.unsettled.iter().all(|&(lab, _)| is_hopeless(&self.labs[lab])) {
+            let waits = verdict.unsettled.iter().any(|&(lab, _)| self.awaits_read(lab, now));
+            return (!waits).then_some(verdict);
+        }
+        self.has_news = false;
+        self.repair(&verdict, outbox);
+        None
     }
 
-    /// Another of a lab's nodes may yet cover the pin that one was ahead of. Its hits may have
-    /// displaced others, so then all hits of the reply go, and its other labs are asked again.
-    fn drop_what_is_outdated(&mut self, reply: &mut Reply, fanout: u64) {
-        let is_outdated = |ordinal: u16| self.next_tries.is_outdated(ordinal, fanout);
-        let is_void =
-            reply.outcomes.iter().any(|&(lab, it)| it == Outcome::Covered && is_outdated(lab));
-        reply.outcomes.retain(|(ordinal, _)| !is_outdated(*ordinal));
-        reply.ceilings.retain(|(ordinal, _)| !is_outdated(*ordinal));
-        if is_void {
-            reply.drop_findings();
-            let covered = reply.outcomes.iter().filter(|(_, it)| *it == Outcome::Covered);
-            covered.for_each(|&(ordinal, _)| self.next_tries.repeat(ordinal));
-            reply.outcomes.retain(|(_, it)| *it != Outcome::Covered);
-        }
+    /// When the batch has something to do even if no reply comes.
+    pub fn alarm(&self, now: Instant) -> Instant {
+        let review =
+            (self.has_news && !self.is_plain && !self.is_tentative()).then_some(self.next_review);
+        let wave = self.first_wave.as_ref().map(|wave| wave.alarm(now));
+        let read = self.batch.read_due.filter(|&due| due > now);
+        [review, wave, read].into_iter().flatten().fold(self.cut_off, Instant::min)
     }
 
-    fn note_missing(&mut self, ordinal: u16, reason: Reason, next: Vec<u32>, heard: Heard) {
-        if self.is_covered(ordinal) {
-            return;
-        }
-        let (tries, batch) = (&mut self.next_tries, &mut self.batch);
-        let is_asked_again = match reason {
-            Reason::Ahead(history) => tries.follow(batch, ordinal, history, &next, heard),
-            _ if may_lie_in_vouching(reason) => tries.fall_back(batch, ordinal, heard),
-            _ => false,
-        };
-        if is_asked_again {
-            self.ceilings.retain(|(lab, _)| *lab != ordinal);
-            self.awaited += usize::from(self.outcomes[usize::from(ordinal)].take().is_some());
-            return;
-        }
-        self.record(ordinal, Outcome::Missing(reason));
-        if !next.is_empty() {
-            self.also_retired.insert(ordinal, next);
-        }
-    }
-
-    fn is_covered(&self, ordinal: u16) -> bool {
-        self.outcomes[usize::from(ordinal)] == Some(Outcome::Covered)
-    }
-
-    /// The early stop: covers each unheard lab that cannot beat any spectrum's k-th score. A tie
-    /// could win on the lab's name, so only ceilings strictly below count.
-    fn rule_out(&mut self) {
-        self.ceilings
-            .retain(|(ordinal, _)| self.outcomes[usize::from(*ordinal)] != Some(Outcome::Covered));
-        if self.ceilings.is_empty() {
-            return;
-        }
-        let thresholds = self.thresholds();
-        for (ordinal, ceilings) in std::mem::take(&mut self.ceilings) {
-            if ceilings.iter().zip(&thresholds).all(|(ceiling, threshold)| ceiling < threshold) {
-                self.record(ordinal, Outcome::Covered);
-            } else {
-                self.ceilings.push((ordinal, ceilings));
+    /// The verdict without the unsettled labs that are given up. Their hits go, which may unsettle others.
+    fn review(&mut self, is_given_up: fn(&Standing) -> bool) -> Verdict {
+        // Without a read or a vouch for all, the view may have let anybody search anything.
+        let unchecked = self.labs.iter().take_while(|_| self.is_tentative());
+        let mut dropped = Vec::from_iter(unchecked.map(|(_, lab)| lab));
+        loop {
+            let verdict = self.findings.verify(&self.labs, &dropped, &self.batch.params);
+            let lost = verdict.unsettled.iter().map(|&(lab, _)| lab).filter(|lab| {
+                let standing = &self.labs[*lab];
+                standing.is_current()
+                    && is_given_up(standing)
+                    && dropped.binary_search(lab).is_err()
+            });
+            let lost = Vec::from_iter(lost);
+            if lost.is_empty() {
+                return verdict;
             }
+            dropped.extend(lost);
+            dropped.sort_unstable();
         }
     }
 
-    fn thresholds(&mut self) -> Vec<u32> {
-        self.hits.thresholds(self.batch.packed.len(), &self.batch.params.options)
+    /// Whether the lab could not vouch, and need not once a read has come that is still expected.
+    fn awaits_read(&self, lab: u16, now: Instant) -> bool {
+        self.labs[lab].reason == Some(Reason::Unproven)
+            && !self.labs[lab].is_left_out
+            && self.labs.pins[lab].is_confirmed
+            && self.batch.read_due.is_some_and(|due| now < due)
     }
 
-    /// A covered lab stays covered.
-    fn record(&mut self, ordinal: u16, outcome: Outcome) {
-        let held = &mut self.outcomes[usize::from(ordinal)];
-        if *held != Some(Outcome::Covered) {
-            self.awaited -= usize::from(held.replace(outcome).is_none());
+    fn ask_those_due(&mut self, outbox: &mut Outbox) {
+        let is_in_turn = |lab| self.first_wave.as_ref().is_none_or(|wave| wave.has(lab));
+        let due = self.labs.iter().filter(|&(standing, lab)| standing.is_due && is_in_turn(lab));
+        let mut due = Vec::from_iter(due.map(|(_, lab)| lab));
+        due.iter().for_each(|&lab| self.labs[lab].is_due = false);
+        due.retain(|&lab| self.labs[lab].tries < MOST_TRIES && !self.labs[lab].is_current());
+        if due.is_empty() {
+            return;
         }
+        let params = self.batch.params.clone();
+        let (packed, options) = (&self.batch.packed, &params.options);
+        let thresholds = match self.findings.rounds.is_empty() {
+            true => packed.iter().map(|entry| entry.threshold).collect(),
+            false => self.findings.best(options).thresholds(packed.len(), options),
+        };
+        // After a read the two kinds differ only in their targets, and can share a request.
+        let (exact, others) =
+            due.iter().partition(|&&lab| params.is_read() || self.labs.has_exact_pin(lab));
+        self.ask(Asking::whole(exact, true), &thresholds, outbox);
+        self.ask(Asking::whole(others, false), &thresholds, outbox);
+    }
+
+    /// Asks again for what is unsettled, of the labs that owe no outcome.
+    fn repair(&mut self, verdict: &Verdict, outbox: &mut Outbox) {
+        let [mut some, mut all, mut vouching] =
+            [true, true, false].map(|is_exact| Asking::whole(Vec::new(), is_exact));
+        some.spectra = Spectra::NONE;
+        for &(lab, spectra) in &verdict.unsettled {
+            let standing = &self.labs[lab];
+            if standing.awaited > 0 || standing.is_due || is_hopeless(standing) {
+                continue;
+            }
+            // A lab that vouches may name a later state, for which all spectra must then be searched.
+            let asking = match self.labs.has_exact_pin(lab) {
+                true if spectra != Spectra::ALL => &mut some,
+                true => &mut all,
+                false => &mut vouching,
+            };
+            asking.labs.push(lab);
+            asking.spectra = asking.spectra | spectra;
+        }
+        for asking in [some, all, vouching] {
+            self.ask(Asking { is_repair: true, ..asking }, &verdict.thresholds, outbox);
+        }
+    }
+
+    fn ask(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
+        let Asking { labs, spectra, is_exact, is_repair } = asking;
+        if labs.is_empty() {
+            return;
+        }
+        let mut params = BatchParams::clone(&self.batch.params);
+        params.is_repeat |=
+            labs.iter().any(|&it| self.labs[it].tries > 0 || self.labs[it].first_round > 0);
+        params.is_tentative &= !is_exact;
+        params.require_lease &= !is_exact;
+        let targets = self.batch.routed(&labs).map(|routed| {
+            let target = self.labs.target(routed);
+            let standing = &mut self.labs[target.ordinal];
+            (standing.tries, standing.awaited) = (standing.tries + 1, standing.awaited + 1);
+            (standing.must_vouch, standing.reason) = (target.requires_lease(&params), None);
+            target
+        });
+        let targets = Vec::from_iter(targets);
+        let sent = thresholds.iter().zip(0..=u8::MAX);
+        let sent = Vec::from_iter(sent.map(|(&score, n)| spectra.contains(n).then_some(score)));
+        let numbers = (0..=u8::MAX).take(sent.len()).filter(|&number| spectra.contains(number));
+        *outbox.last_id += 1;
+        self.findings.rounds.push(Round {
+            fanout: *outbox.last_id,
+            pins: self.labs.pins.as_in(&targets),
+            is_tentative: params.is_tentative,
+            requires_lease: params.require_lease,
+            is_repair,
+            numbers: (spectra != Spectra::ALL).then(|| numbers.collect()),
+            thresholds: sent.iter().map(|score| score.unwrap_or(u32::MAX)).collect(),
+            is_heard: vec![false; self.labs.len()],
+        });
+        let request = Request {
+            id: self.id,
+            budget_ms: self.cut_off.saturating_duration_since(outbox.now).as_millis() as u32,
+            is_first_wave: self.first_wave.is_some(),
+            params: Arc::new(params),
+            targets: targets.into(),
+            entries: QuerySubset::all(Arc::new(self.batch.packed.with_thresholds(&sent))),
+            word: Default::default(),
+        };
+        outbox.requests.push((*outbox.last_id, request));
     }
 
     pub fn spectra(&self) -> usize {
         self.batch.packed.len()
     }
 
-    pub fn is_over(&self, now: Instant) -> bool {
-        self.awaited == 0 || self.cut_off <= now
-    }
-
-    pub fn into_answer(mut self) -> Answer {
-        self.rule_out();
-        let missing =
-            self.outcomes.iter().zip(0..=u16::MAX).filter_map(|(outcome, ordinal)| match outcome {
-                None => Some((ordinal, Reason::Deadline)),
-                Some(Outcome::Missing(reason)) => Some((ordinal, *reason)),
-                Some(_) => None,
-            });
-        self.hits.merge(&self.batch.params.options);
+    pub fn into_answer(self, verdict: Verdict, now: Instant) -> Answer {
+        let reason = |lab| self.labs[lab].reason.filter(|_| !self.awaits_read(lab, now));
+        let missing = verdict.unsettled.iter().map(|&(lab, _)| lab);
+        let missing = missing.map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
+        let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         Answer {
-            roster: self.batch.roster,
-            missing: missing.collect(),
-            hits: self.hits.take(&self.batch.params.options),
-            counts: self.counts,
-            also_retired: self.also_retired,
-            first_pinned: self.next_tries.first_pinned,
+            roster: self.labs.into_roster(),
+            missing,
+            hits,
+            counts,
+            labs_ahead: self.labs_ahead,
         }
     }
 }
 
-/// Whether a lab might have been covered, had it not been asked to vouch.
-fn may_lie_in_vouching(reason: Reason) -> bool {
-    use Reason::{Behind, Damaged, PathStalled, Stalled, Unproven, Unreachable};
-    matches!(reason, Behind | Damaged | PathStalled | Stalled | Unproven | Unreachable)
+/// Whom one request asks for what.
+struct Asking {
+    /// In order.
+    labs: Vec<u16>,
+    spectra: Spectra,
+    /// The labs search just their pins.
+    is_exact: bool,
+    is_repair: bool,
 }
 
-fn outcomes_before_asking(batch: &Batch) -> Vec<Option<Outcome>> {
-    let mut outcomes = vec![Some(Outcome::Covered); batch.roster.len()];
-    for target in &batch.targets {
-        outcomes[usize::from(target.ordinal)] = None;
+impl Asking {
+    fn whole(labs: Vec<u16>, is_exact: bool) -> Asking {
+        Asking { labs, spectra: Spectra::ALL, is_exact, is_repair: false }
     }
-    for &(ordinal, reason) in &batch.left_out {
-        outcomes[usize::from(ordinal)] = Some(Outcome::Missing(reason));
-    }
-    outcomes
+}
+
+fn is_hopeless(lab: &Standing) -> bool {
+    lab.awaited == 0 && !lab.is_due && (lab.reason.is_some() || lab.tries >= MOST_TRIES)
 }

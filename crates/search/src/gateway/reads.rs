@@ -17,13 +17,6 @@ struct ReadNumber(u64);
 #[derive(Clone, Copy)]
 pub struct Wanted(ReadNumber);
 
-/// A wish, and until when it is worth waiting for.
-#[derive(Clone, Copy)]
-pub struct Renewal {
-    wanted: Wanted,
-    pub give_up: Instant,
-}
-
 #[derive(Clone, Copy)]
 pub struct Read<Time> {
     number: ReadNumber,
@@ -100,16 +93,15 @@ impl Reads {
     }
 
     /// There is nothing to wait for if the directory is known to take longer than `patience`.
-    pub(super) fn renewal(&self, wanted: Wanted, patience: Duration, now: Instant) -> Renewal {
+    pub(super) fn give_up_at(&self, patience: Duration, now: Instant) -> Instant {
         let is_late =
             self.usual > patience || self.trying_since.is_some_and(|since| now - since > patience);
-        Renewal { wanted, give_up: if is_late { now } else { now + patience } }
+        if is_late { now } else { now + patience }
     }
 
-    /// Whether the read came in time. Nothing while it still may.
-    pub fn outcome(&self, renewal: Renewal, now: Instant) -> Option<bool> {
-        let is_in_view = self.is_in_view(renewal.wanted);
-        (is_in_view || self.is_detoured || renewal.give_up <= now).then_some(is_in_view)
+    /// Whether a read that is not in the view yet is still worth waiting for.
+    pub(super) fn may_come(&self, give_up: Instant, now: Instant) -> bool {
+        !self.is_detoured && now < give_up
     }
 
     /// Whether a batch had better begin while it waits for its read.
@@ -142,12 +134,12 @@ mod tests {
     fn a_late_read_counts_only_if_it_began_after_it_was_wanted() {
         let (mut reads, now) = (Reads::default(), Instant::now());
         let (earlier, wanted) = (reads.begin(now), reads.want_one());
-        let renewal = reads.renewal(wanted, POLL, now);
+        let give_up = reads.give_up_at(POLL, now);
         reads.note_in_view(&earlier);
-        assert_eq!(reads.outcome(renewal, now), None);
-        assert_eq!(reads.outcome(renewal, now + POLL), Some(false));
+        assert!(!reads.is_in_view(wanted) && reads.may_come(give_up, now));
+        assert!(!reads.may_come(give_up, now + POLL));
         let later = reads.begin(now);
         reads.note_in_view(&later);
-        assert_eq!(reads.outcome(renewal, now + POLL), Some(true));
+        assert!(reads.is_in_view(wanted));
     }
 }

@@ -1,6 +1,7 @@
 //! A gateway's copy of the directory, and the first step of routing.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, History, LabId};
@@ -29,10 +30,12 @@ pub struct Member {
 }
 
 impl Member {
+    pub(super) fn has_other_files_than(&self, other: &Member) -> bool {
+        self.history.deposits == other.history.deposits && self.history != other.history
+    }
+
     fn knows_all_of(&self, other: &Member) -> bool {
-        let has_other_files =
-            self.history.deposits == other.history.deposits && self.history != other.history;
-        !has_other_files
+        !self.has_other_files_than(other)
             && self.deposits >= other.deposits
             && self.retired.starts_with(&other.retired)
     }
@@ -53,11 +56,22 @@ pub struct Batch {
     pub ruled_out: Vec<Target>,
     /// They are missing without being asked.
     pub left_out: Vec<(u16, Reason)>,
-    /// Some lab will probably be asked twice, which leaves no time for a first wave too.
-    pub expects_next_try: bool,
+    /// Until then a read may still come, which would excuse the labs that cannot vouch.
+    pub read_due: Option<Instant>,
 }
 
 impl Batch {
+    /// The targets of these `labs`, which are in order and not left out.
+    pub(super) fn routed(&self, labs: &[u16]) -> impl Iterator<Item = &Target> {
+        let mut lists = [&self.targets, &self.ruled_out].map(|list| list.iter().peekable());
+        labs.iter().filter_map(move |&lab| {
+            lists.iter_mut().find_map(|list| {
+                while list.next_if(|target| target.ordinal < lab).is_some() {}
+                list.next_if(|target| target.ordinal == lab)
+            })
+        })
+    }
+
     /// Asks those of the labs that were ruled out for which `must_ask` holds.
     pub(crate) fn also_ask(&mut self, must_ask: impl Fn(LabId) -> bool) {
         let before = self.targets.len();
@@ -79,9 +93,6 @@ pub struct View {
     leased: Option<Roster>,
     lab_bits: FxHashMap<LabId, usize>,
     bin_indexes: Vec<BinIndex>,
-    /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's,
-    /// and then of a later era.
-    recorded: FxHashMap<LabId, (EraId, u32, History)>,
     /// How many retirements of each lab the directory has told of.
     recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
@@ -99,12 +110,6 @@ impl View {
     pub fn add_bins(&mut self, lab: LabId, bins: &Bins) {
         let next_bit = self.lab_bits.len();
         BinIndex::add(&mut self.bin_indexes, *self.lab_bits.entry(lab).or_insert(next_bit), bins);
-    }
-
-    /// Another gateway may pin batches to this count a moment before this one does, and its
-    /// researchers may then come here with the count in `as_of`. The bins must have been added.
-    pub fn note_recorded(&mut self, lab: LabId, era: EraId, deposits: u32, history: History) {
-        self.recorded.insert(lab, (era, deposits, history));
     }
 
     pub fn set_suspended(&mut self, lab: LabId, is_suspended: bool) {
@@ -206,28 +211,28 @@ impl View {
         rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
     }
 
-    /// A lab that was `pinned` so is [`Reason::Ahead`]: it has this `history`, and retired those `next`.
+    /// A lab that was `pinned` so has vouched for this `history`, and has retired those `next`.
     pub fn note_ahead(&mut self, pinned: &Member, history: History, next: &[u32]) {
         let recorded = self.recorded_retirements.get(&pinned.id).copied().unwrap_or(0);
         let has_room = pinned.retired.len() + next.len() <= recorded + MAX_UNRECORDED_RETIREMENTS;
+        let next = if has_room { next } else { &[] };
+        let Some(retired) = pinned.retired.followed_by(next) else { return };
         for member in self.entries_to_correct(pinned.id) {
+            let has_no_more =
+                retired.is_same_as(&member.retired) || retired.starts_with(&member.retired);
             // An overlapping batch has moved the entry part of the way. It then becomes just what
             // the lab has vouched for, and keeps nothing of another history.
-            let is_overtaken = (pinned.history.deposits + 1..history.deposits)
-                .contains(&member.history.deposits)
-                && member.retired.is_same_as(&pinned.retired);
+            let is_overtaken = has_no_more
+                && (pinned.history.deposits + 1..history.deposits)
+                    .contains(&member.history.deposits);
             // Otherwise the lab may have spoken of other files than the view does by now.
             if member.history != pinned.history && member.history != history && !is_overtaken {
                 continue;
             }
             member.deposits = member.deposits.max(history.deposits);
             member.history = member.history.or_longer(history);
-            if has_room
-                && !next.is_empty()
-                && member.retired.is_same_as(&pinned.retired)
-                && let Some(longer) = member.retired.followed_by(next)
-            {
-                member.retired = longer;
+            if has_no_more {
+                member.retired = retired.clone();
             }
         }
     }
@@ -269,8 +274,8 @@ impl View {
         let (mut ruled_out, mut left_out) = (Vec::new(), Vec::new());
         for place in 0..roster.len() {
             let (member, ordinal) = (&roster[place], place as u16);
-            let (pin, history) = match self.pin(member, selection) {
-                Ok(pinned) => pinned,
+            let pin = match self.pin(member, selection, params.require_lease) {
+                Ok(pin) => pin,
                 Err(reason) => {
                     left_out.push((ordinal, reason));
                     continue;
@@ -284,13 +289,12 @@ impl View {
             let retired_checksum = member.retired.checksum();
             list.push(Target {
                 is_in_doubt,
-                history,
+                history: member.history,
                 retired_checksum,
                 ..Target::new(member.id, ordinal, pin)
             });
             if pin.deposits != member.deposits {
-                let member = &mut Arc::make_mut(&mut roster)[place];
-                (member.deposits, member.history) = (pin.deposits, history);
+                Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }
         }
         Batch {
@@ -300,31 +304,12 @@ impl View {
             targets,
             ruled_out,
             left_out,
-            expects_next_try: false,
+            read_due: None,
         }
-    }
-
-    /// Whether `as_of` gives some lab a count that this view cannot pin yet.
-    pub fn lags_behind(&self, selection: &Selection) -> bool {
-        let Some(counts) = &selection.as_of else { return false };
-        self.roster.iter().any(|member| {
-            counts.get(&*member.name).is_some_and(|&count| self.history_of(member, count).is_none())
-        })
-    }
-
-    /// One that has at least so many deposits, if this view has heard of them.
-    fn history_of(&self, member: &Member, deposits: u32) -> Option<History> {
-        if deposits <= member.deposits {
-            return Some(member.history);
-        }
-        let &(era, count, history) = self.recorded.get(&member.id)?;
-        // What is kept of an unconfirmed member may be the retirements of other files.
-        let may_mix = !member.is_confirmed && !member.retired.is_empty();
-        (era == self.era && deposits <= count && !may_mix).then_some(history)
     }
 
     /// What to search of one member, or why it is not searched.
-    fn pin(&self, member: &Member, selection: &Selection) -> Result<(Pin, History), Reason> {
+    fn pin(&self, member: &Member, selection: &Selection, all_vouch: bool) -> Result<Pin, Reason> {
         if !selection.includes(&member.name) {
             return Err(Reason::Excluded);
         }
@@ -336,8 +321,11 @@ impl View {
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);
-        let history = self.history_of(member, deposits).ok_or(Reason::Behind)?;
+        // A read has every count that an earlier answer gave. Without one, the lab is asked.
+        if deposits > member.deposits && member.is_confirmed && !all_vouch {
+            return Err(Reason::Behind);
+        }
         let after = selection.after.get(&*member.name).copied().unwrap_or(0);
-        Ok((Pin { deposits, retired: member.retired.len() as u32, after }, history))
+        Ok(Pin { deposits, retired: member.retired.len() as u32, after })
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use spectra::LabId;
 
 use crate::tuning::ms;
-use crate::{Batch, Target, Tuning};
+use crate::{Batch, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
 pub(super) const NEAR: Duration = ms(50);
@@ -37,8 +37,7 @@ impl FirstWave {
         turn: &mut usize,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
-        let has_time = budget >= LEAST_BUDGET && !batch.expects_next_try;
-        if labs < 2 || !has_time || batch.params.work.is_lookup() {
+        if labs < 2 || budget < LEAST_BUDGET || batch.params.work.is_lookup() {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
@@ -56,20 +55,21 @@ impl FirstWave {
         FirstWave { ordinals, started: now }
     }
 
-    pub fn ordinals(&self) -> &[u16] {
-        &self.ordinals
+    pub fn has(&self, lab: u16) -> bool {
+        self.ordinals.binary_search(&lab).is_ok()
     }
 
-    pub fn others_among(&self, targets: &[Target]) -> Vec<Target> {
-        let mut own = self.ordinals.iter().peekable();
-        targets.iter().filter(|it| own.next_if_eq(&&it.ordinal).is_none()).copied().collect()
-    }
-
-    pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {
+    /// While the directory `is_being_read`, waiting for the whole wave costs less than its hits save.
+    pub fn is_over(
+        &self,
+        is_awaited: impl Fn(u16) -> bool,
+        is_being_read: bool,
+        now: Instant,
+    ) -> bool {
         let awaited = self.ordinals.iter().filter(|&&ordinal| is_awaited(ordinal)).count();
         let size = self.ordinals.len();
         let needed = match now - self.started {
-            waited if waited < TIMEOUT => size,
+            waited if waited < TIMEOUT || waited < LIMIT && is_being_read => size,
             waited if waited < LIMIT => size.div_ceil(2),
             waited if waited < BUSY_LIMIT && size >= LARGE_WAVE => size / 4,
             _ => 0,
@@ -92,7 +92,7 @@ mod tests {
     fn over_after(size: u16, answered: u16) -> Duration {
         let start = Instant::now();
         let (wave, mut now) = (FirstWave::new((0..size).collect(), start), start);
-        while !wave.is_over(|ordinal| ordinal >= answered, now) {
+        while !wave.is_over(|ordinal| ordinal >= answered, false, now) {
             now = wave.alarm(now);
         }
         now - start

@@ -4,6 +4,7 @@
 //! [`LeafLink`], and carries out the [`FrameActions`] that come back. While the link holds
 //! requests, the node has it [look at them again](LeafLink::review_held) whenever its state changes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,13 +18,16 @@ use crate::{
     Reason, Reply, Request, ShedCounts, Up, Work,
 };
 
+/// A second of a full mesh.
+const LOGGED_BATCHES: usize = 1024;
+
 /// What the node must do about one frame.
 #[derive(Debug, Default)]
 pub struct FrameActions {
     /// To be sent at once: pongs, and the replies to requests that will not be searched.
     pub replies: Vec<Up>,
     /// The requests of one group have the same pin, options and filter, and are searched together.
-    /// A pin may have been extended, so each reply must be made by [`Reply::covering`].
+    /// A pin may have moved, so each reply must be made by [`Reply::covering`].
     pub searches: Vec<Vec<Request>>,
     /// Requests whose searches should stop. A costly request is a group of its own, so that it can.
     pub cancelled: Vec<u64>,
@@ -59,11 +63,14 @@ pub struct LeafLink {
     lab: LabId,
     queue_delay: QueueDelay,
     held: HeldRequests,
+    /// The latest batches in the lab's log, where a repair must not stand as another search.
+    logged: VecDeque<u64>,
 }
 
 impl LeafLink {
     pub fn new(lab: LabId) -> LeafLink {
-        LeafLink { lab, queue_delay: QueueDelay::default(), held: HeldRequests::default() }
+        let (queue_delay, held, logged) = Default::default();
+        LeafLink { lab, queue_delay, held, logged }
     }
 
     /// How long the latest frame waited before it was read.
@@ -152,11 +159,7 @@ impl LeafLink {
         count: usize,
         now: Instant,
     ) {
-        if let Some(history) = state.extension(self.lab, &waiting.request, waiting.round) {
-            let target = &mut waiting.request.targets[0];
-            (target.pin.deposits, target.history) = (history.deposits, history);
-        }
-        let mut verdict = self.admit(&waiting, state, access);
+        let mut verdict = self.admit(&mut waiting, state, access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
             actions.needs_lease |=
@@ -169,14 +172,21 @@ impl LeafLink {
                 return self.held.hold(waiting);
             }
             if waiting.request.waive_contexts() {
-                verdict = self.admit(&waiting, state, access);
+                verdict = self.admit(&mut waiting, state, access);
             }
         }
         let (request, verdict) = (waiting.request, verdict.map_err(Obstacle::reason));
-        actions.add_to_log(&request, verdict);
+        let (BatchParams { batch, is_repeat, .. }, before) = (&*request.params, actions.log.len());
+        if !(*is_repeat && self.logged.contains(batch)) {
+            actions.add_to_log(&request, verdict);
+        }
+        if actions.log.len() > before {
+            self.logged.truncate(LOGGED_BATCHES - 1);
+            self.logged.push_front(*batch);
+        }
         match verdict {
             Ok(_) => actions.add_search(request, count),
-            Err(reason) => actions.refuse(&request, reason, state),
+            Err(reason) => actions.refuse(&request, reason),
         }
     }
 
@@ -184,17 +194,19 @@ impl LeafLink {
     /// nobody waits for a lab that would decline anyway, and the charge last.
     fn admit(
         &self,
-        Waiting { request, round, .. }: &Waiting,
+        waiting: &mut Waiting,
         state: &SearchableState,
         access: &mut Access,
     ) -> Result<u64, Obstacle> {
         let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
-        let BatchParams { researcher, batch, spectra, work, .. } = &*request.params;
-        let spectra = u32::from(*spectra).max(spectra_of(request));
+        let params = &waiting.request.params;
         let has_budget =
-            *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
-        state.check(self.lab, request, *round)?;
-        state.lease.check_contexts(request, *round)?;
+            params.work != Work::LeaseRefresh && access.check(params).map_err(declined)?;
+        state.check(self.lab, &mut waiting.request, waiting.round)?;
+        let request = &waiting.request;
+        state.lease.check_contexts(request, waiting.round)?;
+        let BatchParams { researcher, batch, spectra, .. } = &*request.params;
+        let spectra = u32::from(*spectra).max(spectra_of(request));
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
         }
@@ -242,12 +254,9 @@ impl FrameActions {
         }
     }
 
-    fn refuse(&mut self, request: &Request, reason: Reason, state: &SearchableState) {
-        let mut reply = Reply::refusing(request, reason);
-        if let (Reason::Ahead(_), [target]) = (reason, request.targets.as_slice()) {
-            let next = state.retired_beyond(target.pin).iter().take(Reply::MAX_ALSO_RETIRED);
-            reply.also_retired.push((target.ordinal, next.copied().collect()));
-        }
+    fn refuse(&mut self, request: &Request, reason: Reason) {
+        let reply = Reply::refusing(request, reason);
+        let reply = if reason == Reason::Ahead { reply.with_word(request) } else { reply };
         self.replies.push(Up::Reply(reply));
     }
 }

@@ -3,7 +3,7 @@
 use spectra::{History, HistoryHash, LabId};
 
 use crate::protocol::retirements::retired_checksum;
-use crate::{EraId, Pin, Reason, Request, Target};
+use crate::{EraId, Named, Pin, Reason, Request, Target};
 
 /// What a lab's node can search at the moment.
 #[derive(Clone, Copy, Default)]
@@ -76,7 +76,7 @@ impl Obstacle {
 
 impl SearchableState<'_> {
     /// The node's own retirements that `pin` lacks.
-    pub(super) fn retired_beyond(&self, pin: Pin) -> &[u32] {
+    fn retired_beyond(&self, pin: Pin) -> &[u32] {
         let own = &self.retired[..self.retired.len() - self.hinted];
         own.get(pin.retired as usize..).unwrap_or_default()
     }
@@ -87,20 +87,84 @@ impl SearchableState<'_> {
         self.retired.get(self.retired.len() - self.hinted..pin.retired as usize).unwrap_or_default()
     }
 
-    /// Whether the node can answer for exactly the request's pin. `round` is the
-    /// [next](Lease::next_round) as of when the request came.
-    pub(super) fn check(&self, lab: LabId, request: &Request, round: u64) -> Result<(), Obstacle> {
-        let target = match request.targets.as_slice() {
+    /// Whether the node can answer the request now. A pin that may move is moved to the node's latest
+    /// published state, and only once: a node that keeps gaining deposits would never catch up with it.
+    /// `round` is the [next](Lease::next_round) as of when the request came.
+    pub(super) fn check(
+        &self,
+        lab: LabId,
+        request: &mut Request,
+        round: u64,
+    ) -> Result<(), Obstacle> {
+        let target = match request.targets[..] {
             [target] if target.lab == lab => target,
             _ => return Err(Obstacle::Lasting(Reason::Unreachable)),
         };
         // In another era, the pin may count a deposit that this node has never heard of.
         let is_of_another_era = self.era != Some(request.params.era);
-        let (pin, requires_lease) =
-            (target.pin, is_of_another_era || target.requires_lease(&request.params));
-        // A gateway that asks the lab to vouch is told below what it has missed.
-        let at_least = if requires_lease { 0 } else { self.retired_at_least };
-        let can_leave_out = at_least..=self.retired.len();
+        if request.word.named.is_some() || !is_of_another_era && !target.may_move(&request.params) {
+            return self.can_search(&target, self.retired_at_least);
+        }
+        let (pin, is_as_of) = (target.pin, request.params.as_of);
+        let must_vouch = target.requires_lease(&request.params);
+        // Only the lab can tell whether a count that its gateway has not heard of is published.
+        let is_unheard_of = is_as_of && must_vouch && pin.deposits > target.history.deposits;
+        let deposits = if is_unheard_of { target.history.deposits } else { pin.deposits };
+        self.can_search(&Target { pin: Pin { deposits, ..pin }, ..target }, 0)?;
+
+        let vouched = self.vouched_history(round);
+        let latest = if must_vouch {
+            vouched?
+        } else if is_of_another_era {
+            // Another of the lab's nodes can answer for the pin as it is.
+            let lacks_deposits = vouched?.deposits > pin.deposits && !is_as_of;
+            let is_current = !lacks_deposits && self.retired_beyond(pin).is_empty();
+            return is_current.then_some(()).ok_or(Obstacle::Lasting(Reason::Unproven));
+        } else {
+            let indexed = self.lease.published.unwrap_or(0).min(self.through);
+            let latest = History::among(self.hashes, indexed).unwrap_or_default();
+            request.word.is_unvouched = vouched != Ok(latest);
+            latest
+        };
+        if is_unheard_of && latest.deposits < pin.deposits {
+            return Err(Obstacle::Lasting(Reason::Behind));
+        }
+        let has_more = !is_as_of && latest.deposits > pin.deposits;
+        if has_more || is_unheard_of || !self.retired_beyond(pin).is_empty() {
+            self.move_pin(request, latest)?;
+            return self.can_search(&request.targets[0], self.retired_at_least);
+        }
+        Ok(())
+    }
+
+    fn move_pin(&self, request: &mut Request, history: History) -> Result<(), Obstacle> {
+        let (target, params) = (&mut request.targets[0], &request.params);
+        let next = self.retired_beyond(target.pin);
+        // A relay could not merge two nodes' counts that leave out different deposits.
+        let most = if params.work.is_lookup() { 1 } else { Named::MAX_RETIRED };
+        let is_searched = next.len() < most;
+        request.word.named = Some(Box::new(Named {
+            history,
+            retired: next.iter().take(Named::MAX_RETIRED).copied().collect(),
+            is_searched,
+            is_of_another_era: self.era != Some(params.era),
+        }));
+        if !is_searched {
+            return Err(Obstacle::Lasting(Reason::Ahead));
+        }
+        // With `as_of` the researcher chose the count, so only the retirements must be current.
+        if !params.as_of {
+            target.pin.deposits = target.pin.deposits.max(history.deposits);
+        }
+        target.history = target.history.or_longer(history);
+        target.pin.retired += next.len() as u32;
+        target.retired_checksum = retired_checksum(&self.retired[..target.pin.retired as usize]);
+        Ok(())
+    }
+
+    /// Whether the node has exactly the target's pin, which must leave out `at_least` so many retirements.
+    fn can_search(&self, target: &Target, at_least: usize) -> Result<(), Obstacle> {
+        let (pin, can_leave_out) = (target.pin, at_least..=self.retired.len());
         let own_history = History::among(self.hashes, target.history.deposits);
         let lacks_records = self.through < pin.deposits
             || own_history.is_none()
@@ -119,37 +183,7 @@ impl SearchableState<'_> {
         {
             return Err(Obstacle::Lasting(Reason::Behind));
         }
-        if !requires_lease {
-            return Ok(());
-        }
-        let vouched = self.vouched_history(round)?;
-        let is_excused =
-            request.params.has_fresh_pins && pin.retired as usize >= self.retired_at_least;
-        // With `as_of` the researcher chose the count, so only the retirements must be current.
-        let lacks_deposits = !request.params.as_of && vouched.deposits > pin.deposits;
-        if !is_excused && (lacks_deposits || !self.retired_beyond(pin).is_empty()) {
-            // If only this node has to vouch, another of the lab can answer for the pin as it is.
-            let must_all_vouch = target.requires_lease(&request.params);
-            let reason = if must_all_vouch { Reason::Ahead(vouched) } else { Reason::Unproven };
-            return Err(Obstacle::Lasting(reason));
-        }
         Ok(())
-    }
-
-    /// The history for which the node can answer at once, if it is ahead of the pin only by deposits.
-    pub(super) fn extension(&self, lab: LabId, request: &Request, round: u64) -> Option<History> {
-        let has_longer_history = |it: &Target| it.history.deposits > it.pin.deposits;
-        if !request.params.allows_extension()
-            || self.era != Some(request.params.era)
-            || request.targets.iter().any(has_longer_history)
-        {
-            return None;
-        }
-        let Err(Obstacle::Lasting(Reason::Ahead(history))) = self.check(lab, request, round) else {
-            return None;
-        };
-        let has_retired_more = !self.retired_beyond(request.targets[0].pin).is_empty();
-        (history.deposits <= self.through && !has_retired_more).then_some(history)
     }
 
     /// No deposit beyond it was acknowledged before `round` began. It need not be indexed yet.

@@ -76,7 +76,7 @@ impl InboundLimit {
                 && !self.pay_for_long_texts(&reply.hits, now)
             {
                 reply.drop_findings();
-                reply.also_retired.clear();
+                reply.named.clear();
                 for (_, outcome) in &mut reply.outcomes {
                     *outcome = Outcome::Missing(Reason::Overloaded);
                 }

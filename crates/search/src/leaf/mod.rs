@@ -124,15 +124,22 @@ impl Tier for Leaf {
         for (place, id) in plan {
             let target = fanout.slots[place].target;
             let entries = self.outlines.choose(&routing, &packed, &params, target);
-            if params.allows_extension() && entries.len() < packed.len() {
+            if target.may_move(&params) && entries.len() < packed.len() {
                 let suit_through = &mut fanout.slots[place].entries_suit_through;
                 *suit_through = self.outlines.choice_holds_through(target).min(*suit_through);
             }
+            // The read may count the deposits that the outline already has. The lab's word saves a second trip.
+            let has_news = || {
+                params.is_tentative
+                    && self.outlines.choice_holds_through(target) > target.pin.deposits
+                    && id.is_some_and(|id| children.by_id[&id].health == Health::Live)
+            };
             if entries.is_empty()
+                && (params.as_of || !has_news())
                 && !target.requires_lease(&params)
                 && !children.might_decline(target.lab, &params)
             {
-                fanout.record(place, Outcome::Covered);
+                fanout.spare(place);
                 continue;
             }
             let Some((id, child)) = id.and_then(|id| Some((id, children.get_mut(id)?))) else {
@@ -193,7 +200,10 @@ impl Tier for Leaf {
         link.pings.handle_reply(now);
         let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
-        if reply.outcomes.len() > 1 || !reply.ceilings.is_empty() {
+        if reply.outcomes.len() > 1
+            || reply.named.len() > reply.outcomes.len()
+            || !reply.ceilings.is_empty()
+        {
             return Err(Violation);
         }
         let could_be_counted = |(_, count): &(u16, Count)| match &params.work {
@@ -207,7 +217,11 @@ impl Tier for Leaf {
             return Ok(());
         }
         let checks = self.hit_checks.get_mut(&reply.id).ok_or(Violation)?;
-        if !checks.could_be_found(&reply.hits, packed, &params.options) {
+        let has_hit_in =
+            |retired: &[u32]| reply.hits.iter().any(|it| retired.contains(&it.1.deposit));
+        if !checks.could_be_found(&reply.hits, packed, &params.options)
+            || reply.named.iter().any(|(_, named)| has_hit_in(&named.retired))
+        {
             return Err(Violation);
         }
         Ok(())

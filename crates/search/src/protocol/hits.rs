@@ -167,6 +167,19 @@ impl Hits {
         self.records().map(|record| (record.hit(), record.context()))
     }
 
+    /// The hits for which `renumber` gives a query entry's number.
+    pub(crate) fn filter_map(&self, renumber: impl Fn(u8, HitRef) -> Option<u8>) -> Hits {
+        let mut kept = Hits::with_capacity(self.count);
+        for record in self.records() {
+            if let Some(entry) = renumber(record.entry(), record.hit()) {
+                kept.bytes.push(entry);
+                kept.bytes.extend_from_slice(&record.whole[1..]);
+                kept.count += 1;
+            }
+        }
+        kept
+    }
+
     fn records(&self) -> impl Iterator<Item = Record<'_>> + Clone {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || Record::split(&mut rest))
@@ -206,18 +219,31 @@ impl TopKMerger {
         self.lists.pop().unwrap_or_default()
     }
 
-    /// Leaves the top k of each query entry: by query entry, and then best first. The result
+    /// Leaves only the top k.
+    pub fn merge(&mut self, options: &SearchOptions) -> &Hits {
+        let merged = Hits::top_k(self.lists.iter(), options);
+        (self.count, self.byte_count) = (merged.len(), merged.byte_count());
+        self.lists = vec![merged];
+        &self.lists[0]
+    }
+}
+
+impl Hits {
+    /// The top k of each query entry: by query entry, and then best first. The result
     /// depends neither on the order of the lists nor on repeats, so a hedged reply may be among
     /// them twice.
-    pub fn merge(&mut self, options: &SearchOptions) -> &Hits {
+    pub(crate) fn top_k<'a>(
+        lists: impl Iterator<Item = &'a Hits> + Clone,
+        options: &SearchOptions,
+    ) -> Hits {
         // The lists have left the processor's cache. Here the waits for them overlap, where a walk
         // from record to record would take one after the other.
-        let lines = self.lists.iter().flat_map(|list| list.bytes.iter().step_by(CACHE_LINE));
+        let lines = lists.clone().flat_map(|list| list.bytes.iter().step_by(CACHE_LINE));
         std::hint::black_box(lines.fold(0, |all, byte| all | byte));
 
-        let mut records = Vec::with_capacity(self.count);
+        let mut records = Vec::with_capacity(lists.clone().map(Hits::len).sum());
         let mut ends = [0; MAX_QUERY_ENTRIES];
-        for record in self.lists.iter().flat_map(Hits::records) {
+        for record in lists.clone().flat_map(Hits::records) {
             ends[usize::from(record.entry())] += 1;
             records.push(record);
         }
@@ -262,16 +288,13 @@ impl TopKMerger {
                 }
             }
         }
-        (self.count, self.byte_count) = (merged.len(), merged.byte_count());
-        self.lists = vec![merged];
-        &self.lists[0]
+        merged
     }
 
-    /// For each of so many query entries, the score below which no hit can enter its top k, now or
-    /// later.
-    pub fn thresholds(&mut self, entries: usize, options: &SearchOptions) -> Vec<u32> {
+    /// For a list that is a top k: the k-th score of each of so many query entries, or else the floor.
+    pub(crate) fn thresholds(&self, entries: usize, options: &SearchOptions) -> Vec<u32> {
         let (mut thresholds, mut counts) = (vec![options.floor; entries], vec![0; entries]);
-        for (entry, hit) in self.merge(options).iter() {
+        for (entry, hit) in self.iter() {
             counts[usize::from(entry)] += 1;
             if counts[usize::from(entry)] == options.k {
                 thresholds[usize::from(entry)] = hit.score;

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use spectra::{History, LabId, Outline, SearchOptions, SequenceKey};
 
 use crate::{
-    Backlog, CatchUpHint, Count, EraId, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset,
-    is_costly,
+    Backlog, CatchUpHint, Count, EraId, Hits, Named, PeaksFetch, PeaksReply, Priority, QuerySubset,
+    Word, is_costly,
 };
 
 /// Ordinals are 16 bits wide.
@@ -172,20 +172,24 @@ pub struct Target {
     /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
     pub ordinal: u16,
     pub pin: Pin,
-    /// The files that the pin's numbers stand for. It has at least the pin's deposits, and more
-    /// under `as_of`, since a gateway knows only the latest hash.
+    /// The files that the pin's numbers stand for. A gateway knows only the latest hash, so under
+    /// `as_of` it can have more deposits than the pin, or fewer if the lab must vouch.
     pub history: History,
     /// A checksum of the deposits that the answer will list as retired. A lab that has
     /// gone back to a backup with the directory may have retired as many, but others.
     pub retired_checksum: u32,
-    /// It must vouch for its pin: it has not confirmed its records since the directory restarted,
-    /// or it is asked before the gateway has renewed its view.
+    /// It must vouch for its pin, since it has not confirmed its records since the directory restarted.
     pub is_in_doubt: bool,
 }
 
 impl Target {
     pub fn requires_lease(&self, params: &BatchParams) -> bool {
         params.require_lease || self.is_in_doubt
+    }
+
+    /// Whether the lab searches its latest state, if that is beyond the pin.
+    pub(crate) fn may_move(&self, params: &BatchParams) -> bool {
+        params.is_tentative || self.requires_lease(params)
     }
 
     pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {
@@ -240,14 +244,13 @@ pub struct BatchParams {
     pub as_of: bool,
     /// The researcher named the labs, as a retry does, so even a slow one is waited for to the end.
     pub names_labs: bool,
-    /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
-    /// its pin is still current.
+    /// The gateway is still reading the directory. Each lab searches its latest state, and vouches
+    /// for it if it can do so at once.
+    pub is_tentative: bool,
+    /// No read has come. So no lab may be ruled out, and each must vouch for the state that it searches.
     pub require_lease: bool,
-    /// Each pin has all that its lab had acknowledged when the batch came, since the lab has named
-    /// it since then. So a lab that vouches excuses whatever it has gained later.
-    pub has_fresh_pins: bool,
-    /// A lab that is ahead only by deposits may search those too, which saves a second try.
-    pub may_extend_pins: bool,
+    /// Some of the labs have been asked for this batch before.
+    pub is_repeat: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
@@ -256,6 +259,11 @@ pub struct BatchParams {
 }
 
 impl BatchParams {
+    /// Whether the pins are from a read of the directory that began after the batch came.
+    pub(crate) fn is_read(&self) -> bool {
+        !self.is_tentative && !self.require_lease
+    }
+
     /// A look-up is light work, but every lab gets it, and its first may take a lab a while. So it
     /// is kept out of the way of ordinary batches, as a wide search is.
     pub fn is_costly(&self) -> bool {
@@ -275,6 +283,8 @@ pub struct Request {
     /// In order of ordinal.
     pub targets: SmallVec<[Target; 1]>,
     pub entries: QuerySubset,
+    /// Empty until the request has reached its lab.
+    pub word: Word,
 }
 
 /// Results for some of a request's targets. A request may get several replies.
@@ -289,20 +299,16 @@ pub struct Reply {
     pub counts: Vec<(u16, Count)>,
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
-    /// For labs that are [`Reason::Ahead`], in order: what each has retired next after its pin's.
-    /// On the wire it follows only a reply that has such a lab.
+    /// For labs that are beyond their pins, in order. On the wire this list and the next follow only
+    /// a reply in which a lab is covered or ahead.
     #[serde(skip)]
-    pub also_retired: Vec<(u16, Vec<u32>)>,
-    /// For covered labs that [may](BatchParams::may_extend_pins) have searched beyond their pins, in
-    /// order: which deposits. On the wire it follows only a reply that covers a lab.
+    pub named: Vec<(u16, Named)>,
+    /// For a tentative request, in order: the labs that were ruled out, or could not vouch at once.
     #[serde(skip)]
-    pub extended: Vec<(u16, History)>,
+    pub unvouched: Vec<u16>,
 }
 
 impl Reply {
-    /// A lab that has more retirements to tell of tells the rest when it is asked again.
-    pub const MAX_ALSO_RETIRED: usize = 512;
-
     /// A reply that says nothing yet. With it a lab tells its leaf that it has put the request
     /// behind its ordinary work, so that the wait for the real reply is no sign of overload.
     pub fn set_aside(id: u64) -> Reply {
@@ -346,9 +352,8 @@ pub enum Reason {
     /// Without a directory, it cannot prove that it is current. Or the directory has been restored,
     /// and cannot yet say which of its deposits are retired.
     Unproven,
-    /// Without a directory, it vouches for these deposits, and its pin lacks some of them or a
-    /// retirement.
-    Ahead(History),
+    /// It has [named](Named) a later state than its pin, and must be asked again for that.
+    Ahead,
     /// It sent something that no honest lab would.
     Invalid,
     /// Its policy does not allow the search.
@@ -364,10 +369,15 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// Whether the lab might have been covered, had it not been asked to vouch.
+    pub(crate) fn may_lie_in_vouching(self) -> bool {
+        matches!(self, Reason::Behind | Reason::Damaged | Reason::Unproven)
+    }
+
     /// Whether asking another of the lab's nodes would be wrong. They all have one policy, and
     /// another node's refusal would replace a count that the gateway needs.
     pub(crate) fn is_final(self) -> bool {
-        matches!(self, Reason::Ahead(_) | Reason::Declined(_))
+        matches!(self, Reason::Ahead | Reason::Declined(_))
     }
 }
 
@@ -391,7 +401,7 @@ impl fmt::Display for Reason {
             Reason::Overloaded => "overloaded",
             Reason::Behind => "behind",
             Reason::Damaged => "damaged",
-            Reason::Unproven | Reason::Ahead(_) => "unproven",
+            Reason::Unproven | Reason::Ahead => "unproven",
             Reason::Invalid => "invalid",
             Reason::Declined(_) => "declined",
             Reason::Excluded => "excluded",

@@ -74,13 +74,17 @@ impl PackedBatch {
         Ok(PackedBatch { bytes, bounds })
     }
 
-    /// The same query entries, with one new threshold each.
-    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> PackedBatch {
-        let mut bytes = self.bytes.to_vec();
-        for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
-            bytes[start as usize + 1..][..3].copy_from_slice(&threshold.to_le_bytes()[..3]);
+    /// The query entries that are given a threshold, numbered anew.
+    pub(crate) fn with_thresholds(&self, thresholds: &[Option<u32>]) -> PackedBatch {
+        let (mut bytes, mut bounds) = (Vec::with_capacity(self.bytes.len()), smallvec![0]);
+        let all = self.bounds.windows(2).zip(thresholds);
+        let chosen = all.filter_map(|(ends, &threshold)| Some((ends, threshold?)));
+        for ((ends, threshold), number) in chosen.zip(0..) {
+            bytes.extend((threshold << 8 | number).to_le_bytes());
+            bytes.extend(&self.bytes[usize::from(ends[0]) + PREFIX_BYTES..usize::from(ends[1])]);
+            bounds.push(bytes.len() as u16);
         }
-        PackedBatch { bytes: bytes.into(), bounds: self.bounds.clone() }
+        PackedBatch { bytes: bytes.into(), bounds }
     }
 
     pub fn len(&self) -> usize {

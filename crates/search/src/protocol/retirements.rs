@@ -5,8 +5,6 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use crate::{Outcome, Reason, Reply};
-
 /// As a slice, it has the deposits in order of retirement. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Retirements {
@@ -65,6 +63,9 @@ impl Retirements {
     /// Nothing if one of the `next` is no deposit's number, or would be retired twice. Finding that
     /// out takes no longer for a long list, since a lab can say it for every batch.
     pub(crate) fn followed_by(&self, next: &[u32]) -> Option<Retirements> {
+        if next.is_empty() {
+            return Some(self.clone());
+        }
         let added = BTreeSet::from_iter(next.iter().copied());
         if added.len() < next.len() || added.iter().any(|one| *one == 0 || self.contains(one)) {
             return None;
@@ -106,31 +107,6 @@ impl Deref for Retirements {
     fn deref(&self) -> &[u32] {
         &self.in_order
     }
-}
-
-impl Reply {
-    pub(crate) fn has_lab_ahead(&self) -> bool {
-        self.outcomes.iter().any(|(_, it)| matches!(it, Outcome::Missing(Reason::Ahead(_))))
-    }
-
-    /// Whether only labs that are ahead tell of retirements, each once and within the limit.
-    pub(crate) fn are_retirements_plausible(&self) -> bool {
-        self.also_retired.is_sorted_by(|one, next| one.0 < next.0)
-            && self.also_retired.iter().all(|(lab, numbers)| {
-                numbers.len() <= Self::MAX_ALSO_RETIRED && is_ahead(&self.outcomes, *lab)
-            })
-    }
-
-    /// A hedge's twin brings the same again, perhaps after the lab's outcome has gone up.
-    pub(crate) fn keep_plausible_retirements(&mut self) {
-        self.also_retired.retain(|(lab, _)| is_ahead(&self.outcomes, *lab));
-        self.also_retired.sort_by_key(|(lab, _)| *lab);
-        self.also_retired.dedup_by_key(|(lab, _)| *lab);
-    }
-}
-
-fn is_ahead(outcomes: &[(u16, Outcome)], lab: u16) -> bool {
-    outcomes.iter().any(|one| matches!(*one, (it, Outcome::Missing(Reason::Ahead(_))) if it == lab))
 }
 
 /// Tells one list of retired deposits from another of the same length. It is 0 for the empty list.

@@ -10,8 +10,8 @@ use spectra::{FragmentTolerance, LabId, PrecursorTolerance, SearchOptions};
 use super::count::form_bytes;
 use super::metered::Metered;
 use crate::{
-    BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, QuerySubset, Request, ShedCounts,
-    Target, Up, Work,
+    BatchParams, CatchUpHint, Down, Outcome, PackedBatch, PeaksFetch, QuerySubset, Reason, Reply,
+    Request, ShedCounts, Target, Up, Work,
 };
 
 const VERSION: u8 = 24;
@@ -85,7 +85,15 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
         let place = parts.len();
         parts.push(Bytes::new());
         let head = match message {
-            Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries }) => {
+            Down::Request(Request {
+                id,
+                budget_ms,
+                is_first_wave,
+                params,
+                targets,
+                entries,
+                ..
+            }) => {
                 parts.extend(entries.runs());
                 WireDown::Request {
                     id: *id,
@@ -138,7 +146,15 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                     return Err(WireError::Malformed);
                 }
                 let entries = QuerySubset::all(Arc::new(packed));
-                Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries })
+                Down::Request(Request {
+                    id,
+                    budget_ms,
+                    is_first_wave,
+                    params,
+                    targets,
+                    entries,
+                    word: Default::default(),
+                })
             }
             WireDown::Timestamp(micros, is_ping) => Down::Timestamp { micros, is_ping },
             WireDown::PeaksFetch(id, fetch) => Down::PeaksFetch(id, fetch),
@@ -173,9 +189,9 @@ fn rough_head_size(message: &Down) -> usize {
 fn rough_size(message: &Up) -> usize {
     match message {
         Up::Reply(reply) => {
-            let retired: usize = reply.also_retired.iter().map(|(_, next)| next.len()).sum();
-            let pairs = reply.counts.len() + 2 * reply.extended.len();
-            let numbers = reply.outcomes.len() + 2 * pairs + retired;
+            let retired: usize = reply.named.iter().map(|(_, named)| named.retired.len()).sum();
+            let pairs = reply.counts.len() + 3 * reply.named.len();
+            let numbers = reply.outcomes.len() + reply.unvouched.len() + 2 * pairs + retired;
             32 + 4 * numbers + reply.hits.byte_count() + form_bytes(&reply.counts)
         }
         _ => 16,
@@ -201,28 +217,27 @@ pub fn encode_up(messages: &[Up]) -> Bytes {
     messages.iter().fold(frame, append_up).into()
 }
 
+fn has_words(reply: &Reply) -> bool {
+    let mut outcomes = reply.outcomes.iter();
+    outcomes.any(|(_, it)| matches!(it, Outcome::Covered | Outcome::Missing(Reason::Ahead)))
+}
+
 fn append_up(frame: Vec<u8>, message: &Up) -> Vec<u8> {
     let mut frame = append(frame, message);
-    if let Up::Reply(reply) = message {
-        if reply.has_lab_ahead() {
-            frame = append(frame, &reply.also_retired);
-        }
-        if reply.covers_a_lab() {
-            frame = append(frame, &reply.extended);
-        }
+    if let Up::Reply(reply) = message
+        && has_words(reply)
+    {
+        frame = append(frame, &(&reply.named, &reply.unvouched));
     }
     frame
 }
 
 fn take_up(input: &mut Metered) -> postcard::Result<Up> {
     let mut message = input.take()?;
-    if let Up::Reply(reply) = &mut message {
-        if reply.has_lab_ahead() {
-            reply.also_retired = input.take()?;
-        }
-        if reply.covers_a_lab() {
-            reply.extended = input.take()?;
-        }
+    if let Up::Reply(reply) = &mut message
+        && has_words(reply)
+    {
+        (reply.named, reply.unvouched) = input.take()?;
     }
     Ok(message)
 }

@@ -199,7 +199,7 @@ impl<Link> Child<Link> {
         // Less than the whole trip, which is only an estimate.
         let trip = self.round_trip.map_or(Duration::ZERO, |_| self.round_trip() * 3 / 4);
         let budget_ms = fanout.expires.saturating_duration_since(sent + trip).as_millis() as u32;
-        Request { id, budget_ms, is_first_wave, params, targets, entries }
+        Request { id, budget_ms, is_first_wave, params, targets, entries, word: Default::default() }
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.

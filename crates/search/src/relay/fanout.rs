@@ -7,12 +7,12 @@ use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
 use crate::protocol::count::form_bytes;
-use crate::protocol::extension::keep_highest;
 use crate::protocol::hits::TopKMerger;
 use crate::tuning::earlier;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{
-    BatchParams, ChildId, Forms, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target, Work,
+    BatchParams, ChildId, Forms, Named, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target,
+    Work,
 };
 
 /// The second wave waits for the first, so its results are held no longer than this.
@@ -46,8 +46,6 @@ pub(crate) struct Slot {
     /// The lab was not sent the query entries that only deposits beyond this could match.
     pub entries_suit_through: u32,
     has_ceilings: bool,
-    /// The reason with which it is missing, if it is ahead.
-    ahead: Option<Outcome>,
 }
 
 impl Slot {
@@ -130,7 +128,6 @@ impl Fanout {
             was_weighed: false,
             entries_suit_through: u32::MAX,
             has_ceilings: false,
-            ahead: None,
         };
         Fanout {
             id,
@@ -191,40 +188,32 @@ impl Fanout {
         self.awaited -= usize::from(slot.progress == LabProgress::Awaited);
         self.open -= usize::from(slot.is_open() && progress != LabProgress::Late);
         slot.progress = progress;
-        slot.ahead = Some(outcome).filter(|it| matches!(it, Outcome::Missing(Reason::Ahead(_))));
         // Its ceilings would tell the researcher something that the lab has declined to.
         slot.was_weighed |= matches!(outcome, Outcome::Missing(Reason::Declined(_)));
         self.unsent.outcomes.push((slot.target.ordinal, outcome));
     }
 
-    /// The gateway drops a reply that covers a lab at a pin which it was ahead of. So one that covers
-    /// only such labs is emptied here, before it takes other labs' hits with it.
-    pub fn drop_if_outdated(&self, reply: &mut Reply, places: &[usize]) {
-        let is_outdated = |(&(_, outcome), &place): (&(u16, Outcome), &usize)| {
-            outcome != Outcome::Covered || self.slots[place].ahead.is_some()
-        };
-        if reply.outcomes.iter().zip(places).all(is_outdated) {
-            reply.drop_findings();
-            for ((_, outcome), &place) in reply.outcomes.iter_mut().zip(places) {
-                *outcome = self.slots[place].ahead.unwrap_or(*outcome);
-            }
-        }
+    /// Covers a lab that has nothing for the request at its pin, and so is not asked.
+    pub fn spare(&mut self, place: usize) {
+        self.record(place, Outcome::Covered);
+        self.unsent.unvouched.extend(self.params.is_tentative.then_some(self.ordinals[place]));
     }
 
-    /// A lab that has extended its pin further than its query entries suit must be asked again.
+    /// A lab that has moved its pin further than its query entries suit must be asked again.
     pub fn drop_if_overextended(&self, reply: &mut Reply, places: &[usize]) {
-        if let (&[place], &[(_, history)]) = (places, &reply.extended[..])
-            && history.deposits > self.slots[place].entries_suit_through
+        if let (&[place], &[(lab, _)]) = (places, &reply.named[..])
+            && reply.searched_through(lab, 0, self.params.as_of)
+                > self.slots[place].entries_suit_through
         {
             reply.drop_findings();
-            reply.outcomes[0].1 = Outcome::Missing(Reason::Ahead(history));
+            reply.outcomes[0].1 = Outcome::Missing(Reason::Ahead);
         }
     }
 
     /// The gateway will ask a lab that is ahead again, so it must hear of that soon.
     pub fn hurry_if_ahead(&mut self, reply: &Reply, now: Instant) {
         let is_ahead =
-            |&(_, outcome): &(u16, _)| matches!(outcome, Outcome::Missing(Reason::Ahead(_)));
+            |&(_, outcome): &(u16, _)| matches!(outcome, Outcome::Missing(Reason::Ahead));
         if self.params.work != Work::LeaseRefresh && reply.outcomes.iter().any(is_ahead) {
             self.flush_at = earlier(self.flush_at, Some(now + self.straggler_hold));
         }
@@ -289,8 +278,8 @@ impl Fanout {
         }
         let was_asked = |place: usize| self.slots[place].has_tried(child);
         let is_plausible = places.iter().copied().all(was_asked)
+            && self.are_words_plausible(child, reply)
             && self.are_findings_plausible(reply, &places)
-            && reply.are_retirements_plausible()
             && reply.ceilings.iter().all(|(ordinal, ceilings)| {
                 self.place_of(*ordinal).is_some_and(was_asked)
                     && ceilings.len() == self.packed.len()
@@ -298,9 +287,22 @@ impl Fanout {
         is_plausible.then_some(places)
     }
 
-    /// Whether the labs that `reply` covers could have found its hits and counts, and extended their pins.
+    /// Whether only labs whose pins may move speak of them, in order and within the limit.
+    fn are_words_plausible(&self, child: ChildId, reply: &Reply) -> bool {
+        let may_speak = |lab| {
+            let slot = self.place_of(lab).map(|place| &self.slots[place]);
+            slot.is_some_and(|slot| slot.has_tried(child) && slot.target.may_move(&self.params))
+        };
+        let is_short = |named: &Named| named.retired.len() <= Named::MAX_RETIRED;
+        reply.named.is_sorted_by_key(|(lab, _)| lab)
+            && reply.named.iter().all(|(lab, named)| may_speak(*lab) && is_short(named))
+            && reply.unvouched.is_sorted_by(|one, next| one < next)
+            && reply.unvouched.iter().copied().all(may_speak)
+    }
+
+    /// Whether the labs that `reply` covers could have found its hits and counts.
     fn are_findings_plausible(&self, reply: &Reply, places: &[usize]) -> bool {
-        if reply.hits.is_empty() && reply.counts.is_empty() && reply.extended.is_empty() {
+        if reply.hits.is_empty() && reply.counts.is_empty() {
             return true;
         }
         let mut covered: SmallVec<[u64; 8]> = smallvec![0; self.slots.len().div_ceil(64)];
@@ -316,14 +318,10 @@ impl Fanout {
             (covered[place / 64] >> (place % 64) & 1 == 1).then(|| self.slots[place].target.pin)
         };
         let (entries, options) = (self.packed.len(), &self.params.options);
-        let extensions_are_plausible = reply.extended.is_sorted_by(|one, next| one.0 < next.0)
-            && reply.extended.iter().all(|&(lab, history)| {
-                self.params.allows_extension()
-                    && pin_if_covered(lab).is_some_and(|pin| pin.deposits <= history.deposits)
-            });
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
-            let extend = |pin| {
-                reply.extension_of(hit.lab).map_or(pin, |it| Pin { deposits: it.deposits, ..pin })
+            let extend = |pin: Pin| Pin {
+                deposits: reply.searched_through(hit.lab, pin.deposits, self.params.as_of),
+                ..pin
             };
             pin_if_covered(hit.lab).is_some_and(|pin| extend(pin).spans(hit.deposit))
                 && usize::from(number) < entries
@@ -339,8 +337,7 @@ impl Fanout {
                     && count.forms.byte_count() <= Forms::MAX_BYTES
                     && pin_if_covered(*lab).is_some()
             });
-        extensions_are_plausible
-            && hits_are_plausible
+        hits_are_plausible
             && counts_are_plausible
             && reply.hits.len() <= entries * usize::from(options.k)
     }
@@ -371,13 +368,8 @@ impl Fanout {
         }
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
         self.unsent.counts.append(&mut reply.counts);
-        self.unsent.also_retired.append(&mut reply.also_retired);
-        for (ordinal, history) in reply.extended.drain(..) {
-            let pin = self.place_of(ordinal).map(|place| self.slots[place].target.pin);
-            if pin.is_some_and(|pin| pin.deposits < history.deposits) {
-                self.unsent.extended.push((ordinal, history));
-            }
-        }
+        self.unsent.named.append(&mut reply.named);
+        self.unsent.unvouched.append(&mut reply.unvouched);
         for (ordinal, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(ordinal) {
                 self.add_ceilings(place, ceilings);
@@ -391,9 +383,7 @@ impl Fanout {
         if self.unsent.outcomes.is_empty() && self.unsent.ceilings.is_empty() {
             return None;
         }
-        keep_highest(&mut self.unsent.counts);
-        keep_highest(&mut self.unsent.extended);
-        self.unsent.keep_plausible_retirements();
+        self.unsent.tidy();
         let id = self.unsent.id;
         let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });
         Some(Reply { hits: self.hits.take(&self.params.options), ..reply })

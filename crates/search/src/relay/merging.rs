@@ -65,7 +65,6 @@ impl<T: Tier> Relay<T> {
         let places = fanout.places_in(child_id, &reply).ok_or(Violation)?;
         self.tier.vet(&mut child.link, Some(fanout), &reply, now)?;
         fanout.drop_if_overextended(&mut reply, &places);
-        fanout.drop_if_outdated(&mut reply, &places);
         if !fanout.has_room_for(&reply) {
             self.outputs
                 .extend(fanout.take_unsent().map(|unsent| RelayOutput::Results(reply.id, unsent)));

@@ -43,7 +43,7 @@ impl Tier for UpperTier {
             let Some(child) = child else {
                 let is_spent = target.pin.is_spent() && !target.requires_lease(&fanout.params);
                 match is_spent && !children.might_decline(target.lab, &fanout.params) {
-                    true => fanout.record(place, Outcome::Covered),
+                    true => fanout.spare(place),
                     false => fanout.give_up(place, Self::without_path(children, target.lab)),
                 }
                 continue;

@@ -44,7 +44,7 @@ struct Link {
 
 enum ChildEnd {
     Aggregator(ParentId),
-    Lab { link: LeafLink, is_beating: bool },
+    Lab { link: Box<LeafLink>, is_beating: bool },
 }
 
 /// What takes a node's CPU. It has its effect once that is spent.
@@ -108,9 +108,10 @@ impl Mesh {
         let (now, link) = (self.now, self.links.len());
         let Node { role, parents, .. } = &mut self.nodes[child];
         let (kind, child_end) = match role {
-            Role::Lab(id, _) => {
-                (ChildKind::Lab(*id), ChildEnd::Lab { link: LeafLink::new(*id), is_beating: false })
-            }
+            Role::Lab(id, _) => (
+                ChildKind::Lab(*id),
+                ChildEnd::Lab { link: Box::new(LeafLink::new(*id)), is_beating: false },
+            ),
             Role::Aggregator(aggregator) => {
                 let id = aggregator.add_parent(now);
                 parents.insert(id, link);

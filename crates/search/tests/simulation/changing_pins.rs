@@ -18,48 +18,84 @@ fn change_labs(mesh: &mut Mesh) {
     }
 }
 
-/// Begins a batch on an old view, and resumes it on a new one, or else has every lab vouch. Returns
-/// what the labs had when it came, too.
-fn send_as_a_gateway_does(mesh: &mut Mesh, is_renewed: bool) -> (Sent, Vec<Pin>) {
-    let band = mesh.random.random_range(0..4);
-    let queries = vec![lab::spectrum(&mut mesh.random, band)];
+/// Sends a batch on an old view, and then has every lab vouch, or renews it by a read, or both.
+/// Returns what each lab owes, too.
+fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sent, Vec<Pin>) {
+    let bands = (0..4).choose_multiple(&mut mesh.random, 2);
+    let queries = Vec::from_iter(bands.into_iter().map(|it| lab::spectrum(&mut mesh.random, it)));
     let (options, cut_off) = (lab::options(&mut mesh.random), mesh.now + ms(3000));
-    let route = |view: &View, require_lease| {
-        let params = BatchParams { options: options.clone(), require_lease, ..Default::default() };
+    let route = |view: &View, is_tentative, require_lease| {
+        let options = options.clone();
+        let params = BatchParams { options, is_tentative, require_lease, ..Default::default() };
         view.route(params, PackedBatch::new(&queries), &Selection::default())
     };
     let old = view_of(mesh);
     change_labs(mesh);
-    let owed = mesh.labs.iter().map(Lab::recorded).collect();
-    let begun = mesh.at_gateway(|gateway, now| gateway.begin(route(&old, false), cut_off, now));
-    pass_time(mesh);
-    let batch = if is_renewed { route(&view_of(mesh), false) } else { route(&old, true) };
-    let id = mesh.at_gateway(|gateway, now| match begun {
-        Some(begun) => gateway.resume(begun, batch, cut_off, now),
-        None => gateway.submit(batch, cut_off, now),
-    });
+    // These retirements are the administrator's, of which only a read is sure to tell.
+    let owe =
+        |lab: &Lab| Pin { retired: lab.recorded().retired * u32::from(is_read), ..lab.recorded() };
+    let mut owed = Vec::from_iter(mesh.labs.iter().map(owe));
+    let id = mesh.submit(route(&old, true, false), cut_off);
+    for require_lease in [vouches.then_some(true), is_read.then_some(false)].into_iter().flatten() {
+        pass_time(mesh);
+        change_labs(mesh);
+        let new = view_of(mesh);
+        let batch = route(if require_lease { &old } else { &new }, false, require_lease);
+        change_labs(mesh);
+        pass_time(mesh);
+        let read_due = (require_lease && is_read).then_some(cut_off);
+        if !mesh.at_gateway(|gateway, now| gateway.renew(id, Batch { read_due, ..batch }, now)) {
+            assert!(vouches, "a tentative batch was answered");
+            owed.iter_mut().for_each(|pin| pin.retired = 0);
+        }
+    }
     (Sent { id, queries, options, cut_off, fresh_counts: None }, owed)
+}
+
+/// Returns the missing labs.
+fn check_owed(mesh: &Mesh, (sent, owed): &(Sent, Vec<Pin>)) -> Vec<usize> {
+    let missing = check(mesh, sent);
+    for member in mesh.answers[&sent.id].1.roster.iter() {
+        let lab = member.id.0 as usize;
+        let Pin { deposits, retired, .. } = owed[lab];
+        let is_fresh = member.deposits >= deposits && member.retired.len() as u32 >= retired;
+        assert!(missing.contains(&lab) || is_fresh);
+    }
+    missing
 }
 
 #[test]
 fn answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came() {
     for_each_seed(40_000..43_000, |mut mesh| {
+        mesh.labs_without_peers = (0..mesh.labs.len()).choose_multiple(&mut mesh.random, 2);
         let mut sent = Vec::new();
         for _ in 0..8 {
             if mesh.random.random_bool(0.3) {
                 let node = mesh.random.random_range(1..mesh.nodes.len());
                 strike(&mut mesh, node);
             }
-            let is_renewed = mesh.random.random();
-            sent.push(send_as_a_gateway_does(&mut mesh, is_renewed));
+            let is_read: bool = mesh.random.random();
+            let vouches = !is_read || mesh.random.random();
+            sent.push(send_as_a_gateway_does(&mut mesh, vouches, is_read));
             pass_time(&mut mesh);
         }
         mesh.run_for(ms(3000));
-        for (sent, owed) in &sent {
-            let missing = check(&mesh, sent);
-            for member in mesh.answers[&sent.id].1.roster.iter() {
-                let lab = member.id.0 as usize;
-                assert!(missing.contains(&lab) || member.deposits >= owed[lab].deposits);
+        sent.iter().for_each(|sent| drop(check_owed(&mesh, sent)));
+    });
+}
+
+#[test]
+fn without_faults_no_change_costs_a_lab_unless_it_cannot_vouch_and_no_read_comes() {
+    for_each_seed(48_000..51_000, |mut mesh| {
+        mesh.labs_without_peers = (0..mesh.labs.len()).choose_multiple(&mut mesh.random, 2);
+        mesh.labs_keep_up = true;
+        for (vouches, is_read) in [(false, true), (true, true), (true, false)] {
+            let sent = send_as_a_gateway_does(&mut mesh, vouches, is_read);
+            mesh.run_for(ms(3000));
+            for lab in check_owed(&mesh, &sent) {
+                let missing = &mesh.answers[&sent.0.id].1.missing;
+                let is_excused = !is_read && mesh.labs_without_peers.contains(&lab);
+                assert!(is_excused, "{missing:?} with vouching {vouches} and a read {is_read}");
             }
         }
     });

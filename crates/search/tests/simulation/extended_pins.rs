@@ -13,7 +13,7 @@ fn view_of(mesh: &Mesh) -> View {
 }
 
 fn params() -> BatchParams {
-    BatchParams { require_lease: true, may_extend_pins: true, ..BatchParams::default() }
+    BatchParams { require_lease: true, ..BatchParams::default() }
 }
 
 fn send_search(mesh: &mut Mesh, view: &View) -> Sent {

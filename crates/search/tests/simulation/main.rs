@@ -117,8 +117,7 @@ fn send_batch_on_old_view(
     }
 }
 
-/// Checks promises 2 to 4, and returns the missing labs, less those that rightly said that the view
-/// was out of date.
+/// Checks promises 2 to 4, and returns the missing labs.
 fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
     let (answered, answer) = mesh.answers.get(&sent.id).expect("every batch is answered");
     assert!(*answered <= sent.cut_off, "answered late");
@@ -143,7 +142,6 @@ fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
         let is_stale = sent.fresh_counts.as_ref().is_some_and(|fresh| member.deposits < fresh[lab]);
         match answer.missing.get(&ordinal) {
             None => assert!(!is_stale, "lab {lab} is covered at a stale count"),
-            Some(Reason::Ahead(_)) if is_stale => {}
             Some(_) => missing.push(lab),
         }
     }

@@ -53,6 +53,7 @@ impl Link {
                 id: offer.id,
                 budget_ms: 60_000,
                 is_first_wave: false,
+                word: Default::default(),
                 params: Arc::default(),
                 targets: Default::default(),
                 entries: QuerySubset::all(packed.clone()),

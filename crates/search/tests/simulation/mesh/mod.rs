@@ -71,6 +71,10 @@ pub struct Mesh {
     pub entries_seen: HashMap<usize, usize>,
     /// How often the gateway has heard that a lab is ahead of its pin.
     pub labs_ahead: usize,
+    /// Their nodes know what is published, but cannot vouch.
+    pub labs_without_peers: Vec<usize>,
+    /// All nodes hear of each record at once, and keep retired deposits for older pins.
+    pub labs_keep_up: bool,
     links: Vec<Link>,
     events: BTreeMap<(Instant, u64), (NodeId, Event)>,
     sequence: u64,
@@ -81,7 +85,7 @@ pub fn ms(milliseconds: u64) -> Duration {
 }
 
 fn is_ahead((_, outcome): &&(u16, Outcome)) -> bool {
-    matches!(outcome, Outcome::Missing(Reason::Ahead(_)))
+    matches!(outcome, Outcome::Missing(Reason::Ahead))
 }
 
 impl Mesh {
@@ -98,6 +102,8 @@ impl Mesh {
             loss: 0.0,
             entries_seen,
             labs_ahead: 0,
+            labs_keep_up: false,
+            labs_without_peers: Vec::new(),
             links,
             events,
             sequence: 0,
@@ -286,11 +292,13 @@ impl Mesh {
             retired: &self.labs[lab].retired[..held.retired as usize],
             era: Some(Default::default()),
             hinted: 0,
-            retired_at_least: held.retired as usize,
+            retired_at_least: if self.labs_keep_up { 0 } else { held.retired as usize },
             damaged: false,
             keeps_up: false,
             lease: Lease {
                 published: (held.deposits == recorded).then_some(recorded),
+                next_round: self.labs_without_peers.contains(&lab).into(),
+                tried: 1,
                 ..Lease::default()
             },
         };
@@ -302,7 +310,8 @@ impl Mesh {
         }
         for request in searches.iter().flatten() {
             *self.entries_seen.entry(lab).or_default() += request.entries.len();
-            let mut reply = self.labs[lab].answer(request, held);
+            let retired = if self.labs_keep_up { request.targets[0].pin } else { held }.retired;
+            let mut reply = self.labs[lab].answer(request, Pin { retired, ..held });
             if is_hostile {
                 lab::corrupt(&mut reply, &mut self.random);
             }

@@ -18,7 +18,10 @@ impl Mesh {
         for node in 0..self.nodes.len() {
             if matches!(self.nodes[node].role, Role::Lab(own) if own == lab) {
                 let delay = ms(*[0, 0, 100, 1000].choose(&mut self.random).unwrap());
-                self.schedule(self.now + delay, node, Event::Sync);
+                match self.labs_keep_up {
+                    true => self.sync(node),
+                    false => self.schedule(self.now + delay, node, Event::Sync),
+                }
             }
         }
     }

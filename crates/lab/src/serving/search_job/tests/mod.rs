@@ -50,6 +50,7 @@ fn request(id: u64) -> Request {
         id,
         budget_ms: LONG_ENOUGH_MS,
         is_first_wave: false,
+        word: Default::default(),
         params: Arc::new(BatchParams { options, ..BatchParams::default() }),
         targets: [Target {
             lab: LabId(1),
@@ -162,15 +163,14 @@ fn deposits_that_were_retired_out_of_order_give_no_hits() {
 fn a_reply_names_a_pin_that_may_have_been_extended() {
     let (context, replies) = lab(Index::in_memory());
     for work in [Work::Search, Work::Lookup("PEPK".into())] {
-        let params =
-            BatchParams { require_lease: true, may_extend_pins: true, work, ..Default::default() };
-        let request = Request { params: Arc::new(params), ..request(1) };
+        let params = BatchParams { require_lease: true, work, ..Default::default() };
+        let history = spectra::History { deposits: 2, hash: [7; 8] };
+        let named = search::Named { history, is_searched: true, ..Default::default() };
+        let word = search::Word { named: Some(named.clone().into()), is_unvouched: false };
+        let request = Request { params: Arc::new(params), word, ..request(1) };
         let mut cancellations = Cancellations::default();
         let job = SearchJob::new(vec![request], context.clone(), &mut cancellations);
         search_plainly(&mut Searcher::plain(), &job, 0..job.entry_count());
-        assert_eq!(
-            replies.try_recv().unwrap()[0].extended,
-            [(0, spectra::History { deposits: 2, hash: [7; 8] })]
-        );
+        assert_eq!(replies.try_recv().unwrap()[0].named, [(0, named)]);
     }
 }

@@ -1,0 +1,262 @@
+//! The replies to one batch, and the one rule that says what they prove.
+//!
+//! A reply has the top k over its labs, among the hits that reach its request's thresholds. It
+//! *settles* a spectrum for those labs unless it could be hiding a hit of the answer. That is so if
+//!
+//! - its threshold was above the answer's k-th score, or
+//! - it has a *void* hit that reaches that score, and a void hit is among the k best of all replies.
+//!   A hit is void if its lab is not covered, or its deposit has been retired since it was asked for.
+//!
+//! A lab is covered once every spectrum is settled for it. Nothing else is assumed of a threshold or
+//! a pin, so a wrong one costs a second request, and never a right answer.
+
+use std::collections::BTreeMap;
+use std::ops::{BitAnd, BitOr};
+
+use spectra::{HitRef, SearchOptions};
+
+use super::standings::{Pins, Standings};
+use crate::protocol::packed_batch::EntryMask;
+use crate::{BatchParams, Count, Forms, Hits, Reply};
+
+/// Beyond so many hits, the replies of each round are kept as one.
+const MAX_HITS_APART: usize = 1 << 17;
+
+/// Some of a batch's spectra, by their numbers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Spectra(EntryMask);
+
+impl Spectra {
+    pub const NONE: Spectra = Spectra([0; _]);
+    pub const ALL: Spectra = Spectra([u64::MAX; _]);
+
+    pub fn contains(self, number: u8) -> bool {
+        self.0[usize::from(number / 64)] >> (number % 64) & 1 == 1
+    }
+}
+
+impl FromIterator<u8> for Spectra {
+    fn from_iter<Numbers: IntoIterator<Item = u8>>(numbers: Numbers) -> Spectra {
+        let mut words = EntryMask::default();
+        numbers.into_iter().for_each(|it| words[usize::from(it / 64)] |= 1 << (it % 64));
+        Spectra(words)
+    }
+}
+
+impl BitAnd for Spectra {
+    type Output = Spectra;
+
+    fn bitand(self, other: Spectra) -> Spectra {
+        Spectra(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+}
+
+impl BitOr for Spectra {
+    type Output = Spectra;
+
+    fn bitor(self, other: Spectra) -> Spectra {
+        Spectra(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+}
+
+/// One request of the gateway.
+pub(super) struct Round {
+    pub fanout: u64,
+    pub pins: Pins,
+    pub is_tentative: bool,
+    pub requires_lease: bool,
+    pub is_repair: bool,
+    /// The batch's number of each spectrum that was sent, unless all were.
+    pub numbers: Option<Vec<u8>>,
+    /// For each of the batch's spectra. One that was not sent has `u32::MAX`.
+    pub thresholds: Vec<u32>,
+    /// By ordinal: whether the lab has had an outcome.
+    pub is_heard: Vec<bool>,
+}
+
+/// One reply.
+struct Part {
+    round: usize,
+    /// Each lab, with the deposits that it has searched.
+    covers: Vec<(u16, u32)>,
+    /// Labs whose hits here may be of other files than the answer's.
+    disowned: Vec<u16>,
+    hits: Hits,
+}
+
+/// The highest score that an unheard lab could give each of a round's spectra.
+struct Ceilings {
+    round: usize,
+    lab: u16,
+    scores: Vec<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub rounds: Vec<Round>,
+    parts: Vec<Part>,
+    ceilings: Vec<Ceilings>,
+    /// The top k of the first so many parts, void hits included.
+    best: (Hits, usize),
+    /// Each with the number of retirements that it leaves out.
+    counts: BTreeMap<u16, (usize, Count)>,
+    form_bytes: usize,
+}
+
+/// What the replies prove.
+pub(super) struct Verdict {
+    /// The top k without void hits, if there were any to take out.
+    cleaned: Option<Hits>,
+    /// The k-th score of each spectrum.
+    pub thresholds: Vec<u32>,
+    /// The labs for which some spectra are not settled, in order.
+    pub unsettled: Vec<(u16, Spectra)>,
+}
+
+impl Findings {
+    /// Keeps a reply, which `covers` some labs at so many deposits, and others that are `disowned`.
+    pub fn add(
+        &mut self,
+        round: usize,
+        mut reply: Reply,
+        (covers, disowned): (Vec<(u16, u32)>, Vec<u16>),
+        options: &SearchOptions,
+    ) {
+        let ceilings = reply.ceilings.into_iter();
+        self.ceilings.extend(ceilings.map(|(lab, scores)| Ceilings { round, lab, scores }));
+        for (lab, count) in reply.counts.into_iter().filter(|(lab, _)| !disowned.contains(lab)) {
+            self.add_count(lab, self.rounds[round].pins[lab].retired.len(), count);
+        }
+        if let Some(numbers) = &self.rounds[round].numbers {
+            reply.hits = reply.hits.filter_map(|entry, _| Some(numbers[usize::from(entry)]));
+        }
+        if !covers.is_empty() {
+            self.parts.push(Part { round, covers, disowned, hits: reply.hits });
+        }
+        if self.parts.iter().map(|part| part.hits.len()).sum::<usize>() > MAX_HITS_APART {
+            self.fuse(round, options);
+        }
+    }
+
+    fn add_count(&mut self, lab: u16, retired: usize, count: Count) {
+        let kept = self.counts.entry(lab).or_default();
+        if (retired, count.through, count.spectra) > (kept.0, kept.1.through, kept.1.spectra) {
+            self.form_bytes += count.byte_count();
+            let has_room = self.form_bytes <= Forms::MAX_BYTES_OF_ANSWER;
+            let bare = Count { through: count.through, ..count.spectra.into() };
+            *kept = (retired, if has_room { count } else { bare });
+        }
+    }
+
+    /// Merges a round's replies, as a relay might have.
+    fn fuse(&mut self, round: usize, options: &SearchOptions) {
+        let own = Vec::from_iter(self.parts.extract_if(.., |part| part.round == round));
+        self.parts.push(Part {
+            round,
+            covers: own.iter().flat_map(|part| &part.covers).copied().collect(),
+            disowned: own.iter().flat_map(|part| &part.disowned).copied().collect(),
+            hits: Hits::top_k(own.iter().map(|part| &part.hits), options),
+        });
+        let Part { covers, disowned, .. } = self.parts.last_mut().expect("it was just added");
+        covers.retain(|(lab, _)| !disowned.contains(lab));
+        self.best = Default::default();
+    }
+
+    /// Voids all that has been heard of these labs, which are in order.
+    pub fn disown(&mut self, labs: &[u16]) {
+        let is_meant = |lab: &u16| labs.binary_search(lab).is_ok();
+        for Part { covers, disowned, .. } in self.parts.iter_mut().filter(|_| !labs.is_empty()) {
+            disowned.extend(covers.extract_if(.., |(lab, _)| is_meant(lab)).map(|(lab, _)| lab));
+        }
+        self.counts.retain(|lab, _| !is_meant(lab));
+    }
+
+    pub fn labs_with_ceilings(&self) -> usize {
+        self.ceilings.len()
+    }
+
+    /// The top k of all hits so far, whether or not they will stay.
+    pub fn best(&mut self, options: &SearchOptions) -> &Hits {
+        let (best, merged) = &self.best;
+        if *merged < self.parts.len() {
+            let lists = self.parts[*merged..].iter().map(|part| &part.hits).chain([best]);
+            self.best = (Hits::top_k(lists, options), self.parts.len());
+        }
+        &self.best.0
+    }
+
+    /// The verdict on an answer with the hits of all labs that are current and not `dropped`.
+    pub fn verify(&mut self, labs: &Standings, dropped: &[u16], params: &BatchParams) -> Verdict {
+        let is_out = |lab| !labs[lab].is_current() || dropped.binary_search(&lab).is_ok();
+        let is_retired = |pins: &Pins, hit: HitRef| pins[hit.lab].retired.contains(&hit.deposit);
+        let best = self.best(&params.options).iter();
+        let void = best.filter(|&(_, hit)| is_out(hit.lab) || is_retired(&labs.pins, hit));
+        let mut tainted = Spectra::from_iter(void.map(|(number, _)| number));
+        // Such a hit may pass for the twin of a sound one, and so be missing from the best.
+        if self.parts.iter().any(|part| !part.disowned.is_empty()) {
+            tainted = Spectra::ALL;
+        }
+        // A lab that keeps sending hits which its pin forbids must not make others repeat their work.
+        let is_void = |part: &Part, hit: HitRef| {
+            is_out(hit.lab)
+                || part.disowned.contains(&hit.lab)
+                || is_retired(&labs.pins, hit) && !is_retired(&self.rounds[part.round].pins, hit)
+        };
+        let cleaned = (tainted != Spectra::NONE).then(|| {
+            let clean = |it: &Part| it.hits.filter_map(|n, hit| (!is_void(it, hit)).then_some(n));
+            Hits::top_k(Vec::from_iter(self.parts.iter().map(clean)).iter(), &params.options)
+        });
+        let hits = cleaned.as_ref().unwrap_or(&self.best.0);
+        let thresholds = hits.thresholds(params.spectra.into(), &params.options);
+
+        let start = |is_spared| if is_spared { Spectra::NONE } else { Spectra::ALL };
+        let mut open = Vec::from_iter(labs.iter().map(|(lab, _)| start(lab.is_spared())));
+        for part in &self.parts {
+            let round = &self.rounds[part.round];
+            let asked = round.thresholds.iter().zip(&thresholds).zip(0..=u8::MAX);
+            let too_high = asked.filter(|((asked, kth), _)| asked > kth).map(|(_, number)| number);
+            let hits = part.hits.iter().take_while(|_| cleaned.is_some());
+            let hiding = hits.filter(|&(n, hit)| {
+                tainted.contains(n) && hit.score >= thresholds[usize::from(n)] && is_void(part, hit)
+            });
+            let doubted = Spectra::from_iter(too_high.chain(hiding.map(|(number, _)| number)));
+            // Nothing can be taken out of a count.
+            let is_outdated = |lab| {
+                params.work.is_lookup()
+                    && round.pins[lab].retired.len() != labs.pins[lab].retired.len()
+            };
+            for &(lab, deposits) in &part.covers {
+                if labs[lab].is_served_by(deposits) && !is_outdated(lab) {
+                    open[usize::from(lab)] = open[usize::from(lab)] & doubted;
+                }
+            }
+        }
+        for &Ceilings { round: place, lab, ref scores } in &self.ceilings {
+            let round = &self.rounds[place];
+            let number = |sent: u8| round.numbers.as_ref().map_or(sent, |it| it[usize::from(sent)]);
+            // A tie could win on the lab's name, so only a ceiling strictly below counts.
+            let below = (scores.iter().zip((0..=u8::MAX).map(number)))
+                .filter_map(|(&score, n)| (score < thresholds[usize::from(n)]).then_some(n));
+            let (below, all) = (Spectra::from_iter(below), (0..=u8::MAX).take(thresholds.len()));
+            if labs[lab].is_served_by(round.pins[lab].deposits)
+                && labs[lab].first_round as usize <= place
+            {
+                let doubted = all.filter(|&number| !below.contains(number)).collect();
+                open[usize::from(lab)] = open[usize::from(lab)] & doubted;
+            }
+        }
+        dropped.iter().for_each(|&lab| open[usize::from(lab)] = Spectra::ALL);
+        let unsettled = (0..=u16::MAX).zip(open).filter(|&(_, open)| open != Spectra::NONE);
+        Verdict { cleaned, thresholds, unsettled: unsettled.collect() }
+    }
+
+    /// The hits and the counts of the labs that the latest `verdict` covers.
+    pub fn into_results(self, verdict: Verdict, pins: &Pins) -> (Hits, BTreeMap<u16, Count>) {
+        let is_covered = |lab| verdict.unsettled.binary_search_by_key(&lab, |it| it.0).is_err();
+        let counts = self.counts.into_iter().filter_map(|(lab, (retired, count))| {
+            (is_covered(lab) && retired == pins[lab].retired.len()).then_some((lab, count))
+        });
+        let counts = counts.collect();
+        (verdict.cleaned.unwrap_or(self.best.0), counts)
+    }
+}
