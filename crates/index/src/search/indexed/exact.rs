@@ -3,32 +3,25 @@
 //! The score takes pairs greedily, each peak at most once. But most query peaks have their library
 //! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
 
-use super::pairs::{Pairs, Tag, room_for, vector_at};
+use std::hint::select_unpredictable;
+
+use super::pairs::{Pairs, Tag, room_for};
 use super::plan::Plan;
-use super::query_bins::{PADDED_PEAKS, QueryBins};
-use super::shortlist::Shortlist;
-use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
-use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
-use crate::sheet::column::PeakColumn;
-use crate::sheet::posting::{Length, Posting};
-use crate::sheet::{Sheet, ones};
+use super::query_runs::{PADDED_PEAKS, QueryRuns};
+use super::vectors::{VECTOR, Vectors, first, parts_of};
+use crate::sheet::axis::LAST_POSITION;
+use crate::sheet::posting::{Length, Posting, SLOTS};
+use crate::sheet::{LANES, Sheet, ones};
 
 /// Holds one group at a time.
 pub(super) struct GroupScorer {
-    /// The places among the shortlist's pairs of its columns, and of one lane's singles.
-    columns: Places,
-    singles: Places,
+    /// The postings of its pairs, each with its run in place of the slot. It only grows.
+    postings: Vec<u32>,
+    count: usize,
     /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
     /// of order, can make them more than fit.
     contested: [Peak; PADDED_PEAKS],
     rivals: Vec<u64>,
-}
-
-#[derive(Default)]
-struct Places {
-    /// It only grows.
-    all: Vec<u32>,
-    count: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,15 +41,31 @@ pub(super) struct Lane<'a> {
 
 impl Default for GroupScorer {
     fn default() -> GroupScorer {
-        let (columns, singles, rivals) = Default::default();
-        GroupScorer { columns, singles, contested: [Peak::default(); _], rivals }
+        let (postings, count, rivals) = Default::default();
+        GroupScorer { postings, count, contested: [Peak::default(); _], rivals }
     }
 }
 
 impl GroupScorer {
     #[inline(always)]
-    pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, group: usize) {
-        self.columns.find(vectors, &shortlist.columns, group, None);
+    pub fn load(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
+        let (slot, mut count) = ((group % SLOTS) as u32, 0);
+        let (own, all, tags) =
+            (room_for(&mut self.postings, pairs.len() + VECTOR), pairs.postings(), pairs.tags());
+        for (nth, some) in pairs.padded().0.chunks(4).enumerate() {
+            let mut found = 0;
+            for (part, postings) in some.iter().enumerate() {
+                found |= u64::from((vectors.load(postings) & Posting::SLOT).equal(slot))
+                    << (VECTOR * part);
+            }
+            for place in
+                ones(found).map(|place| 64 * nth + place).take_while(|&place| place < all.len())
+            {
+                (own[count], count) =
+                    ((all[place] - slot) | Tag::of(&tags[place]).run() as u32, count + 1);
+            }
+        }
+        self.count = count;
     }
 
     /// The dot product and the number of matched peaks.
@@ -65,41 +74,46 @@ impl GroupScorer {
         &mut self,
         vectors: impl Vectors,
         Lane { sheet, group, number: lane, squared_norm }: Lane<'_>,
-        (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
+        (query, plan): (&QueryRuns, &Plan),
     ) -> (u32, u8) {
         let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
-        let mut add = |has_peak: bool, bin: u32, (offset, weight): (u32, u8), tag: &Tag| {
-            let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset);
-            let peak = usize::from(query.peaks[tag.run()]) % PADDED_PEAKS;
-            let is_contested = query.overlapping >> peak & 1 == 1;
-            let is_near = (query.lowest[peak] <= position) & (position <= query.highest[peak]);
-            heaviest[peak] =
-                heaviest[peak].max(weight * u8::from(has_peak & is_near & !is_contested));
-            self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
-            contested += usize::from(has_peak & is_contested);
+        let mut add = |(position, weight): (u32, u8), run: usize| {
+            let peak = usize::from(query.peaks[run]) % PADDED_PEAKS;
+            if query.overlapping >> peak & 1 == 0 {
+                let is_near = position.wrapping_sub(query.lowest[peak]) <= query.spans[peak];
+                heaviest[peak] = heaviest[peak].max(select_unpredictable(is_near, weight, 0));
+            } else {
+                self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
+                contested += usize::from(weight > 0);
+            }
         };
-        let head = &sheet.heads()[group];
-        for dense_bin in ones(head.dense_bins & plan.dense_bins) {
-            let peak = sheet.dense_peak(head, dense_bin, lane);
-            add(peak.1 > 0, sheet.entry().dense_bins[dense_bin], peak, plan.dense_tag(dense_bin));
+        let record = sheet.record(&sheet.heads()[group]);
+        let (peaks, column_of, ions) =
+            (record.lane(lane), record.columns(), &sheet.entry().dense_ions);
+        for ion in ones(record.head.dense_ions & plan.dense_ions) {
+            add(peaks.peak(record.dense_column(ion), ions[ion]), plan.dense_tag(ion).run());
         }
-        let (postings, tags) = (shortlist.columns.postings(), shortlist.columns.tags());
-        let starts = shortlist.column_starts();
-        for place in self.columns.iter() {
-            let (column, tag) =
-                (PeakColumn(sheet.read(starts[place] as usize)), Tag::of(&tags[place]));
-            let bin = Posting(postings[place]).bin_from(query.first_bins[tag.run()]);
-            add(column.lanes() >> lane & 1 == 1, bin, column.peak(lane), tag);
-        }
-        self.singles.find(vectors, &shortlist.singles, group, Some(lane));
-        let (lines, length) = (sheet.lines(), Length::of(squared_norm));
-        for place in self.singles.iter() {
-            let (posting, tag) = shortlist.singles.get(place);
-            // The walk has read this line.
-            let line = &lines[tag.line()];
-            let slot = vectors.load(&line.0).equal(posting.0).trailing_zeros();
-            let peak = (line.offset_of_single(slot), length.weight(posting.value()));
-            add(true, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
+        let padded = &self.postings[..self.count.next_multiple_of(VECTOR)];
+        for (part, postings) in parts_of(padded).iter().enumerate() {
+            const KIND_AND_LANE: u32 =
+                (LANES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::IS_COLUMN;
+            let (all, words) = (first(self.count - VECTOR * part), vectors.load(postings));
+            let read = |place: usize| {
+                let (posting, run) = (
+                    Posting(postings[place % VECTOR]),
+                    postings[place % VECTOR] as usize % Tag::RUNS,
+                );
+                (posting, posting.position_from(query.firsts[run]), run)
+            };
+            let columns = all & !(words & Posting::IS_COLUMN).equal(0);
+            for (posting, position, run) in ones(columns.into()).map(read) {
+                add(peaks.peak(column_of(posting), position), run);
+            }
+            let singles =
+                all & (words & KIND_AND_LANE).equal((lane as u32) << Posting::NUMBER_SHIFT);
+            for (posting, position, run) in ones(singles.into()).map(read) {
+                add((position, Length::of(squared_norm).weight(posting.value())), run);
+            }
         }
 
         let (mut dots, mut matched) = (vectors.splat(0), 0);
@@ -113,47 +127,22 @@ impl GroupScorer {
     }
 }
 
-impl Places {
-    #[inline(always)]
-    fn find(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize, lane: Option<usize>) {
-        let (mut places, mut count) = (vectors.load(&PLACES), 0);
-        let wanted = Posting::new(0, 0, group as u32, lane.unwrap_or(0) as u32).0;
-        let all_bits = Posting::new(0, 0, u32::MAX, lane.map_or(0, |_| Posting::LANE)).0;
-        let all = room_for(&mut self.all, pairs.len() + 2 * VECTOR);
-        for postings in pairs.padded().0 {
-            let own = (vectors.load(postings) & all_bits).equal(wanted);
-            places.compress(own, vector_at(all, count));
-            (places, count) = (places + VECTOR as u32, count + own.count_ones());
-        }
-        // The last vector may have gone beyond the pairs.
-        self.count = count as usize;
-        while all[..self.count].last().is_some_and(|&place| place as usize >= pairs.len()) {
-            self.count -= 1;
-        }
-    }
-
-    #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.all[..self.count].iter().map(|&place| place as usize)
-    }
-}
-
 /// The dot product and the number of matched peaks, by the score's whole rule.
 #[inline(always)]
 fn settle(
     vectors: impl Vectors,
     contested: &[Peak],
-    query: &QueryBins,
+    query: &QueryRuns,
     rivals: &mut Vec<u64>,
 ) -> (u32, u32) {
     rivals.clear();
     for (place, one) in contested.iter().enumerate() {
         let (position, mut peaks) = (one.position & LAST_POSITION, 0);
-        for (part, (lowest, highest)) in
-            parts_of(&query.lowest).iter().zip(parts_of(&query.highest)).enumerate()
+        for (part, (lowest, spans)) in
+            parts_of(&query.lowest).iter().zip(parts_of(&query.spans)).enumerate()
         {
             let some =
-                vectors.load(lowest).at_most(position) & vectors.load(highest).at_least(position);
+                (vectors.splat(position) - vectors.load(lowest)).at_most(vectors.load(spans));
             peaks |= u64::from(some) << (VECTOR * part);
         }
         for peak in ones(peaks & query.all_peaks()) {

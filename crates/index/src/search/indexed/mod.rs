@@ -2,12 +2,12 @@
 //!
 //! A query, with its threshold, passes through these files, in this order:
 //!
-//! 1. [`locate`] finds the groups that its window covers, and [`query_bins`] the bins that it
+//! 1. [`locate`] finds the groups that its window covers, and [`query_runs`] the bins that it
 //!    reaches.
 //! 2. [`plan`] reads the directory, and lists the dense rows and the lines of postings to read.
 //! 3. [`bounds`] reads them, and bounds every group.
 //! 4. [`shortlist`] chooses the groups that pass, and [`lanes`] bounds each of their spectra.
-//! 5. [`rank`] has the spectra that still pass scored by [`exact`], the highest bound first.
+//! 5. [`candidates`] orders the spectra that still pass, and [`rank`] has them scored by [`exact`], the highest bound first.
 //!
 //! Each step waits for memory that the one before has named. So several queries are under way
 //! at once ([`query_state`]) and take turns, and every step asks for a few lines of the
@@ -16,13 +16,14 @@
 //! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
 mod bounds;
+mod candidates;
 mod exact;
 mod lanes;
 mod locate;
 mod pairs;
 mod plan;
 mod prefetch_queue;
-mod query_bins;
+mod query_runs;
 mod query_state;
 mod rank;
 mod sheet_range;
@@ -49,6 +50,8 @@ use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 const MAX_UNDER_WAY: usize = 12;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
+/// A query's lines have all been asked for at least so many turns before its own.
+const TURNS_AHEAD: usize = 2;
 
 pub(super) struct Kernel {
     cpu: Cpu,
@@ -80,7 +83,8 @@ impl Kernel {
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());
-        let search = &mut Search { scope, options, cancel_check, prefetch_queue, scratch };
+        let search =
+            &mut Search { scope, options, cancel_check, prefetch_queue, scratch, refusals: 0 };
         let states = &mut buffers[..under_way].iter_mut().map(QueryState::new).collect::<Vec<_>>();
         let queries = (index_queries, Locator::new(snapshot, options, index_queries));
         match *cpu {
@@ -116,7 +120,8 @@ fn take_turns<'a>(
             under_way.push_back((place, state, search.prefetch_queue.mark()));
         } else if let Some((place, state, mark)) = under_way.pop_front() {
             turns_to_next_start = turns_to_next_start.saturating_sub(1);
-            search.prefetch_queue.ask_through(vectors, mark);
+            let soon = under_way.iter().take(TURNS_AHEAD).next_back();
+            search.prefetch_queue.ask_through(soon.map_or(mark, |later| later.2));
             state.step(vectors, search)?;
             if state.is_done() {
                 finish(place, state.hits());

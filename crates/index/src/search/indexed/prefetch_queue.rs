@@ -5,14 +5,16 @@
 //! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
 //! which lets their look-ups overlap, before any of the lines is asked for.
 
+use std::ops::Range;
+
 use super::pairs::{room_for, vector_at};
-use super::vectors::{PLACES, VECTOR, Vector, Vectors, first};
+use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
 
 const LINES_PER_PAGE: u32 = 64;
 /// A touch stops the core for about 0.3 µs however few its pages. So it comes before it must only
 /// if this many lines wait for it,
-const FEWEST_UNTOUCHED: usize = 300;
+const FEWEST_UNTOUCHED: usize = 150;
 /// and no more than this many are left to ask for.
 const FEWEST_TOUCHED: usize = 64;
 /// Before a query's turn, this many lines are asked for beyond its own.
@@ -30,7 +32,9 @@ pub(super) struct PrefetchQueue {
     queued: u32,
     /// The lines that were once before the first.
     forgotten: usize,
+    /// A line of each page that is still to touch. It only grows.
     pages: Vec<u32>,
+    page_count: u32,
 }
 
 /// The end of the queue at some moment.
@@ -42,6 +46,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
+        self.page_count = 0;
     }
 
     #[inline(always)]
@@ -51,92 +56,146 @@ impl PrefetchQueue {
 
     /// Asks for all that was queued before a mark.
     #[inline(always)]
-    pub fn ask_through(&mut self, vectors: impl Vectors, Mark(end): Mark) {
+    pub fn ask_through(&mut self, Mark(end): Mark) {
         let is_running_out = self.asked + FEWEST_TOUCHED >= self.touched;
         if end > self.forgotten + self.touched
             || is_running_out && self.queued as usize >= self.touched + FEWEST_UNTOUCHED
         {
-            vectors.enable(
-                #[inline(always)]
-                || self.touch_pages(vectors),
-            );
+            self.touch_pages();
         }
         let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
-        while self.asked + 8 <= end {
-            self.ask_exactly(8);
-        }
-        while self.asked < end {
-            self.ask_exactly(1);
-        }
-    }
-
-    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
-    /// then never idle and never waited for: about one line in 10 ns.
-    #[inline(always)]
-    pub fn ask<const LINES: usize>(&mut self) {
-        self.ask_exactly(LINES);
-    }
-
-    #[inline(always)]
-    fn ask_exactly(&mut self, count: usize) {
-        let end = self.asked + count;
-        if end <= self.touched {
-            self.lines[self.asked..end].iter().for_each(|&line| ask_for(self.origin, line));
+        if let Some(lines) = self.lines.get(self.asked..end) {
+            lines.iter().for_each(|&line| ask_for(self.origin, line));
             self.asked = end;
         }
     }
 
     #[inline(always)]
-    fn touch_pages(&mut self, vectors: impl Vectors) {
-        let (origin, count) = (self.origin, self.queued as usize - self.touched);
-        let untouched = &room_for(&mut self.lines, self.queued as usize + VECTOR)[self.touched..];
-        let firsts = room_for(&mut self.pages, count + VECTOR);
-        let (mut page_count, mut before) = (0, vectors.splat(u32::MAX));
-        for (part, lines) in
-            untouched[..count.next_multiple_of(VECTOR)].as_chunks().0.iter().enumerate()
-        {
-            let lines = vectors.load(lines);
-            let pages = lines >> LINES_PER_PAGE.ilog2();
-            let new = !pages.equal(pages.after(before)) & first(count - VECTOR * part);
-            lines.compress(new, vector_at(firsts, page_count));
-            (page_count, before) = (page_count + new.count_ones(), pages);
-        }
-        firsts[..page_count as usize].iter().for_each(|&line| ask_for(origin, line));
+    pub fn front(&mut self) -> Front<'_> {
+        let lines = &self.lines[self.asked..self.touched];
+        Front { origin: self.origin, lines, touched: self.touched, asked: &mut self.asked }
+    }
 
+    #[inline(always)]
+    pub fn ask<const LINES: usize>(&mut self) {
+        self.front().ask::<LINES>();
+    }
+
+    /// Like [`Self::back`], for lines whose pages should be touched before the next queued ones are asked for.
+    #[inline(always)]
+    pub fn pages<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
+        let distance = self.distance_of(value);
+        let lines = room_for(&mut self.pages, self.page_count as usize + most + VECTOR);
+        Back { distance, lines, end: self.page_count, queued: &mut self.page_count }
+    }
+
+    /// The same for the page of one item.
+    #[inline(always)]
+    pub fn touch<T>(&mut self, items: &[T], place: usize) {
+        self.pages(items, 0).push_one((place * size_of::<T>() / LINE) as u32, true);
+    }
+
+    #[inline(always)]
+    fn distance_of<T>(&self, value: &[T]) -> u32 {
+        (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32
+    }
+
+    #[inline(never)]
+    fn touch_pages(&mut self) {
+        self.pages[..self.page_count as usize].iter().for_each(|&line| ask_for(self.origin, line));
+        self.page_count = 0;
         self.lines.copy_within(self.asked..self.queued as usize, 0);
         self.forgotten += self.asked;
         self.queued -= self.asked as u32;
         (self.asked, self.touched) = (0, self.queued as usize);
     }
 
-    /// Queues the `kept` of some lines of `value`, which are counted from its first.
+    /// For at most so many lines of `value`, which starts on one.
     #[inline(always)]
-    pub fn push<T, V: Vectors>(&mut self, value: &[T], lines: Vector<V>, kept: u16) {
-        (lines + self.distance_of(prefetch::address_of(value))).compress(kept, self.room());
-        self.queued += kept.count_ones();
-    }
-
-    /// The same for the first `count`, which are 16 at most.
-    #[inline(always)]
-    pub fn push_first<T, V: Vectors>(&mut self, value: &[T], lines: Vector<V>, count: usize) {
-        *self.room() = (lines + self.distance_of(prefetch::address_of(value))).words();
-        self.queued += count as u32;
+    pub fn back<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
+        let distance = self.distance_of(value);
+        let lines = room_for(&mut self.lines, self.queued as usize + most + VECTOR);
+        Back { distance, lines, end: self.queued, queued: &mut self.queued }
     }
 
     /// Queues `count` lines of `value` in a row, which are 16 at most.
     #[inline(always)]
     pub fn push_run<T>(&mut self, vectors: impl Vectors, value: &[T], first: usize, count: usize) {
-        self.push_first(value, vectors.load(&PLACES) + first as u32, count);
+        self.back(value, 0).push_first(vectors.load(&PLACES) + first as u32, count);
     }
 
     #[inline(always)]
-    fn distance_of(&self, address: usize) -> u32 {
-        (address.wrapping_sub(self.origin) / LINE) as u32
+    pub fn push_bytes(&mut self, vectors: impl Vectors, value: &[u8], bytes: Range<usize>) {
+        let (first, end) = (bytes.start / LINE, bytes.end.div_ceil(LINE));
+        self.push_run(vectors, value, first, VECTOR.min(end - first));
+    }
+}
+
+/// The front of the queue, held in registers for the length of a loop.
+pub(super) struct Front<'a> {
+    origin: usize,
+    lines: &'a [u32],
+    touched: usize,
+    asked: &'a mut usize,
+}
+
+impl Front<'_> {
+    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
+    /// then never idle and never waited for.
+    #[inline(always)]
+    pub fn ask<const LINES: usize>(&mut self) {
+        if let Some((next, later)) = self.lines.split_first_chunk::<LINES>() {
+            next.iter().for_each(|&line| ask_for(self.origin, line));
+            self.lines = later;
+        }
+    }
+}
+
+impl Drop for Front<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.asked = self.touched - self.lines.len();
+    }
+}
+
+/// The same for the back. Its lines are counted from the first of some value.
+pub(super) struct Back<'a> {
+    distance: u32,
+    lines: &'a mut [u32],
+    end: u32,
+    queued: &'a mut u32,
+}
+
+impl Back<'_> {
+    #[inline(always)]
+    pub fn push<V: Vectors>(&mut self, lines: Vector<V>, kept: u16) {
+        self.end += (lines + self.distance).compress(kept, vector_at(self.lines, self.end));
+    }
+
+    /// Queues the first `count`, which are 16 at most.
+    #[inline(always)]
+    pub fn push_first<V: Vectors>(&mut self, lines: Vector<V>, count: usize) {
+        *vector_at(self.lines, self.end) = (lines + self.distance).words();
+        self.end += count as u32;
     }
 
     #[inline(always)]
-    fn room(&mut self) -> &mut [u32; VECTOR] {
-        vector_at(room_for(&mut self.lines, self.queued as usize + VECTOR), self.queued)
+    pub fn push_one(&mut self, line: u32, is_wanted: bool) {
+        self.lines[self.end as usize] = line.wrapping_add(self.distance);
+        self.end += u32::from(is_wanted);
+    }
+
+    /// Takes the last few back.
+    #[inline(always)]
+    pub fn pop(&mut self, count: usize) {
+        self.end -= count as u32;
+    }
+}
+
+impl Drop for Back<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.queued = self.end;
     }
 }
 

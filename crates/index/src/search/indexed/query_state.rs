@@ -1,5 +1,6 @@
 //! One query's way through the kernel. Each step reads what the step before asked for.
 
+use super::bounds::walk;
 use super::rank::TopHits;
 use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
@@ -92,29 +93,41 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             }
             Step::BoundGroups => {
                 let Scratch { sums, walked: Walked { pairs, bounds }, .. } = scratch;
-                with!(vectors, sums.walk(vectors, range, (query, plan), pairs, prefetch_queue))
+                with!(vectors, walk(vectors, range, (query, plan), pairs, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
-                with!(vectors, sums.add(vectors, pairs, prefetch_queue));
+                with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
                 shortlist.start(range, search.options);
                 self.next_round(vectors, search, true);
             }
             Step::ReadHeads => {
-                with!(vectors, shortlist.read_heads(vectors, range, plan, prefetch_queue));
+                let by_slot = &mut *scratch.heads_by_slot;
+                with!(
+                    vectors,
+                    shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
+                );
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
-                let (sums, least) = (&mut *scratch.lane_sums, query.bound_for(best.threshold));
-                with!(vectors, sums.add_up(vectors, range, shortlist, prefetch_queue));
-                with!(vectors, {
-                    let groups = (shortlist.groups(), &*sums);
-                    candidates.find(vectors, (range, plan), groups, least, prefetch_queue);
-                    let most = 2 * usize::from(search.options.k);
-                    candidates.prefetch(vectors, range, most, prefetch_queue);
-                });
-                *step = Step::Rank;
-                if candidates.all().is_empty() {
+                let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
+                let (round, wanted) = ((&*range, &*shortlist), (shortlist.groups(), least));
+                with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
+                with!(
+                    vectors,
+                    sums.find(vectors, (range, plan), wanted, candidates, prefetch_queue)
+                );
+                if candidates.is_empty() {
                     self.after_round(vectors, search);
+                } else {
+                    *step = Step::Rank;
+                    with!(vectors, {
+                        candidates.form_contests(search.options);
+                        let most = 2 * usize::from(search.options.k);
+                        match search.refusals > 0 {
+                            true => candidates.prefetch_all_labels(vectors, range, prefetch_queue),
+                            false => candidates.prefetch(vectors, range, most, prefetch_queue),
+                        }
+                    });
                 }
             }
             Step::Rank => {
@@ -135,7 +148,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
     fn next_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>, is_first: bool) {
         let Some((range, step)) = &mut self.current else { return };
         let Buffers { query, kept, shortlist, .. } = self.buffers;
-        let (Scratch { walked, chosen_pairs, .. }, prefetch_queue) =
+        let (Scratch { walked, .. }, prefetch_queue) =
             (&mut *search.scratch, &mut *search.prefetch_queue);
         let Walked { pairs, bounds } = if is_first { &*walked } else { &*kept };
         let wanted = (&**query, search.options.distinct, self.best.threshold);
@@ -144,8 +157,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
         if shortlist.groups().is_empty() {
             return self.next_range(vectors, search);
         }
-        let pairs = (pairs, chosen_pairs);
-        with!(vectors, shortlist.take_pairs(vectors, (range, &chosen), pairs, prefetch_queue));
+        with!(vectors, shortlist.take_pairs(vectors, chosen, pairs, prefetch_queue));
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept, walked);
         }

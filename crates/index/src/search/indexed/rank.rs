@@ -3,14 +3,17 @@
 use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
+use super::candidates::Candidate;
 use super::exact::Lane;
-use super::lanes::Candidate;
+use super::plan::Plan;
+use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
+use super::shortlist::Shortlist;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
-use crate::Stopped;
 use crate::search::ranking::Ranking;
-use crate::sheet::{BLOCK, Block, Damaged, Prepared};
+use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared, ones};
+use crate::{Stopped, prefetch};
 
 /// A query's hits so far.
 #[derive(Default)]
@@ -27,50 +30,73 @@ impl<'a> TopHits<'a> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        buffers: &Buffers,
+        Buffers { query, plan, shortlist, candidates, .. }: &mut Buffers,
     ) -> Result<(), Stopped> {
-        for &candidate in buffers.candidates.all() {
-            if !candidate.highest().reaches(buffers.query.bound_for(self.threshold)) {
+        let (contests, candidates) = candidates.contests();
+        for contest in contests {
+            let mut least = query.bound_for(self.threshold);
+            if contest.highest() < least {
                 break;
             }
-            match self.rank_group(vectors, search, range, buffers, candidate) {
-                Ok(scored) => search.cancel_check.spend(1 + scored)?,
-                Err(damaged) => return Err(range.report(damaged)),
+            for place in std::iter::once(contest.favourite()).chain(contest.places()) {
+                let (candidate, round) = (&mut candidates[place], (&**query, &*plan, &*shortlist));
+                if candidate.highest >= least {
+                    let (needed, scored) = self
+                        .rank_group(vectors, search, range, round, candidate)
+                        .map_err(|damaged| range.report(damaged))?;
+                    search.cancel_check.spend(1 + scored)?;
+                    least = query.bound_for(needed);
+                }
             }
         }
         Ok(())
     }
 
-    /// Scores lanes, the highest bound first, while they could enter. Returns how many it scored.
+    /// Scores lanes, the highest bound first, while they could enter. Returns the score that another
+    /// spectrum of the peptide then needs, and how many it scored.
     #[inline(always)]
     fn rank_group(
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        Buffers { query, plan, shortlist, candidates, .. }: &Buffers,
-        candidate: Candidate,
-    ) -> Result<u32, Damaged> {
+        (query, plan, shortlist): (&QueryRuns, &Plan, &Shortlist),
+        candidate: &mut Candidate,
+    ) -> Result<(u32, u32), Damaged> {
         let (sheet, options, scorer) = (range.sheet, search.options, &mut search.scratch.scorer);
-        let (group, label) = (candidate.group(), sheet.label(candidate.group())?);
-        let mut needed = self.needed_by(label.peptide, options);
-        let (mut bound, mut scored) = (candidate.highest(), 0);
-        while bound.reaches(query.bound_for(needed)) {
-            let number = bound.lane();
-            bound = candidates.next_below(vectors, candidate, bound);
-            if !search.scope.holds(range.segment.deposit_of(label.identity(number)?.0)) {
+        let (group, label) = (candidate.group.into(), sheet.label(candidate.group.into())?);
+        let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
+        let is_wanted = |lane: usize| {
+            let deposit = range.segment.deposit_of(label.deposit(lane)?);
+            Ok(range.holds(label.key_and_norm(lane).0) & search.scope.holds(deposit))
+        };
+        while candidate.highest >= query.bound_for(needed) {
+            let highest = candidate.reaching(vectors, candidate.highest);
+            let number = highest.trailing_zeros() as usize % LANES;
+            candidate.remove(vectors, 1 << number);
+            if !is_wanted(number)? {
+                // Where one is not, many are not, and that is quicker to find out at once.
+                let mut unwanted = 0u16;
+                for lane in ones(candidate.reaching(vectors, query.bound_for(needed)).into()) {
+                    unwanted |= u16::from(!is_wanted(lane)?) << lane;
+                }
+                candidate.remove(vectors, unwanted);
+                search.refusals += 1;
                 continue;
             }
+            search.refusals -= 1;
+            let squared_norm = label.key_and_norm(number).1;
+            // Unless it was foreseen, this arrives while the group is loaded.
+            prefetch::whole(sheet.record(&sheet.heads()[group]).lane(number).usual_offsets());
             if scored == 0 {
-                scorer.load(vectors, shortlist, group);
+                scorer.load(vectors, &shortlist.pairs, group);
             }
             scored += 1;
             search.prefetch_queue.ask::<16>();
-            let squared_norm = label.front.key_and_norm(number).1;
             let lane = Lane { sheet, group, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
-                || scorer.score(vectors, lane, (query, plan, shortlist)),
+                || scorer.score(vectors, lane, (query, plan)),
             );
             search.prefetch_queue.ask::<12>();
             let millionths = score::millionths(dot, query.squared_norm, squared_norm);
@@ -81,7 +107,7 @@ impl<'a> TopHits<'a> {
                 needed = self.needed_by(label.peptide, options);
             }
         }
-        Ok(scored)
+        Ok((needed, scored))
     }
 
     /// Decodes a range, and gives each of its candidates the plain score.
