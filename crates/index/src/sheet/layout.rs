@@ -5,7 +5,7 @@
 //! ```
 //! The sheet and each of its sections start on a cache line.
 //!
-//! The postings are in order of list, and then of group. The directory has a *row* for every 32
+//! The postings are in order of list, and then of group. The directory has a *row* for every 32 or 64
 //! groups, and a last one for the end. For each list, a row has the place of the list's next posting,
 //! counted from a *base* that 32 lists share. The short lists have a row only for every 256 groups.
 
@@ -65,7 +65,8 @@ pub(crate) struct SheetEntry {
     pub(super) lines: u16,
     pub charge: u8,
     pub dense_ion_count: u8,
-    pub(super) spare: u32,
+    /// The long lists have a row of the directory for every `FINE_ROW << row_shift` groups.
+    pub(super) row_shift: u32,
     /// A bit for each list that has a dense ion, modulo 1,024.
     pub dense_lists: [u64; 16],
     /// Their positions, the commonest first.
@@ -108,6 +109,7 @@ impl SheetEntry {
             && (1..=MAX_GROUPS).contains(&self.groups.into())
             && (1..=LISTS).contains(&self.lists.into())
             && usize::from(self.dense_ion_count) <= DENSE_IONS
+            && self.row_shift <= 1
             && self.first_key <= self.last_key
             && self.sections().records as usize + PADDING <= self.bytes as usize
     }
@@ -128,8 +130,8 @@ impl SheetEntry {
     #[inline(always)]
     pub fn rows_around(&self, groups: &Range<usize>) -> [Row; 2] {
         [
-            self.row(groups.start / FINE_ROW, groups.start / COARSE_ROW),
-            self.row(groups.end.div_ceil(FINE_ROW), groups.end.div_ceil(COARSE_ROW)),
+            self.row((groups.start / FINE_ROW) >> self.row_shift, groups.start / COARSE_ROW),
+            self.row(self.fine_rows(groups.end), groups.end.div_ceil(COARSE_ROW)),
         ]
     }
 
@@ -138,8 +140,13 @@ impl SheetEntry {
         let fine_lists = u32::from(self.lists).min(LONG_LISTS);
         let coarse_lists = u32::from(self.lists) - fine_lists;
         // Less one row, since the coarse lists are numbered on from the fine ones.
-        let before_coarse = usize::from(self.groups).div_ceil(FINE_ROW) as u32 * fine_lists;
+        let before_coarse = self.fine_rows(self.groups.into()) as u32 * fine_lists;
         Row { fine: fine as u32 * fine_lists, coarse: before_coarse + coarse as u32 * coarse_lists }
+    }
+
+    #[inline(always)]
+    fn fine_rows(&self, groups: usize) -> usize {
+        (groups.div_ceil(FINE_ROW) + (1 << self.row_shift) - 1) >> self.row_shift
     }
 
     fn directory_entries(&self) -> usize {

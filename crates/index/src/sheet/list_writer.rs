@@ -61,7 +61,8 @@ impl ListWriter {
                 bases[number / LISTS_PER_BASE] = start;
             }
             let first = (start - bases[number / LISTS_PER_BASE]) as u16;
-            let per_row = if number < LONG_LISTS as usize { FINE_ROW } else { COARSE_ROW };
+            let per_row =
+                if number < LONG_LISTS as usize { FINE_ROW << entry.row_shift } else { COARSE_ROW };
             directory[entry.row(0, 0).entry_of(number as u32)] = first;
             for row in 1..=usize::from(entry.groups).div_ceil(per_row) {
                 let before = match self.lengths.get(row * per_row / FINE_ROW - 1) {

@@ -149,6 +149,7 @@ impl SheetWriter {
     /// All but its length.
     fn entry(&self) -> SheetEntry {
         let dense_ions = &self.dense_ions.positions;
+        let spectra: usize = self.groups.iter().map(|group| group.lanes).sum();
         let mut entry = SheetEntry {
             offset: self.written_bytes,
             first_key: self.groups.iter().map(|group| group.lowest_key).fold(u32::MAX, u32::min),
@@ -158,6 +159,8 @@ impl SheetWriter {
             lines: self.lists.lines() as u16,
             charge: self.charge,
             dense_ion_count: dense_ions.len() as u8,
+            // A row takes 2 KB, which is too much for 32 small groups.
+            row_shift: u32::from(spectra < 4 * self.groups.len()),
             ..SheetEntry::zeroed()
         };
         entry.dense_ions[..dense_ions.len()].copy_from_slice(dense_ions);
