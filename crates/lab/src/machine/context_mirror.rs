@@ -95,6 +95,7 @@ impl ContextMirror {
         for record in page.deposits {
             let own = ledger.contexts().get(&record.digest).map(|it| it.version);
             self.due.extend((own > record.name.context_version()).then_some(record.digest));
+            ledger.contexts_mut().forget_uncopied(&record.digest);
             ledger.take_name(record);
         }
         self.reading = (after < page.count).then_some((era, after));
@@ -121,5 +122,34 @@ impl ContextMirror {
     fn fail(&mut self, reconciler: &mut DirectoryReconciler, turn: &Turn) {
         reconciler.request();
         self.retry_at = Some(turn.after(RETRY));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{ContextVersion, Reading, RecordedDeposit, SealedName};
+    use net::DualClockInstant;
+
+    use super::*;
+
+    /// The node has seen this version in the directory, which a restore has then lost.
+    fn is_still_lacking(counter: u64) -> bool {
+        let record =
+            |name| RecordedDeposit { number: 1, digest: [1; 32], name, reading: Reading::of(1) };
+        let (mut ledger, mut mirror) = (Ledger::default(), ContextMirror::default());
+        let version = ContextVersion { counter, author: 7 };
+        ledger.append(record(SealedName::of_parts(&[], Some((version, &[0; 28])))));
+
+        let (era, mut turn) = (Era::numbered(2), Turn::at(DualClockInstant::now()));
+        mirror.step(Some(era), &ledger, &mut turn);
+        let deposits = vec![record(SealedName::default())];
+        let page = DepositPage { count: 1, deposits, era, ..DepositPage::default() };
+        mirror.on_read(Ok((page, Vec::new())), &mut ledger, &mut Default::default(), &turn);
+        !ledger.contexts().lacking().is_empty()
+    }
+
+    #[test]
+    fn no_node_waits_for_an_unconfirmed_context_that_a_restore_has_lost() {
+        assert_eq!([3, 4].map(is_still_lacking), [false, true]);
     }
 }

@@ -104,6 +104,14 @@ impl Contexts {
         }
     }
 
+    /// A version that was not yet copied may have been only in the directory, and so be gone after a
+    /// restore. No curator was told that it is saved, so only the directory's latest word on it counts.
+    pub fn forget_uncopied(&mut self, digest: &Digest) {
+        if self.lacking.get(digest).is_some_and(|&version| copied(version) != version) {
+            self.lacking.remove(digest);
+        }
+    }
+
     pub(super) fn note_number(&mut self, digest: &Digest, number: u32) {
         if let Some(own) = self.held.get(digest).filter(|it| it.context != *self.table.get(number))
         {
