@@ -38,6 +38,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [pin-hash.md](pin-hash.md) | A hash in every pin, and a simulation that runs the code of real gateways |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [copies-by-their-spectra.md](copies-by-their-spectra.md) | The lab knows a renamed copy by all the spectra of its run, however the first was deposited |
+| [contexts.md](contexts.md) | Where a deposit's context lives, and why a filter stays exact while a correction spreads |
 | [watcher-asks.md](watcher-asks.md) | One rule for `lab watch`, and what a lab can prove to be new. It replaces the fixes on the watcher's older bug pages |
 | [digests-for-removals.md](digests-for-removals.md) | How a mesh knows that a number was given anew |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |

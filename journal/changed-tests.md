@@ -313,6 +313,11 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 ## The context of a deposit
 
 - `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Not yet checked.
+- `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Not yet checked.
+- `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Not yet checked.
+- `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Not yet checked.
+- `they_do_so_too_if_deposits_have_contexts` (new) failed at first, and its operator was then changed: after both the directory and a disk have gone back, it gives a lost context again.
+  [contexts.md](contexts.md#what-the-simulation-found) says why. Not yet checked.
 
 ## Copies known by their spectra (F840, F930)
 

@@ -12,6 +12,7 @@ mod cuts;
 mod error;
 mod folder;
 mod index_query;
+mod kept_groups;
 mod layer;
 mod memory;
 pub mod page_cache;

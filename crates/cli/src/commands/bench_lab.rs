@@ -73,6 +73,9 @@ pub struct Arguments {
     /// Time deposits, from file to searchable.
     #[arg(long, help_heading = "Further figures")]
     deposit_rate: bool,
+    /// Time searches with filters that keep from half of the deposits down to one in a thousand.
+    #[arg(long, help_heading = "Further figures")]
+    filters: bool,
     /// Time queries for this long while deposits arrive and are withdrawn. This uses up a kept lab.
     #[arg(long, value_name = "SECONDS", help_heading = "Further figures")]
     arrivals: Option<u64>,
@@ -122,6 +125,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         threads: arguments.threads,
         at_once: arguments.at_once,
         deposit_rate: arguments.deposit_rate,
+        filters: arguments.filters,
         arrivals: arguments.arrivals.map(Duration::from_secs),
         hours: arguments.hours,
         export: arguments.export,

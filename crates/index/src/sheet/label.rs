@@ -119,6 +119,11 @@ impl<'a> GroupLabel<'a> {
         Ok(u32::from_le_bytes(*bytes.ok_or(Damaged)?) & !(u64::MAX << (8 * deposit_bytes)) as u32)
     }
 
+    #[inline]
+    pub fn lanes(&self) -> usize {
+        self.front.lanes()
+    }
+
     /// A lane's deposit and index.
     #[inline]
     fn identity(&self, lane: usize) -> Result<(u32, u32), Damaged> {

@@ -250,6 +250,16 @@ impl<'a> Sheet<'a> {
         GroupLabel::parse(group, self.bytes.get(start..).ok_or(Damaged)?)
     }
 
+    /// Asks memory for the part of a usual label that has its deposits.
+    #[inline(always)]
+    pub fn prefetch_label(self, group: usize) {
+        let start = self.heads().get(group).map_or(0, |head| self.record(head).label());
+        let start = crate::prefetch::address_of(self.bytes).wrapping_add(start);
+        [0, crate::prefetch::LINE]
+            .into_iter()
+            .for_each(|it| crate::prefetch::line(start.wrapping_add(it)));
+    }
+
     #[inline(always)]
     fn section<T: Pod>(self, start: u32, count: usize) -> &'a [T] {
         cast_slice(&self.bytes[start as usize..][..count * size_of::<T>()])

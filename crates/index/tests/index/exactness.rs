@@ -65,11 +65,14 @@ fn check_a_lab(seed: u64) {
         let scopes =
             [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[1, 3]), (1, 3, &[]), (2, 4, &[3])];
         let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
-        let scope = Scope { after, through, without, only: None };
+        let only = [seed >> 2 & 0b11110];
+        let scope =
+            Scope { after, through, without, only: seed.is_multiple_of(4).then_some(&only) };
         // A number is no residue, so all the peptides here are forms of one sequence.
         let (sequence, mut forms) =
             (spectra::SequenceKey::of(b"PEPTK"), std::collections::BTreeMap::new());
         let held = (after + 1..=through).filter(|number| !without.contains(number));
+        let held = held.filter(|number| scope.only.is_none() || only[0] >> number & 1 == 1);
         for entry in held.flat_map(|number| &deposits[number as usize - 1]) {
             *forms.entry(entry.peptide.as_bytes()).or_default() += 1;
         }

@@ -146,6 +146,7 @@ impl<'a> BruteForce<'a> {
         for &(deposit, entry, ref held) in self.candidates(options, query) {
             let found = score::cosine(&query.peaks, &held.peaks, options.fragment);
             let in_scope = (scope.after + 1..=scope.through).contains(&deposit)
+                && scope.only.is_none_or(|only| only[0] >> deposit & 1 == 1)
                 && !scope.without.contains(&deposit);
             if in_scope && found.millionths >= options.floor {
                 hits.push(Hit {

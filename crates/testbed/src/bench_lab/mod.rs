@@ -4,6 +4,7 @@ mod ageing;
 mod deposits;
 mod export;
 mod fill;
+mod filters;
 mod first_wave;
 mod process;
 mod report;
@@ -20,7 +21,7 @@ use index::{Scope, Searcher, Snapshot};
 use library::Library;
 use spectra::SearchOptions;
 
-pub use report::{Ageing, Arrivals, ConcurrentLabs, Growth, Report, Scaling};
+pub use report::{Ageing, Arrivals, ConcurrentLabs, Filtered, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};
 
@@ -57,6 +58,7 @@ pub struct Options {
     /// So many copies of the lab are searched at the same time.
     pub at_once: Option<usize>,
     pub deposit_rate: bool,
+    pub filters: bool,
     pub arrivals: Option<Duration>,
     /// The lab then takes deposits for so many hours, which are not waited for.
     pub hours: Option<u32>,
@@ -85,6 +87,7 @@ impl Options {
             threads: None,
             at_once: None,
             deposit_rate: false,
+            filters: false,
             arrivals: None,
             hours: None,
             export: None,
@@ -191,6 +194,10 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         let open = |_| Library::open(&folders[0]).map(|copy| copy.index().snapshot());
         let copies = (0..count).map(open).collect::<Result<Vec<_>, _>>()?;
         timing::at_once(&copies, &stand, &bounded_probes, &mut report);
+    }
+    if options.filters {
+        progress("timing filters");
+        filters::time(options, &stand, queries, &mut report);
     }
     if options.deposit_rate {
         progress("timing deposits");

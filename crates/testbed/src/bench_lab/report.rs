@@ -43,6 +43,8 @@ pub struct Report {
     pub arrivals: Option<Arrivals>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ageing: Option<Ageing>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub filters: Vec<Filtered>,
     pub checked: usize,
     pub wrong: usize,
 }
@@ -55,6 +57,15 @@ pub struct Growth {
     pub most_layers: usize,
     /// The most that segments took during a merge, beyond the index before it, as a share of that.
     pub most_extra_share: f64,
+}
+
+/// Queries that may use only so many deposits, against queries that may use all. Neither has a threshold.
+#[derive(Clone, Debug, Serialize)]
+pub struct Filtered {
+    pub deposits: usize,
+    /// For the first 200 queries with this filter, and then for the rest.
+    pub first_batch_ratio: f64,
+    pub ratio: f64,
 }
 
 /// Many threads on one lab, with no threshold.
@@ -143,6 +154,10 @@ impl fmt::Display for Report {
                 format!("{mean_ratio:.3} times one layer, at worst {worst_ratio:.3}"),
             )?;
             line("merging meanwhile", format!("{:.1}% of a core", 100.0 * merge_share))?;
+        }
+        for Filtered { deposits, first_batch_ratio, ratio } in &self.filters {
+            let cost = format!("{ratio:.2} times no filter, and {first_batch_ratio:.2} at first");
+            line(&format!("only {deposits} deposits"), cost)?;
         }
         line("wrong answers", format!("{} of {}", self.wrong, self.checked))
     }

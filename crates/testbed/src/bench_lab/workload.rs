@@ -16,6 +16,7 @@ pub(super) enum Stream {
     Open,
     Bounded,
     Threads,
+    Filtered,
 }
 
 pub(super) struct Workload {

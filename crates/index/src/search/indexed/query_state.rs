@@ -148,6 +148,14 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
     fn next_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>, is_first: bool) {
         let Some((range, step)) = &mut self.current else { return };
         let Buffers { query, kept, shortlist, .. } = self.buffers;
+        if let Some(kept_groups) = search.kept_groups {
+            // Reading all labels pays only if the best groups have not given enough hits.
+            let may_read = !is_first && self.best.hits.threshold(search.options.k.into()) == 0;
+            let keep_only = |tile, groups| shortlist.keep_only(tile, groups);
+            // Damage is reported when a round comes to its group.
+            let _ =
+                kept_groups.visit((range.segment, range.sheet), range.tiles(), may_read, keep_only);
+        }
         let (Scratch { walked, .. }, prefetch_queue) =
             (&mut *search.scratch, &mut *search.prefetch_queue);
         let Walked { pairs, bounds } = if is_first { &*walked } else { &*kept };

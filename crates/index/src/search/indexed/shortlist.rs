@@ -40,6 +40,11 @@ impl Shortlist {
         (self.remaining, self.quota) = (range.slots(), 3 * u32::from(options.k));
     }
 
+    /// No round will take any other of this tile's groups.
+    pub fn keep_only(&mut self, tile: usize, groups: u64) {
+        self.remaining[tile % TILES] &= groups;
+    }
+
     #[inline(always)]
     pub fn groups(&self) -> &[u32] {
         &self.groups[..self.group_count]

@@ -12,12 +12,15 @@ use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::shortlist::Shortlist;
 use crate::Scope;
+use crate::kept_groups::KeptGroups;
 use crate::search::cancel_check::CancelCheck;
 use crate::sheet::posting::SLOTS;
 
 /// What the queries of one search share.
 pub(super) struct Search<'call, 'cancel_check> {
     pub scope: Scope<'call>,
+    /// If the scope has a filter.
+    pub kept_groups: Option<&'call KeptGroups>,
     pub options: &'call SearchOptions,
     pub cancel_check: &'call mut CancelCheck<'cancel_check>,
     pub prefetch_queue: &'call mut PrefetchQueue,
