@@ -66,10 +66,13 @@ Eight labs on the `global` WAN, one run each of a debug build, from the fault un
 
 `bench mesh --labs 240 --spectra-per-lab 20000 --wan global --batches-per-s 30 --mean-batch 50 --seconds 60 --kill-at 20 --kill-region 5`, on six cores: the region's labs were unreachable for 3.9 s.
 Every batch covered all other labs, and 99.2% of those after the first 15 s covered all of the region's. The median wait rose from 566 to 684 ms, since a batch waits for labs that are now 120 ms from their leaves.
+With 400 labs of 10,000, `--seed 77 --mean-batch 30 --kill-region 0` and four cores, it was 3.9 s again, with 100% and 99.6%, and a median wait that rose from 619 to 702 ms.
 
 ## What failed, and what is left
 
 - The first probe of moves emptied every disk and moved all three replicas. The last replica then knew no address that still existed, and nobody knew its own. No design helps there, so the guide says it.
+- The control of `late_lab_makes_an_idle_mesh_refuse` failed once, while five probes shared two cores. With two cores of its own it passed four times of four, as before the change.
+- `node_in_one_region_stalls` failed now and then, which led to the older bug [F942](bugs/F942-stopped-node-in-one-region-costs-a-deadline.md).
 - Every lab gets the whole chart at each change: about 60 bytes for each aggregator. With 700 aggregators that would be 84 MB over 4 s. It was not measured, and a lab could do with a few leaves of each other region.
 - A leaf keeps the bins and the summary of a lab that has left it until it restarts.
 - Spreading counts labs, and not their sizes.
