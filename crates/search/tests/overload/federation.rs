@@ -185,12 +185,22 @@ impl Federation {
         leaf.pairs().offered
     }
 
+    /// Whether the batch at this place in the record was admitted, and has not been answered yet.
+    pub fn is_in_flight(&self, place: usize) -> bool {
+        self.in_flight.values().any(|&it| it == place)
+    }
+
     fn send(&mut self, is_greedy: bool) {
-        let (random, now) = (&mut self.random, self.mesh.now);
+        let random = &mut self.random;
         let researcher = if is_greedy { 0 } else { random.random_range(1..RESEARCHERS) };
         let size = self.batch_sizes.map(|sizes| sizes[usize::from(is_greedy)]);
         let size = size.unwrap_or_else(|| random.random_range(1..200));
-        let packed = PackedBatch::new(&vec![lab::query(); size]);
+        self.send_as(researcher, size, is_greedy);
+    }
+
+    /// Returns the batch's place in the record.
+    pub fn send_as(&mut self, researcher: usize, size: usize, is_greedy: bool) -> usize {
+        let (packed, now) = (PackedBatch::new(&vec![lab::query(); size]), self.mesh.now);
         let (name, node) = (researcher.to_string(), self.gateways[researcher % REGIONS]);
         let Role::Gateway(gateway) = &mut self.mesh.nodes[node].role else { unreachable!() };
         if let Ok(priority) = gateway.admit(&name, now) {
@@ -204,6 +214,7 @@ impl Federation {
         }
         self.mesh.poll(node);
         self.samples.push(Sample { sent: now, is_greedy, answer: None });
+        self.samples.len() - 1
     }
 
     fn collect(&mut self) {

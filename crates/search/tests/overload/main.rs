@@ -3,6 +3,7 @@
 //! `cargo test --release --test overload -- --show-output` prints each case's figures, and
 //! `SIMULATION_SEED=N` runs the cases on other meshes and loads.
 
+mod congested_lines;
 mod federation;
 mod full_mesh;
 mod lab;
@@ -15,6 +16,7 @@ mod slow_links;
 mod slow_nodes;
 mod thin_links;
 mod turns;
+mod whole_runs;
 
 use std::time::Duration;
 

@@ -26,6 +26,9 @@ pub enum Role {
 pub struct Node {
     pub role: Role,
     pub process: Process<Task>,
+    /// The time that a query spectrum takes on the line that all its parents share.
+    pub line_per_spectrum: Duration,
+    line_free_at: Instant,
     alarm: Option<Instant>,
     children: FxHashMap<ChildId, usize>,
     parents: FxHashMap<ParentId, usize>,
@@ -99,7 +102,15 @@ impl Mesh {
         let threads = if let Role::Lab(_, lab) = &role { lab.cost.threads } else { 1 };
         let (process, (children, parents)) =
             (Process::new(machine, threads, self.now), Default::default());
-        self.nodes.push(Node { role, process, alarm: None, children, parents });
+        self.nodes.push(Node {
+            role,
+            process,
+            line_per_spectrum: Duration::ZERO,
+            line_free_at: self.now,
+            alarm: None,
+            children,
+            parents,
+        });
         self.nodes.len() - 1
     }
 
@@ -342,9 +353,12 @@ impl Mesh {
     }
 
     fn send_down(&mut self, link: usize, frame: Vec<Down>) {
-        let (child, mut sent) = (self.links[link].child, self.now);
-        if let Role::Lab(_, lab) = &mut self.nodes[child].role {
-            let spectra: usize = requests(&frame).map(|request| request.entries.len()).sum();
+        let child = self.links[link].child;
+        let spectra: usize = requests(&frame).map(|request| request.entries.len()).sum();
+        let Node { role, line_per_spectrum, line_free_at, .. } = &mut self.nodes[child];
+        *line_free_at = self.now.max(*line_free_at) + *line_per_spectrum * spectra as u32;
+        let mut sent = *line_free_at;
+        if let Role::Lab(_, lab) = role {
             lab.spectra_received += spectra;
             sent = sent.max(lab.link_free_at.unwrap_or(sent));
             sent = *lab.link_free_at.insert(sent + lab.link_per_spectrum * spectra as u32);

@@ -1,0 +1,53 @@
+//! A region whose aggregators are all on a line that cannot carry its work.
+
+use std::time::Duration;
+
+use crate::federation::{Federation, Shape};
+use crate::mesh::NodeId;
+use crate::{LARGE_SPREAD, ms, seed};
+
+const RATE: f64 = 100.0;
+const REGION: usize = 3;
+
+/// Each of these lines carries this share of the region's work.
+fn narrow(federation: &mut Federation, nodes: &[NodeId], share: f64) {
+    for &node in nodes {
+        federation.mesh.nodes[node].line_per_spectrum = ms(10).div_f64(RATE * share);
+    }
+}
+
+/// `twins` are the two aggregators of one tier, whose lines carry these shares of the work together.
+fn assert_costs_only_itself(twins: fn(&Federation) -> &[NodeId], shares: &[f64]) {
+    let is_theirs = |lab: u16| usize::from(lab) % 8 == REGION;
+    let verdicts = shares.iter().map(|&share| {
+        let mut federation = Federation::new(Shape { labs: 48, ..LARGE_SPREAD }, seed());
+        let usual_wait = federation.observe(RATE, 1, 5).median_wait();
+        let twins = twins(&federation)[2 * REGION..][..2].to_vec();
+        narrow(&mut federation, &twins, share / 2.0);
+        let record = federation.observe(RATE, 0, 60);
+        let (others, theirs) = (record.covering(|lab| !is_theirs(lab)), record.covering(is_theirs));
+        println!("{share}: others {others:.3}, usual wait {usual_wait:?}; {record}");
+
+        twins.iter().for_each(|&it| federation.mesh.nodes[it].line_per_spectrum = Duration::ZERO);
+        let afterwards = federation.observe(RATE, 5, 5);
+        println!("afterwards {afterwards}");
+        [
+            others >= 0.99,
+            record.median_wait() <= usual_wait.mul_f64(1.15),
+            theirs >= 0.75 * share.min(1.0),
+            afterwards.good() >= 0.99,
+        ]
+    });
+    let verdicts = Vec::from_iter(verdicts);
+    assert!(verdicts.as_flattened().iter().all(|&holds| holds), "{verdicts:?}");
+}
+
+#[test]
+fn a_region_whose_regionals_are_on_thin_lines_costs_only_itself() {
+    assert_costs_only_itself(|it| &it.regionals, &[0.15, 0.45, 0.9, 1.5]);
+}
+
+#[test]
+fn a_region_whose_leaves_are_on_thin_lines_costs_only_itself() {
+    assert_costs_only_itself(|it| &it.leaves, &[0.15, 0.45, 0.9, 1.5]);
+}
