@@ -40,7 +40,7 @@ impl Default for Admission {
         Admission {
             weights: ResearcherRates::default(),
             aim: Aim::default(),
-            controller: Controller::new(GAINS),
+            controller: Controller::new(GAINS.knobs("g")),
         }
     }
 }

@@ -55,7 +55,7 @@ impl Aim {
         }
         // What a heavy researcher gets must not put anybody else's batches at risk.
         let is_heavy_only = cut.is_some_and(|cut| cut.value() < HEAVY_ONLY);
-        if is_heavy_only { LOWEST } else { self.value.min(under_cut) }
+        if is_heavy_only { crate::knob("haim", LOWEST) } else { self.value.min(under_cut) }
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::avoidance::Avoidance;
 use super::backlog::Backlog;
 use super::lab_links::LabLinks;
+use super::line::Line;
 use crate::tuning::ms;
 
 /// The lag is an average over about this long, in which no pong counts as later than this.
@@ -30,6 +31,7 @@ pub(crate) struct AggregatorLoad {
     lagging_since: Option<Instant>,
     avoidance: Avoidance,
     pub links: LabLinks,
+    pub line: Line,
 }
 
 impl AggregatorLoad {

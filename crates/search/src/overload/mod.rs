@@ -30,6 +30,7 @@ mod easing;
 pub(crate) mod lab_links;
 pub(crate) mod lag;
 pub(crate) mod latest_delay;
+pub(crate) mod line;
 pub(crate) mod priority;
 pub(crate) mod route_change;
 pub(crate) mod shedding;

@@ -4,15 +4,18 @@
 //! has sent lately. Its priority is minus the logarithm of that. So under any cut all light
 //! researchers keep the same share of their batches, and all heavy ones the same amount.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// A researcher who sends up to this many default spectra a second has the weight 1.
-const LIGHT_RATE: f64 = 500.0;
-const MAX_WEIGHT: f64 = 256.0;
+/// A researcher is light until they have lately sent more than this many default spectra.
+const ALLOWANCE: f64 = 600.0;
+/// From then on their weight is their rate, in multiples of this. It is far under the least rate of
+/// a heavy researcher, so a cut can move freely among those before it touches anybody else.
+const UNIT_RATE: f64 = 10.0;
 /// A cut this low stops only heavy researchers.
 pub(super) const HEAVY_ONLY: f64 = -0.5;
 /// A batch for only some labs is of no use without them, and costs the others nothing. Its rank is
@@ -20,6 +23,8 @@ pub(super) const HEAVY_ONLY: f64 = -0.5;
 const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
 /// Rates and means are taken over about this long.
 const MEMORY: Duration = Duration::from_secs(1);
+/// A run that is being refused pauses for seconds, and must not pass for light after that.
+const LONG_MEMORY: Duration = Duration::from_secs(10);
 /// A batch counts as no more than a full one of the dearest standard search. Costly searches have
 /// limits of their own.
 const MOST_WORK: f64 = 5000.0;
@@ -27,6 +32,8 @@ const FULL_BATCH: f64 = 200.0;
 /// A refused batch is never read, so it counts as the latest admitted one. What that had beyond a full
 /// default batch is believed only for about this long, or it would get all that follow it refused.
 const SIZE_BELIEVED: Duration = Duration::from_secs(2);
+/// A cut gains nothing by stopping less than this share of the work.
+const NEGLIGIBLE: f64 = 0.05;
 /// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
@@ -73,61 +80,99 @@ pub(super) struct ResearcherRates {
 struct Sender {
     /// Default spectra a second, as of `updated`.
     rate: f64,
+    /// What was sent within about [`LONG_MEMORY`], with no batch as more than a full default one.
+    sent: f64,
     updated: Instant,
+    /// What the latest batch was counted as, before it was read.
+    guess: f64,
     /// A batch is ranked before it is read, so it is taken to be as large as the one before.
     latest_work: f64,
     latest_admitted: Instant,
 }
 
+impl Sender {
+    fn count(&mut self, work: f64, already: f64) {
+        self.rate += (work - already).max(0.0) / MEMORY.as_secs_f64();
+        self.sent += (work.min(FULL_BATCH) - already).max(0.0);
+    }
+
+    fn weight(&self) -> f64 {
+        if self.sent.max(self.rate * MEMORY.as_secs_f64()) <= crate::knob("allow", ALLOWANCE) {
+            return 1.0;
+        }
+        self.rate.max(self.sent / LONG_MEMORY.as_secs_f64()) / crate::knob("unit", UNIT_RATE)
+    }
+}
+
 impl ResearcherRates {
     /// A draw for a new batch, and its researcher's weight. A refused batch counts too.
     pub fn draw(&mut self, researcher: &str, now: Instant) -> (f64, f64) {
-        if self.pruned.is_none_or(|pruned| now - pruned > 10 * MEMORY) {
-            self.researchers.retain(|_, sender| now - sender.updated < 10 * MEMORY);
+        if self.pruned.is_none_or(|pruned| now - pruned > LONG_MEMORY) {
+            self.researchers.retain(|_, it| it.sent * decay(now - it.updated, LONG_MEMORY) > 0.5);
             self.pruned = Some(now);
         }
-        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0, latest_admitted: now };
-        let sender = self.researchers.entry(researcher.into()).or_insert(new);
-        let earlier = sender.rate * decay(now - sender.updated);
-        let belief = (-(now - sender.latest_admitted).div_duration_f64(SIZE_BELIEVED)).exp();
-        let work = sender.latest_work.min(FULL_BATCH)
+        let sender = self.researchers.entry(researcher.into()).or_insert(Sender {
+            rate: 0.0,
+            sent: 0.0,
+            updated: now,
+            guess: 0.0,
+            latest_work: 1.0,
+            latest_admitted: now,
+        });
+        let elapsed = now - std::mem::replace(&mut sender.updated, now);
+        sender.rate *= decay(elapsed, MEMORY);
+        sender.sent *= decay(elapsed, LONG_MEMORY);
+        let weight = sender.weight();
+        let belief = decay(now - sender.latest_admitted, SIZE_BELIEVED);
+        sender.guess = sender.latest_work.min(FULL_BATCH)
             + (sender.latest_work - FULL_BATCH).max(0.0) * belief;
-        (sender.rate, sender.updated) = (earlier + work / MEMORY.as_secs_f64(), now);
+        sender.count(sender.guess, 0.0);
         self.draw = (self.draw + GOLDEN_RATIO).fract();
-        (self.draw, (earlier / LIGHT_RATE).clamp(1.0, MAX_WEIGHT))
+        (self.draw, weight)
     }
 
     pub fn note_work(&mut self, researcher: &str, work: f64) {
         if let Some(sender) = self.researchers.get_mut(researcher) {
             (sender.latest_work, sender.latest_admitted) = (work.min(MOST_WORK), sender.updated);
+            sender.count(sender.latest_work, sender.guess);
         }
     }
 }
 
-/// The priorities of the work that has come to a leaf lately.
+/// The priorities of the work that has come to a node lately.
 #[derive(Default)]
 pub(super) struct RecentPriorities {
-    work: f64,
-    work_times_rank: f64,
+    /// For each whole step of priority, lowest first: the work, and the same times its rank.
+    steps: BTreeMap<i16, (f64, f64)>,
     updated: Option<Instant>,
 }
 
 impl RecentPriorities {
     pub fn add(&mut self, priority: Priority, work: f64, now: Instant) {
-        let kept = decay(now - self.updated.replace(now).unwrap_or(now));
-        self.work = self.work * kept + work;
-        self.work_times_rank = self.work_times_rank * kept + work * priority.rank();
+        let kept = decay(now - self.updated.replace(now).unwrap_or(now), MEMORY);
+        self.steps.retain(|_, step| {
+            *step = (step.0 * kept, step.1 * kept);
+            step.0 > f64::EPSILON
+        });
+        let step = self.steps.entry(priority.0.div_euclid(1000)).or_default();
+        *step = (step.0 + work, step.1 + work * priority.rank());
     }
 
     /// The lowest usual priority, at which a cut should begin. Draws are even, so the highest rank
-    /// is twice the mean.
+    /// is twice the mean. A few batches far under the rest are left out, since stopping them is no help.
     pub fn lowest(&self) -> Priority {
-        Priority::of_rank(2.0 * self.work_times_rank / self.work)
+        let mut few = crate::knob("few", NEGLIGIBLE) * self.steps.values().map(|(work, _)| work).sum::<f64>();
+        let usual = self.steps.values().skip_while(|(work, _)| {
+            few -= work;
+            few > 0.0
+        });
+        let (work, ranks) = usual.fold((0.0, 0.0), |sum, step| (sum.0 + step.0, sum.1 + step.1));
+        Priority::of_rank(2.0 * ranks / work)
     }
 }
 
-fn decay(elapsed: Duration) -> f64 {
-    (-elapsed.div_duration_f64(MEMORY)).exp()
+fn decay(elapsed: Duration, memory: Duration) -> f64 {
+    (-elapsed.div_duration_f64(memory)).exp()
 }
 
 #[cfg(test)]

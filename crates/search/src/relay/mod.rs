@@ -11,6 +11,7 @@ pub(crate) mod fanout;
 mod fetches;
 mod hedging;
 mod merging;
+mod room;
 mod second_opinion;
 pub(crate) mod slow_links;
 pub(crate) mod tier;

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use super::child::Health;
+use super::child::{Child, Health};
 use super::children::Children;
 use super::fanout::{Fanout, Slot};
+use super::room::Room;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
 use crate::overload::backlog::{FULL_AT, LAGGING_FULL_AT};
 use crate::overload::lag::AggregatorLoad;
@@ -38,12 +39,16 @@ impl Tier for UpperTier {
     ) -> Vec<usize> {
         let mut by_child: Vec<(ChildId, Vec<Target>)> = Vec::with_capacity(children.by_id.len());
         let ample = plan.len().min(3 * plan.len() / children.by_id.len().max(1));
-        for (place, child) in plan {
+        let mut room = Room::default();
+        for (place, planned) in plan {
             let target = fanout.slots[place].target;
-            let Some(child) = child else {
+            let Some(child) = planned.and_then(|it| room.find(children, fanout, place, it, now))
+            else {
                 let is_spent = target.pin.is_spent() && !target.requires_lease(&fanout.params);
                 match is_spent && !children.might_decline(target.lab, &fanout.params) {
                     true => fanout.spare(place),
+                    false if fanout.slots[place].awaits_any() => {}
+                    false if planned.is_some() => fanout.give_up(place, Reason::Overloaded),
                     false => fanout.give_up(place, Self::without_path(children, target.lab)),
                 }
                 continue;
@@ -93,8 +98,15 @@ impl Tier for UpperTier {
         routes.len() <= MAX_LABS
     }
 
-    fn handle_pong(load: &mut AggregatorLoad, _: Duration, lag: Duration, now: Instant) {
+    fn handle_pong(load: &mut AggregatorLoad, trip: Duration, lag: Duration, now: Instant) {
         load.handle_pong(lag, now);
+        load.line.handle_pong(trip, lag, now);
+    }
+
+    fn before_frame(child: &mut Child<AggregatorLoad>, now: Instant) {
+        if child.is_ping_due(now) {
+            child.link.line.note_ping(now);
+        }
     }
 
     fn handle_other(
@@ -129,6 +141,9 @@ impl Tier for UpperTier {
             children.review_paths(now);
         }
         for child in children.by_id.values_mut() {
+            // What most aggregators share is for the gateways to refuse.
+            let shared = if *self == UpperTier::Gateway { usual } else { Duration::ZERO };
+            child.link.line.steer(shared, now);
             child.has_slow_links = child.link.links.is_avoided(now);
             child.is_avoided = child.link.review(usual, now) || child.has_slow_links;
         }
