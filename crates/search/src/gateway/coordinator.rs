@@ -206,7 +206,11 @@ impl Coordinator {
         let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now };
         if let Some(verdict) = pending_batch.advance(&mut outbox) {
             self.alarms.remove(&(pending_batch.alarm(now), id));
-            return self.answers.push((id, entry.remove().into_answer(verdict, now)));
+            let (params, spectra, labs) = (pending_batch.batch().params.clone(), pending_batch.spectra(), pending_batch.batch().targets.len());
+            let answer = entry.remove().into_answer(verdict, now);
+            let lost = answer.missing.values().filter(|it| matches!(it, crate::Reason::Overloaded | crate::Reason::Deadline)).count();
+            self.admission.note_served(&params.researcher, spectra as f64 * relative_cost(&params.options) * (1.0 - lost as f64 / labs.max(1) as f64));
+            return self.answers.push((id, answer));
         }
         self.alarms.insert((pending_batch.alarm(now), id));
         for (fanout, request) in outbox.requests {

@@ -329,6 +329,10 @@ impl PendingBatch {
         outbox.requests.push((*outbox.last_id, request));
     }
 
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
     pub fn spectra(&self) -> usize {
         self.batch.packed.len()
     }

@@ -9,6 +9,7 @@ use super::aim::Aim;
 use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, ResearcherRates};
+use super::quota::Quota;
 
 const GAINS: Gains = Gains {
     onset: 0.0,
@@ -31,6 +32,7 @@ pub enum AdmissionError {
 
 pub(crate) struct Admission {
     weights: ResearcherRates,
+    quota: Quota,
     aim: Aim,
     controller: Controller,
 }
@@ -39,6 +41,7 @@ impl Default for Admission {
     fn default() -> Admission {
         Admission {
             weights: ResearcherRates::default(),
+            quota: Quota::default(),
             aim: Aim::default(),
             controller: Controller::new(GAINS.knobs("g")),
         }
@@ -47,9 +50,12 @@ impl Default for Admission {
 
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
-        let aim = self.aim.update(backlog, self.controller.full_cut(), now);
+        let aim = self.aim.update(backlog, self.controller.cut(), now);
         let was_on_trial = self.controller.is_on_trial();
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
+        let is_full = self.controller.cut().is_some() && backlog.delay() > aim;
+        let aim = if self.admitted_share() < 1.0 { aim / 2.0 } else { aim };
+        self.quota.steer(backlog.delay(), aim, is_full, self.weights.heavy.0, now);
         // What lowered the aim has gone, and a low aim could begin a new cut by itself.
         if was_on_trial && self.controller.is_open() {
             self.aim = Aim::default();
@@ -60,17 +66,30 @@ impl Admission {
     /// batches are not starved by small ones.
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
         let (draw, weight) = self.weights.draw(researcher, now);
-        let [priority, if_light] = [draw * weight, draw].map(Priority::of_rank);
-        match self.controller.lets_through(priority, now) {
-            true => Ok(priority),
-            false if Some(if_light) >= self.controller.cut() => Err(AdmissionError::Greedy),
-            false => Err(AdmissionError::Busy),
+        if !self.controller.lets_through(Priority::of_rank(draw), now) {
+            return Err(AdmissionError::Busy);
         }
+        if weight > 1.0 {
+            if !self.quota.has_room(self.weights.credit(researcher), now) {
+                return Err(AdmissionError::Greedy);
+            }
+            self.quota.charge(self.weights.guess(researcher));
+        }
+        Ok(Priority::of_rank(draw * weight))
     }
 
     /// An admitted batch has turned out to be so many default spectra.
     pub fn note_work(&mut self, researcher: &str, work: f64) {
         self.weights.note_work(researcher, work);
+        if self.weights.is_heavy(researcher) {
+            self.quota.charge((work.min(5000.0) - self.weights.guess(researcher)).max(0.0));
+        }
+    }
+
+    pub fn note_served(&mut self, researcher: &str, work: f64) {
+        if self.weights.is_heavy(researcher) {
+            self.quota.note_served(work.min(5000.0));
+        }
     }
 
     /// The share of a light researcher's batches that is admitted.

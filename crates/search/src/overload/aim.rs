@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use super::backlog::Backlog;
-use super::priority::{HEAVY_ONLY, Priority};
+use super::priority::Priority;
 use crate::tuning::ms;
 
 const HIGHEST: f64 = 0.24;
@@ -53,9 +53,7 @@ impl Aim {
         {
             self.value = (self.value.min(under_cut) * KEPT).max(LOWEST);
         }
-        // What a heavy researcher gets must not put anybody else's batches at risk.
-        let is_heavy_only = cut.is_some_and(|cut| cut.value() < HEAVY_ONLY);
-        if is_heavy_only { crate::knob("haim", LOWEST) } else { self.value.min(under_cut) }
+        self.value.min(under_cut)
     }
 }
 
@@ -105,10 +103,5 @@ mod tests {
             Aim::default().update(backlog, None, Instant::now())
         });
         assert!(none == HIGHEST && some < none && most < some && most == UNDER_DEEP_CUT);
-    }
-
-    #[test]
-    fn a_cut_among_heavy_researchers_aims_low() {
-        assert_eq!(aims(-3.0, [(0, 0.1)]), [LOWEST]);
     }
 }

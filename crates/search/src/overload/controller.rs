@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::priority::{HEAVY_ONLY, Priority};
+use super::priority::Priority;
 use super::trial::Trials;
 use crate::tuning::ms;
 
@@ -88,11 +88,6 @@ impl Controller {
 
     /// The cut that is in force.
     pub fn cut(&self) -> Option<Priority> {
-        self.full_cut().map(|cut| self.trials.eased(cut))
-    }
-
-    /// The same, if it were not being eased.
-    pub fn full_cut(&self) -> Option<Priority> {
         match &self.state {
             State::Open(_) | State::Trying(..) => None,
             State::Cutting(cut) => Some(cut.priority),
@@ -115,18 +110,17 @@ impl Controller {
     }
 
     pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
-        self.trials.note_request(priority);
+        self.trials.note_request();
         // An idle node does not steer, so its cut has had no chance to end.
         if self.steered.is_some_and(|steered| now - steered > RELEASE_AFTER) {
             self.state = State::Open(0.0);
         }
         let State::Cutting(cut) = &mut self.state else { return true };
         cut.last_offer = now;
-        // What passes only for being on trial does not show that the cut is needless.
         if priority < cut.priority {
             cut.last_stopped = now;
         }
-        priority >= self.trials.eased(cut.priority)
+        priority >= cut.priority
     }
 
     /// `lowest` is the lowest usual priority of the work that is being done.
@@ -184,7 +178,7 @@ impl Controller {
         match self.state {
             State::Open(_) => trials.note_open(needed_at, elapsed),
             State::Cutting(cut) => {
-                if trials.is_due(calm, cut.level < HEAVY_ONLY, needed_at, elapsed) {
+                if trials.is_due(calm, needed_at, elapsed) {
                     self.state = State::Trying(cut, now + TRIAL);
                 }
             }

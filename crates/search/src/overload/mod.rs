@@ -26,12 +26,12 @@ pub(crate) mod backlog;
 pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
-mod easing;
 pub(crate) mod lab_links;
 pub(crate) mod lag;
 pub(crate) mod latest_delay;
 pub(crate) mod line;
 pub(crate) mod priority;
+mod quota;
 pub(crate) mod route_change;
 pub(crate) mod shedding;
 #[cfg(test)]

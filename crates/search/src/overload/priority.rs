@@ -75,6 +75,7 @@ pub(super) struct ResearcherRates {
     researchers: FxHashMap<CompactString, Sender>,
     pruned: Option<Instant>,
     draw: f64,
+    pub heavy: (usize, f64),
 }
 
 struct Sender {
@@ -82,6 +83,7 @@ struct Sender {
     rate: f64,
     /// What was sent within about [`LONG_MEMORY`], with no batch as more than a full default one.
     sent: f64,
+    used: f64,
     updated: Instant,
     /// What the latest batch was counted as, before it was read.
     guess: f64,
@@ -107,13 +109,17 @@ impl Sender {
 impl ResearcherRates {
     /// A draw for a new batch, and its researcher's weight. A refused batch counts too.
     pub fn draw(&mut self, researcher: &str, now: Instant) -> (f64, f64) {
-        if self.pruned.is_none_or(|pruned| now - pruned > LONG_MEMORY) {
+        if self.pruned.is_none_or(|pruned| now - pruned > MEMORY) {
             self.researchers.retain(|_, it| it.sent * decay(now - it.updated, LONG_MEMORY) > 0.5);
             self.pruned = Some(now);
+            let heavy = self.researchers.values().filter(|it| it.weight() > 1.0 && now - it.updated < 3 * MEMORY);
+            let count = heavy.clone().count();
+            self.heavy = (count, heavy.map(|it| it.used).sum::<f64>() / count.max(1) as f64);
         }
         let sender = self.researchers.entry(researcher.into()).or_insert(Sender {
             rate: 0.0,
             sent: 0.0,
+            used: 0.0,
             updated: now,
             guess: 0.0,
             latest_work: 1.0,
@@ -122,6 +128,7 @@ impl ResearcherRates {
         let elapsed = now - std::mem::replace(&mut sender.updated, now);
         sender.rate *= decay(elapsed, MEMORY);
         sender.sent *= decay(elapsed, LONG_MEMORY);
+        sender.used *= decay(elapsed, LONG_MEMORY);
         let weight = sender.weight();
         let belief = decay(now - sender.latest_admitted, SIZE_BELIEVED);
         sender.guess = sender.latest_work.min(FULL_BATCH)
@@ -131,10 +138,23 @@ impl ResearcherRates {
         (self.draw, weight)
     }
 
+    pub fn guess(&self, researcher: &str) -> f64 {
+        self.researchers.get(researcher).map_or(0.0, |it| it.guess)
+    }
+
+    pub fn is_heavy(&self, researcher: &str) -> bool {
+        self.researchers.get(researcher).is_some_and(|it| it.weight() > 1.0)
+    }
+
+    pub fn credit(&self, researcher: &str) -> f64 {
+        if self.researchers.get(researcher).is_some_and(|it| it.used < self.heavy.1) { crate::knob("qcr", 200.0) } else { 0.0 }
+    }
+
     pub fn note_work(&mut self, researcher: &str, work: f64) {
         if let Some(sender) = self.researchers.get_mut(researcher) {
             (sender.latest_work, sender.latest_admitted) = (work.min(MOST_WORK), sender.updated);
             sender.count(sender.latest_work, sender.guess);
+            sender.used += sender.latest_work;
         }
     }
 }
@@ -171,7 +191,7 @@ impl RecentPriorities {
     }
 }
 
-fn decay(elapsed: Duration, memory: Duration) -> f64 {
+pub(super) fn decay(elapsed: Duration, memory: Duration) -> f64 {
     (-elapsed.div_duration_f64(memory)).exp()
 }
 

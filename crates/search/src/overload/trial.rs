@@ -9,8 +9,6 @@
 
 use std::time::Duration;
 
-use super::easing::Easing;
-use super::priority::Priority;
 use crate::tuning::ms;
 
 /// A full mesh is seldom calm for so long, and it leaves time to recover within five seconds.
@@ -56,7 +54,6 @@ struct Spells {
     bearable: Duration,
     /// The highest rate of requests in that time.
     most_requests: f64,
-    easing: Easing,
 }
 
 /// What one controller has seen, with a cut and without.
@@ -71,8 +68,7 @@ pub(super) struct Trials {
 }
 
 impl Trials {
-    pub fn note_request(&mut self, priority: Priority) {
-        self.spells.easing.note_request(priority);
+    pub fn note_request(&mut self) {
         self.present.requests += 1.0 / RATE_OVER.as_secs_f64();
     }
 
@@ -105,61 +101,30 @@ impl Trials {
     }
 
     /// There has been a cut for so long. Returns whether to lift it. It is `calm` up to that delay.
-    pub fn is_due(
-        &mut self,
-        calm: f64,
-        is_heavy_only: bool,
-        needed_at: f64,
-        elapsed: Duration,
-    ) -> bool {
-        let easing = self.next_easing(calm / LEEWAY, is_heavy_only, elapsed);
-        // Heavy researchers are held well short of the limit, so their cut is often calm.
-        let calm = (!is_heavy_only).then_some(calm);
-        let extend = |spell, mark: Option<f64>| match mark {
-            Some(mark) if !self.is_over(mark) => spell + elapsed,
-            _ => Duration::ZERO,
-        };
+    pub fn is_due(&mut self, calm: f64, needed_at: f64, elapsed: Duration) -> bool {
+        let extend = |spell, mark| if self.is_over(mark) { Duration::ZERO } else { spell + elapsed };
         let usual_delay = needed_at.min(self.usual.longest_like_it());
         self.spells = Spells {
             untried: self.spells.untried + elapsed,
             calm: extend(self.spells.calm, calm),
             calm_delay: self.spells.calm_delay + self.latest_delay * elapsed.as_secs_f64(),
             most_requests: self.spells.most_requests.max(self.present.requests),
-            as_usual: extend(self.spells.as_usual, Some(usual_delay)),
-            bearable: extend(self.spells.bearable, Some(needed_at)),
-            easing,
+            as_usual: extend(self.spells.as_usual, usual_delay),
+            bearable: extend(self.spells.bearable, needed_at),
         };
         if self.spells.calm.is_zero() {
             self.spells.calm_delay = 0.0;
         }
         let mean = self.spells.calm_delay / self.spells.calm.as_secs_f64();
-        let is_idle = calm.is_some_and(|mark| mean < IDLE_SHARE * mark);
-        let is_near_limit = calm.is_some_and(|mark| LEEWAY * self.present.delay > mark);
+        let is_idle = mean < IDLE_SHARE * calm;
+        let is_near_limit = LEEWAY * self.present.delay > calm;
         let Spells { untried, calm, as_usual, bearable, most_requests, .. } = self.spells;
         let is_usual_load = self.present.requests < LEEWAY * self.usual.requests;
         let may_be_flood = !is_usual_load && self.present.requests > EBBED * most_requests;
         // A cut that overshot in a flood is calm too, but its delay creeps back as it falls.
         calm > SPELL * if is_near_limit || may_be_flood && !is_idle { 2 } else { 1 }
-            || easing.share > 1.0
             || as_usual > SPELL && is_usual_load && untried > self.doubt
             || bearable > SPELL && untried > LONGEST_UNTRIED
-    }
-
-    /// The idle time counts under any cut, since a light one may fall until it stops only heavy researchers.
-    fn next_easing(&self, idle_at: f64, is_heavy_only: bool, elapsed: Duration) -> Easing {
-        if self.is_over(idle_at) {
-            return Easing::default();
-        }
-        let idle = self.spells.easing.idle + elapsed;
-        // A delay is heard of late, so even what may be a ripple holds a flood back at once.
-        let is_eased = is_heavy_only && self.latest_delay <= idle_at;
-        let share = if is_eased { idle.div_duration_f64(SPELL) } else { 0.0 };
-        Easing { idle, share, ..self.spells.easing }
-    }
-
-    /// What is left of the cut after its easing.
-    pub fn eased(&self, cut: Priority) -> Priority {
-        self.spells.easing.apply(cut)
     }
 
     /// The cut was needed after all.
