@@ -208,6 +208,11 @@ impl Coordinator {
             self.alarms.remove(&(pending_batch.alarm(now), id));
             let (params, spectra, labs) = (pending_batch.batch().params.clone(), pending_batch.spectra(), pending_batch.batch().targets.len());
             let answer = entry.remove().into_answer(verdict, now);
+            if crate::knob("trace", 0.0) > 0.0 && spectra < 200 && !answer.missing.is_empty() {
+                let mut m = std::collections::BTreeMap::new();
+                answer.missing.values().for_each(|it| *m.entry(format!("{it:?}")).or_insert(0) += 1);
+                println!("M {m:?}");
+            }
             let lost = answer.missing.values().filter(|it| matches!(it, crate::Reason::Overloaded | crate::Reason::Deadline)).count();
             self.admission.note_served(&params.researcher, spectra as f64 * relative_cost(&params.options) * (1.0 - lost as f64 / labs.max(1) as f64));
             return self.answers.push((id, answer));

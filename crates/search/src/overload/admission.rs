@@ -54,7 +54,7 @@ impl Admission {
         let was_on_trial = self.controller.is_on_trial();
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
         let is_full = self.controller.cut().is_some() && backlog.delay() > aim;
-        let aim = if self.admitted_share() < 1.0 { aim / 2.0 } else { aim };
+        if backlog.lowest.is_heavy() && !self.controller.is_open() { self.controller.start_over(); }
         self.quota.steer(backlog.delay(), aim, is_full, self.weights.heavy.0, now);
         // What lowered the aim has gone, and a low aim could begin a new cut by itself.
         if was_on_trial && self.controller.is_open() {
@@ -73,7 +73,7 @@ impl Admission {
             if !self.quota.has_room(self.weights.credit(researcher), now) {
                 return Err(AdmissionError::Greedy);
             }
-            self.quota.charge(self.weights.guess(researcher));
+            self.quota.charge(self.weights.reserve(researcher));
         }
         Ok(Priority::of_rank(draw * weight))
     }
@@ -82,7 +82,7 @@ impl Admission {
     pub fn note_work(&mut self, researcher: &str, work: f64) {
         self.weights.note_work(researcher, work);
         if self.weights.is_heavy(researcher) {
-            self.quota.charge((work.min(5000.0) - self.weights.guess(researcher)).max(0.0));
+            self.quota.charge(work.min(5000.0) - self.weights.unreserve(researcher));
         }
     }
 

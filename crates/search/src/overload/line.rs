@@ -54,6 +54,7 @@ impl Default for Line {
 }
 
 impl Line {
+    pub fn is_cut(&self) -> bool { !self.controller.is_open() }
     pub fn note_ping(&mut self, now: Instant) {
         if self.unanswered.len() < MOST_UNANSWERED {
             self.unanswered.push_back(now);
@@ -77,12 +78,16 @@ impl Line {
         let bearable = self.company.bearable(&params.researcher, budget, now);
         self.bearable = if bearable < LONG_BUDGET { USUAL_BUDGET } else { bearable };
         self.recent.add(params.priority, spectra as f64, now);
-        self.controller.lets_through(params.priority, now)
-            && self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(crate::knob("lh", HOPELESS_DELAY))
+        self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(crate::knob("lh", HOPELESS_DELAY))
+            && self.controller.lets_through(params.priority, now)
     }
 
     /// So much of the queue is `shared` with most other lines, and not this one's own.
     pub fn steer(&mut self, shared: Duration, now: Instant) {
+        if crate::knob("ltrace", 0.0) > 0.0 && !self.controller.is_open() {
+            static T: std::sync::OnceLock<Instant> = std::sync::OnceLock::new();
+            println!("L {:p} {:.2?} q {:.0?} rtt {:.0?} cut {:?} low {:?}", self, now - *T.get_or_init(|| now), self.queue(now), self.latest.map(|it| it.round_trip), self.controller.cut(), self.recent.lowest());
+        }
         let delay = self.queue(now).saturating_sub(shared).div_duration_f64(self.bearable);
         self.controller.steer(delay, crate::knob("la", AIM), self.recent.lowest(), now);
     }
@@ -90,7 +95,7 @@ impl Line {
     /// Silence counts only after a late pong, since otherwise it means that the aggregator has stopped.
     fn queue(&self, now: Instant) -> Duration {
         let Some(Pong { came, round_trip, lag }) = self.latest else { return Duration::ZERO };
-        let oldest = self.unanswered.front().filter(|_| lag > ms(60));
+        let oldest = self.unanswered.front().filter(|_| lag > ms(crate::knob("ll", 60.0) as u64) || !self.controller.is_open());
         let overdue = oldest.map(|&left| now.saturating_duration_since(left + round_trip));
         lag.saturating_sub(now - came).max(overdue.unwrap_or_default())
     }

@@ -33,7 +33,7 @@ const FULL_BATCH: f64 = 200.0;
 /// default batch is believed only for about this long, or it would get all that follow it refused.
 const SIZE_BELIEVED: Duration = Duration::from_secs(2);
 /// A cut gains nothing by stopping less than this share of the work.
-const NEGLIGIBLE: f64 = 0.05;
+const NEGLIGIBLE: f64 = 0.3;
 /// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
@@ -84,6 +84,7 @@ struct Sender {
     /// What was sent within about [`LONG_MEMORY`], with no batch as more than a full default one.
     sent: f64,
     used: f64,
+    reserved: f64,
     updated: Instant,
     /// What the latest batch was counted as, before it was read.
     guess: f64,
@@ -94,7 +95,7 @@ struct Sender {
 
 impl Sender {
     fn count(&mut self, work: f64, already: f64) {
-        self.rate += (work - already).max(0.0) / MEMORY.as_secs_f64();
+        self.rate += work / MEMORY.as_secs_f64();
         self.sent += (work.min(FULL_BATCH) - already).max(0.0);
     }
 
@@ -102,7 +103,7 @@ impl Sender {
         if self.sent.max(self.rate * MEMORY.as_secs_f64()) <= crate::knob("allow", ALLOWANCE) {
             return 1.0;
         }
-        self.rate.max(self.sent / LONG_MEMORY.as_secs_f64()) / crate::knob("unit", UNIT_RATE)
+        self.rate.max(self.used.max(600.0) / LONG_MEMORY.as_secs_f64()) / crate::knob("unit", UNIT_RATE)
     }
 }
 
@@ -120,6 +121,7 @@ impl ResearcherRates {
             rate: 0.0,
             sent: 0.0,
             used: 0.0,
+            reserved: 0.0,
             updated: now,
             guess: 0.0,
             latest_work: 1.0,
@@ -133,13 +135,16 @@ impl ResearcherRates {
         let belief = decay(now - sender.latest_admitted, SIZE_BELIEVED);
         sender.guess = sender.latest_work.min(FULL_BATCH)
             + (sender.latest_work - FULL_BATCH).max(0.0) * belief;
-        sender.count(sender.guess, 0.0);
+        sender.sent += sender.guess.min(FULL_BATCH);
         self.draw = (self.draw + GOLDEN_RATIO).fract();
         (self.draw, weight)
     }
 
-    pub fn guess(&self, researcher: &str) -> f64 {
-        self.researchers.get(researcher).map_or(0.0, |it| it.guess)
+    pub fn reserve(&mut self, researcher: &str) -> f64 {
+        self.researchers.get_mut(researcher).map_or(0.0, |it| {it.reserved += it.guess; it.guess})
+    }
+    pub fn unreserve(&mut self, researcher: &str) -> f64 {
+        self.researchers.get_mut(researcher).map_or(0.0, |it| std::mem::take(&mut it.reserved))
     }
 
     pub fn is_heavy(&self, researcher: &str) -> bool {

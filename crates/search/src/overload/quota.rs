@@ -17,6 +17,8 @@ pub(super) struct Quota {
     /// The heavy work that labs have lately searched in a second.
     served: f64,
     peak: f64,
+    mean: f64,
+    idle: f64,
     pub t: f64,
     steered: Option<Instant>,
     limit: Option<Limit>,
@@ -42,27 +44,34 @@ impl Quota {
             println!("T {:p} {t:.2} d {delay:.2} aim {aim:.2} served {:.0} peak {:.0} {:.0?}", self, self.served, self.peak, self.limit.as_ref().map(|it| (it.level, it.rate, it.debt)));
         }
         self.t = t;
-        self.limit.take_if(|it| now - it.last_refusal > ms(knob("qend", 5000.0) as u64));
+        self.mean = delay + (self.mean - delay) * decay(elapsed, ms(300));
+        self.idle = self.mean.min(self.idle + if self.limit.is_some() { knob("qr", 0.005) } else { 0.02 } * elapsed.as_secs_f64());
+        self.limit.take_if(|it| now - it.last_late > ms(knob("qend", 3800.0) as u64));
         if is_full && self.limit.is_none() {
             let (rate, level) = (self.peak, self.peak);
             self.limit = Some(Limit { rate, level, debt: 0.0, last_late: now, last_refusal: now });
         }
         let Some(limit) = &mut self.limit else { return };
         let least = knob("qmin", 100.0);
-        let each = limit.level.max(least) / researchers.max(1) as f64;
-        let aim = (knob("qa", 0.12) - knob("qs", 0.015) * (each / 1000.0).ln()).min(aim);
+        let each = self.peak.max(least) / researchers.max(1) as f64;
+        let aim = (knob("qa", 0.1) - knob("qs", 0.01) * (each / 1000.0).ln()).max(self.idle + 0.05).min(aim);
         let (error, seconds) = (delay.min(1.0) - aim, elapsed.as_secs_f64());
-        if error > 0.0 {
+        if error > 0.0 && self.mean > aim {
             limit.last_late = now;
         }
-        if delay > knob("qc", 0.45) {
-            limit.level = self.peak;
-        } else {
-            let haste = 1.0 + (now - limit.last_late).div_duration_f64(ms(knob("qh", 2000.0) as u64)).powf(knob("qw", 6.0));
-            limit.level *= ((-knob("qi", 0.8) * error * haste).min(knob("qf", 5.0)) * seconds).exp();
+        let growth = match now - limit.last_late > ms(knob("qh", 1000.0) as u64) && error < 0.0 {
+            true => knob("qf", 0.3),
+            false => (-knob("qi", 1.0) * error).clamp(-knob("qd", 0.2), knob("qu", 0.3)),
+        };
+        let mut level = limit.level * (growth * seconds).exp();
+        if delay.min(self.mean) > knob("qc", 0.3) || level.is_infinite() {
+            level = level.clamp(knob("ql", 0.6) * self.peak, knob("qo", 1.0) * self.peak);
         }
-        limit.level = limit.level.max(least);
-        limit.rate = limit.level * (-knob("qp", 1.6) * error).exp();
+        level = level.max(least);
+        if error < 0.0 || limit.level.is_finite() {
+            limit.level = level;
+        }
+        limit.rate = level * (-knob("qp", 1.6) * error).exp();
         limit.debt = (limit.debt - limit.rate * seconds).max(-limit.rate * knob("qb", 0.1));
     }
 
