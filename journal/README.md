@@ -68,6 +68,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
+| [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
+| [congested-lines.md](congested-lines.md) | A region on a thin line is shed as a slow lab is |
 | [admission.md](admission.md) | Refusing early and fairly |
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |

@@ -363,3 +363,16 @@ None of these has been checked yet. `Request` has a new field, which every test 
 | `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch, and demands retirements too. `check` no longer excuses a lab that is ahead |
 | `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `probes/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
 | The three tests of F781, F782 and F783 | The same names, in `two_histories.rs` | Staged scenes in place of seeds, which shift with the schedules |
+## A quota for heavy researchers (F950)
+
+The gateway's cut no longer holds heavy researchers, and its easing is gone. The tests of that moved from `overload/tests/controller.rs` to `overload/tests/quota.rs`, where they play the same delays against the whole admission.
+
+| Old test | New test, and why it changed | Verdict |
+|---|---|---|
+| `a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm` | `a_flood_is_not_let_in_merely_because_its_quota_keeps_the_mesh_calm`. The calm is now complete, and half of the flood must still be refused | Not yet checked |
+| `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` | `a_heavy_flood_builds_no_long_queue_after_its_first`. The same queue and limit, for longer, with a flood of 50 times too | Not yet checked |
+| `an_eased_cut_is_back_at_once_when_the_delay_is` | `the_quota_falls_at_once_when_the_delay_is_back` | Not yet checked |
+| `an_idle_spell_ends_a_heavy_researchers_cut_although_nothing_is_known_of_the_load` | `a_load_that_began_during_a_fault_is_let_in_soon_after_it`. The same delays. Its labs serve nothing during the fault: [the journal](sharing-a-full-mesh.md#what-it-costs) has the case in which they serve a little | Not yet checked |
+| `a_cut_among_heavy_researchers_aims_low`, in `aim.rs` | Deleted with its rule. The four tests of `tests/overload/whole_runs.rs` demand what it was for | Not yet checked |
+| `one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, same name | Its researcher offers a full batch every 0.75 s, which is now heavy on purpose. It demands the same weight, and the same time until it is light, as after a default batch | Not yet checked |
+| `one_batch_after_an_open_search_hardly_moves_the_usual_priority`, `one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority` and `idle_researchers_take_no_memory`, same names | They follow the new types, with the same limits | Not yet checked |

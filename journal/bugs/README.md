@@ -370,3 +370,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F970 | [A node waited for an unconfirmed context that a restore had lost](F970-node-waits-for-a-lost-unconfirmed-context.md) |
 | F960 | [A run fails on a home uplink](F960-run-fails-on-a-home-uplink.md) |
 | F910 | [A lab that outgrew its memory died again and again](F910-full-memory-takes-a-lab-down.md) |
+| F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
+| F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |

@@ -276,8 +276,9 @@ impl<M: Machine> State<M> {
                 let Some(link) = self.children.get_mut(&child) else { return };
                 let parts = wire::encode_down(&messages);
                 if link.kind == ChildKind::Aggregator {
-                    let round_trip = self.machine.node().round_trip(child);
-                    link.sender.set_doubled(round_trip >= Some(TWO_COPIES_FROM));
+                    let node = self.machine.node();
+                    let is_far = node.round_trip(child) >= Some(TWO_COPIES_FROM);
+                    link.sender.set_doubled(is_far && !node.is_thin(child));
                 } else {
                     self.to_labs.frames += 1;
                     self.to_labs.bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();

@@ -46,6 +46,11 @@ pub trait ParentNode {
     /// The shortest round trip seen lately on the link to an aggregator below.
     fn round_trip(&self, id: ChildId) -> Option<Duration>;
 
+    /// Whether that link has lately been too thin for its work, so that nothing should cross it twice.
+    fn is_thin(&self, _id: ChildId) -> bool {
+        false
+    }
+
     /// Does what is due, and returns what must be sent. Call it after events, and at `wake_at`.
     fn poll(&mut self, now: Instant) -> Vec<Command>;
 

@@ -16,7 +16,7 @@ use crate::relay::{Relay, RelayOutput};
 use crate::tuning::earlier;
 use crate::{
     AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, Command, ParentNode,
-    PeaksFetch, PeaksReply, Priority, Route, Tuning, Up, relative_cost,
+    PeaksFetch, PeaksReply, Priority, Route, Tuning, Up,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
@@ -79,7 +79,7 @@ impl Coordinator {
     /// Its answer is ready by the first `poll` at or after `cut_off`.
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
         self.prepare(&mut batch);
-        self.charge(&batch);
+        self.charge(&batch, now);
         let id = BatchId(self.fresh_id());
         self.start(id, batch, cut_off, now);
         id
@@ -155,16 +155,15 @@ impl Coordinator {
     }
 
     fn prepare(&self, batch: &mut Batch) {
-        let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
+        let lab_share = batch.lab_share();
         let params = Arc::make_mut(&mut batch.params);
         params.priority = params.priority.for_lab_share(lab_share);
         let params = batch.params.clone();
         batch.also_ask(|lab| self.relay.children.might_decline(lab, &params));
     }
 
-    fn charge(&mut self, batch: &Batch) {
-        let work = batch.packed.len() as f64 * relative_cost(&batch.params.options);
-        self.admission.note_work(&batch.params.researcher, work);
+    fn charge(&mut self, batch: &Batch, now: Instant) {
+        self.admission.note_work(&batch.params.researcher, batch.work(), now);
     }
 
     fn choose_wave(&mut self, batch: &Batch, cut_off: Instant, now: Instant) -> Vec<u16> {
@@ -206,15 +205,10 @@ impl Coordinator {
         let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now };
         if let Some(verdict) = pending_batch.advance(&mut outbox) {
             self.alarms.remove(&(pending_batch.alarm(now), id));
-            let (params, spectra, labs) = (pending_batch.batch().params.clone(), pending_batch.spectra(), pending_batch.batch().targets.len());
+            let batch = pending_batch.batch();
+            let (params, work, labs) = (batch.params.clone(), batch.work(), batch.targets.len());
             let answer = entry.remove().into_answer(verdict, now);
-            if crate::knob("trace", 0.0) > 0.0 && spectra < 200 && !answer.missing.is_empty() {
-                let mut m = std::collections::BTreeMap::new();
-                answer.missing.values().for_each(|it| *m.entry(format!("{it:?}")).or_insert(0) += 1);
-                println!("M {m:?}");
-            }
-            let lost = answer.missing.values().filter(|it| matches!(it, crate::Reason::Overloaded | crate::Reason::Deadline)).count();
-            self.admission.note_served(&params.researcher, spectra as f64 * relative_cost(&params.options) * (1.0 - lost as f64 / labs.max(1) as f64));
+            self.admission.note_answer(&params.researcher, work, &answer.missing, labs, now);
             return self.answers.push((id, answer));
         }
         self.alarms.insert((pending_batch.alarm(now), id));
@@ -254,6 +248,10 @@ impl ParentNode for Coordinator {
 
     fn round_trip(&self, id: ChildId) -> Option<Duration> {
         self.relay.children.round_trip(id)
+    }
+
+    fn is_thin(&self, id: ChildId) -> bool {
+        self.relay.children.by_id.get(&id).is_some_and(|child| child.link.line.is_thin())
     }
 
     fn poll(&mut self, now: Instant) -> Vec<Command> {

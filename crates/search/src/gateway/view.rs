@@ -7,6 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, History, LabId};
 
 use crate::bin_index::BinIndex;
+use crate::overload::cost::relative_cost;
+use crate::overload::priority::LEAST_LAB_SHARE;
 use crate::{
     BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements, Selection,
     Target,
@@ -70,6 +72,17 @@ impl Batch {
                 list.next_if(|target| target.ordinal == lab)
             })
         })
+    }
+
+    /// The share of the mesh's labs that it asks.
+    pub(crate) fn lab_share(&self) -> f64 {
+        self.targets.len() as f64 / self.roster.len().max(1) as f64
+    }
+
+    /// In default spectra that are searched at every lab.
+    pub(crate) fn work(&self) -> f64 {
+        let each = relative_cost(&self.params.options) * self.lab_share().max(LEAST_LAB_SHARE);
+        each * self.packed.len() as f64
     }
 
     /// Asks those of the labs that were ruled out for which `must_ask` holds.

@@ -81,6 +81,7 @@ impl Window {
         if self.used.take_if(|then| now > *then + IDLE).is_some() {
             self.size = self.size.min(FIRST_SIZE);
             self.slowness.get_or_insert_default();
+            self.slowness_before = None;
         }
     }
 

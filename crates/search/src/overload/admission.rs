@@ -1,15 +1,19 @@
 //! Refusing at the gateway, when the mesh as a whole is full.
 //!
-//! All gateways hear of the same backlog, and so arrive at the same cut. A greedy researcher at one
-//! of them therefore costs nobody anything at the others.
+//! Heavy researchers are held to a [quota](super::quota) first. Only if that is not enough does a cut
+//! refuse a share of everybody's batches. All gateways hear of the same backlog, so a heavy researcher
+//! at one of them costs nobody anything at the others.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use super::aim::Aim;
 use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
-use super::priority::{Priority, ResearcherRates};
+use super::priority::Priority;
 use super::quota::Quota;
+use super::usage::{FULL_BATCH, Usage};
+use crate::Reason;
 
 const GAINS: Gains = Gains {
     onset: 0.0,
@@ -21,6 +25,11 @@ const GAINS: Gains = Gains {
     memory: 100.0,
     fastest_fall: 0.25,
 };
+/// A batch counts as no more than a full one of the dearest standard search. Costly searches have
+/// limits of their own.
+const MOST_WORK: f64 = 5000.0;
+/// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
 /// Why a batch is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,20 +40,17 @@ pub enum AdmissionError {
 }
 
 pub(crate) struct Admission {
-    weights: ResearcherRates,
+    usage: Usage,
     quota: Quota,
     aim: Aim,
     controller: Controller,
+    draw: f64,
 }
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission {
-            weights: ResearcherRates::default(),
-            quota: Quota::default(),
-            aim: Aim::default(),
-            controller: Controller::new(GAINS.knobs("g")),
-        }
+        let (usage, quota, aim) = Default::default();
+        Admission { usage, quota, aim, controller: Controller::new(GAINS), draw: 0.0 }
     }
 }
 
@@ -53,43 +59,71 @@ impl Admission {
         let aim = self.aim.update(backlog, self.controller.cut(), now);
         let was_on_trial = self.controller.is_on_trial();
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
-        let is_full = self.controller.cut().is_some() && backlog.delay() > aim;
-        if backlog.lowest.is_heavy() && !self.controller.is_open() { self.controller.start_over(); }
-        self.quota.steer(backlog.delay(), aim, is_full, self.weights.heavy.0, now);
         // What lowered the aim has gone, and a low aim could begin a new cut by itself.
         if was_on_trial && self.controller.is_open() {
             self.aim = Aim::default();
         }
+        if self.controller.cut().is_some() {
+            if backlog.delay() > aim {
+                self.quota.begin(now);
+            }
+            // While much of the labs' work is heavy, the quotas can make room without a cut.
+            if backlog.lowest.is_heavy() {
+                self.controller.start_over();
+            }
+        }
+        self.quota.steer(backlog.delay(), aim, self.usage.heavy, now);
     }
 
-    /// The batch's size plays no part, so that it need not be read to be refused, and so that large
+    /// The batch's own size plays no part, so that it need not be read to be refused, and so that large
     /// batches are not starved by small ones.
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
-        let (draw, weight) = self.weights.draw(researcher, now);
-        if !self.controller.lets_through(Priority::of_rank(draw), now) {
+        self.draw = (self.draw + GOLDEN_RATIO).fract();
+        let mean_used = self.usage.mean_used;
+        let account = self.usage.of(researcher, now);
+        let (is_heavy, weight) = (account.is_heavy(), account.weight());
+        account.note_offer();
+        self.quota.note_offered(account.latest_work);
+        if !self.controller.lets_through(Priority::of_rank(self.draw), now) {
             return Err(AdmissionError::Busy);
         }
-        if weight > 1.0 {
-            if !self.quota.has_room(self.weights.credit(researcher), now) {
+        if is_heavy {
+            // Whoever has had less than the others goes first, however often those ask.
+            let ahead = if account.used < mean_used { FULL_BATCH } else { 0.0 };
+            if !self.quota.has_room(ahead, now) {
                 return Err(AdmissionError::Greedy);
             }
-            self.quota.charge(self.weights.reserve(researcher));
+            account.reserved += account.latest_work;
+            self.quota.charge(account.latest_work);
         }
-        Ok(Priority::of_rank(draw * weight))
+        Ok(Priority::of_rank(self.draw * weight))
     }
 
     /// An admitted batch has turned out to be so many default spectra.
-    pub fn note_work(&mut self, researcher: &str, work: f64) {
-        self.weights.note_work(researcher, work);
-        if self.weights.is_heavy(researcher) {
-            self.quota.charge(work.min(5000.0) - self.weights.unreserve(researcher));
+    pub fn note_work(&mut self, researcher: &str, work: f64, now: Instant) {
+        let (account, work) = (self.usage.of(researcher, now), work.min(MOST_WORK));
+        if account.is_heavy() || account.reserved > 0.0 {
+            self.quota.charge(work - std::mem::take(&mut account.reserved));
         }
+        account.note_work(work);
     }
 
-    pub fn note_served(&mut self, researcher: &str, work: f64) {
-        if self.weights.is_heavy(researcher) {
-            self.quota.note_served(work.min(5000.0));
-        }
+    /// A batch of so much `work` has been answered without some of the `labs` that it asked.
+    pub fn note_answer(
+        &mut self,
+        researcher: &str,
+        work: f64,
+        missing: &BTreeMap<u16, Reason>,
+        labs: usize,
+        now: Instant,
+    ) {
+        use Reason::{Deadline, Overloaded, PathStalled, SlowAndStalled, Stalled};
+        let had_no_time = missing.values().filter(|it| {
+            matches!(it, Deadline | Overloaded | PathStalled | SlowAndStalled | Stalled)
+        });
+        let share = 1.0 - had_no_time.count() as f64 / labs.max(1) as f64;
+        self.quota
+            .note_served(share * work.min(MOST_WORK), self.usage.of(researcher, now).is_heavy());
     }
 
     /// The share of a light researcher's batches that is admitted.

@@ -48,13 +48,6 @@ pub(super) struct Gains {
     pub fastest_fall: f64,
 }
 
-impl Gains {
-    pub fn knobs(self, p: &str) -> Gains {
-        let k = |n: &str, d| crate::knob(&format!("{p}{n}"), d);
-        Gains { onset: k("on", self.onset), burst: k("b", self.burst), needed_at: k("need", self.needed_at), calm_share: k("calm", self.calm_share), proportional: k("p", self.proportional), integral: k("i", self.integral), memory: k("m", self.memory), fastest_fall: k("f", self.fastest_fall) }
-    }
-}
-
 pub(super) struct Controller {
     gains: Gains,
     state: State,

@@ -11,15 +11,16 @@ use crate::tuning::ms;
 /// The lag is an average over about this long, in which no pong counts as later than this.
 const MEMORY: Duration = ms(300);
 /// A lost packet can raise the lag over this too, but not for as long as [`MEMORY`].
-const TOLERATED_LAG: Duration = ms(60);
+pub(super) const TOLERATED_LAG: Duration = ms(60);
 /// Some aggregator of many is always having a bad moment. So a few count only up to this multiple of
 /// their mean delay, which is taken over about this long.
 const SURGE: f64 = 1.5;
 const MEAN_OVER: Duration = ms(1000);
 /// What it said longer ago than this is out of date.
 const FRESH_FOR: Duration = ms(300);
-/// Its count of labs stands for longer, so that they do not pass for idle between two batches.
+/// If its labs were behind, their count stands for longer, so that they do not pass for idle between two batches.
 const ASKED_FOR: Duration = ms(2000);
+const IDLE_UNDER: f64 = 0.1;
 
 /// What a relay knows of the load at one aggregator below it.
 #[derive(Default)]
@@ -66,7 +67,8 @@ impl AggregatorLoad {
 
     /// How many of its labs have been asked lately, as far as this relay knows.
     pub fn labs_asked(&self, now: Instant) -> usize {
-        self.last_pong.filter(|&pong| now - pong < ASKED_FOR).map_or(0, |_| self.backlog.labs())
+        let stands_for = if self.backlog.delay() > IDLE_UNDER { ASKED_FOR } else { FRESH_FOR };
+        self.last_pong.filter(|&pong| now - pong < stands_for).map_or(0, |_| self.backlog.labs())
     }
 
     fn is_avoided(&self, now: Instant) -> bool {

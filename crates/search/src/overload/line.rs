@@ -8,23 +8,20 @@ use std::time::{Duration, Instant};
 
 use super::backlog::USUAL_BUDGET;
 use super::company::{Company, LONG_BUDGET};
-use super::controller::{Controller, Gains};
+use super::controller::Controller;
+use super::lag::TOLERATED_LAG;
 use super::priority::RecentPriorities;
-use super::shedding::HOPELESS_DELAY;
+use super::shedding::LAB_GAINS;
 use crate::BatchParams;
 use crate::tuning::ms;
 
+/// A batch that crosses the line then waits about 60 ms longer.
 const AIM: f64 = 0.1;
-const GAINS: Gains = Gains {
-    onset: 0.19,
-    burst: 0.3,
-    needed_at: 0.37,
-    calm_share: 0.5,
-    proportional: 1.5,
-    integral: 1.0,
-    memory: 100.0,
-    fastest_fall: 3.0,
-};
+/// Nothing is sent behind a queue that would take this share of its time.
+const HOPELESS_DELAY: f64 = 0.5;
+/// Fewer spectra than this in a second take no more of a line than its pings, so a cut spares them.
+const TRICKLE: f64 = 40.0;
+const THIN_FOR: Duration = ms(120_000);
 const MOST_UNANSWERED: usize = 256;
 
 pub(crate) struct Line {
@@ -36,6 +33,7 @@ pub(crate) struct Line {
     bearable: Duration,
     recent: RecentPriorities,
     controller: Controller,
+    last_shed: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,14 +45,23 @@ struct Pong {
 
 impl Default for Line {
     fn default() -> Line {
-        let (unanswered, latest, company, recent) = Default::default();
-        let controller = Controller::new(GAINS.knobs("l"));
-        Line { unanswered, latest, company, bearable: USUAL_BUDGET, recent, controller }
+        let (unanswered, latest, company, recent, last_shed) = Default::default();
+        let controller = Controller::new(LAB_GAINS);
+        Line { unanswered, latest, company, bearable: USUAL_BUDGET, recent, controller, last_shed }
     }
 }
 
 impl Line {
-    pub fn is_cut(&self) -> bool { !self.controller.is_open() }
+    /// Whether anything has lately been shed for it.
+    pub fn is_thin(&self) -> bool {
+        self.last_shed.is_some()
+    }
+
+    /// Whether it has a cut.
+    pub fn is_congested(&self) -> bool {
+        !self.controller.is_open()
+    }
+
     pub fn note_ping(&mut self, now: Instant) {
         if self.unanswered.len() < MOST_UNANSWERED {
             self.unanswered.push_back(now);
@@ -78,24 +85,26 @@ impl Line {
         let bearable = self.company.bearable(&params.researcher, budget, now);
         self.bearable = if bearable < LONG_BUDGET { USUAL_BUDGET } else { bearable };
         self.recent.add(params.priority, spectra as f64, now);
-        self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(crate::knob("lh", HOPELESS_DELAY))
-            && self.controller.lets_through(params.priority, now)
+        let is_over_cut = self.controller.lets_through(params.priority, now);
+        let is_sent = (is_over_cut || self.recent.work() < TRICKLE)
+            && self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(HOPELESS_DELAY);
+        if !is_sent && self.is_congested() {
+            self.last_shed = Some(now);
+        }
+        is_sent
     }
 
     /// So much of the queue is `shared` with most other lines, and not this one's own.
     pub fn steer(&mut self, shared: Duration, now: Instant) {
-        if crate::knob("ltrace", 0.0) > 0.0 && !self.controller.is_open() {
-            static T: std::sync::OnceLock<Instant> = std::sync::OnceLock::new();
-            println!("L {:p} {:.2?} q {:.0?} rtt {:.0?} cut {:?} low {:?}", self, now - *T.get_or_init(|| now), self.queue(now), self.latest.map(|it| it.round_trip), self.controller.cut(), self.recent.lowest());
-        }
+        self.last_shed.take_if(|then| now - *then > THIN_FOR);
         let delay = self.queue(now).saturating_sub(shared).div_duration_f64(self.bearable);
-        self.controller.steer(delay, crate::knob("la", AIM), self.recent.lowest(), now);
+        self.controller.steer(delay, AIM, self.recent.lowest(), now);
     }
 
     /// Silence counts only after a late pong, since otherwise it means that the aggregator has stopped.
     fn queue(&self, now: Instant) -> Duration {
         let Some(Pong { came, round_trip, lag }) = self.latest else { return Duration::ZERO };
-        let oldest = self.unanswered.front().filter(|_| lag > ms(crate::knob("ll", 60.0) as u64) || !self.controller.is_open());
+        let oldest = self.unanswered.front().filter(|_| lag > TOLERATED_LAG || self.is_congested());
         let overdue = oldest.map(|&left| now.saturating_duration_since(left + round_trip));
         lag.saturating_sub(now - came).max(overdue.unwrap_or_default())
     }

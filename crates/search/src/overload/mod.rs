@@ -1,18 +1,19 @@
 //! What is left out when there is more work than the mesh, or a part of it, can do.
 //!
 //! A gateway gives each batch one [`priority`], which every node sees alike. One [`controller`]
-//! turns a delay into a *cut*: the lowest priority that is let through. It runs at three scopes:
+//! turns a delay into a *cut*: the lowest priority that is let through. It runs at four scopes:
 //!
 //! | Scope | It steers by | What is under its cut is |
 //! |---|---|---|
 //! | A lab ([`shedding`]) | The delay that is the lab's own | Not sent to that lab |
 //! | A leaf ([`shedding`]) | The delay that its labs share | Not sent to any of them |
+//! | An aggregator's [`line`] | How late its pongs are | Sent to its twin, or not at all |
 //! | A gateway ([`admission`]) | The delay that a fifth of the labs share ([`backlog`]) | Refused |
 //!
-//! Since all cuts are on one scale, the batches above the highest cut stay complete. An aggregator
-//! that is slow has a twin, so its work is moved and not cut ([`lag`]). A cut that seems to have
-//! outlived its cause is lifted on [`trial`], for heavy researchers after an [`easing`],
-//! and a longer way is not taken for a queue ([`route_change`]).
+//! Since all cuts are on one scale, the batches above the highest cut stay complete. Before a gateway
+//! cuts, it holds the researchers whose [`usage`] is heavy to a [`quota`]. An aggregator that is slow
+//! has a twin, so its work is first moved ([`lag`]). A cut that seems to have outlived its cause is
+//! lifted on [`trial`], and a longer way is not taken for a queue ([`route_change`]).
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
 //! researcher who sets a long deadline may queue for longer, if that holds up nobody else ([`company`]).
@@ -37,3 +38,4 @@ pub(crate) mod shedding;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trial;
+mod usage;

@@ -7,35 +7,17 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use compact_str::CompactString;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// A researcher is light until they have lately sent more than this many default spectra.
-const ALLOWANCE: f64 = 600.0;
-/// From then on their weight is their rate, in multiples of this. It is far under the least rate of
-/// a heavy researcher, so a cut can move freely among those before it touches anybody else.
-const UNIT_RATE: f64 = 10.0;
 /// A cut this low stops only heavy researchers.
 pub(super) const HEAVY_ONLY: f64 = -0.5;
 /// A batch for only some labs is of no use without them, and costs the others nothing. Its rank is
 /// scaled by their share of the mesh, which counts as no less than this.
-const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
-/// Rates and means are taken over about this long.
+pub(crate) const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
+/// Means are taken over about this long.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A run that is being refused pauses for seconds, and must not pass for light after that.
-const LONG_MEMORY: Duration = Duration::from_secs(10);
-/// A batch counts as no more than a full one of the dearest standard search. Costly searches have
-/// limits of their own.
-const MOST_WORK: f64 = 5000.0;
-const FULL_BATCH: f64 = 200.0;
-/// A refused batch is never read, so it counts as the latest admitted one. What that had beyond a full
-/// default batch is believed only for about this long, or it would get all that follow it refused.
-const SIZE_BELIEVED: Duration = Duration::from_secs(2);
-/// A cut gains nothing by stopping less than this share of the work.
+/// A cut gains too little by stopping less than this share of the work.
 const NEGLIGIBLE: f64 = 0.3;
-/// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
-const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
 /// In thousandths. The lowest is given up first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,101 +51,6 @@ impl Priority {
     }
 }
 
-/// A gateway's record of how much each researcher has sent lately.
-#[derive(Default)]
-pub(super) struct ResearcherRates {
-    researchers: FxHashMap<CompactString, Sender>,
-    pruned: Option<Instant>,
-    draw: f64,
-    pub heavy: (usize, f64),
-}
-
-struct Sender {
-    /// Default spectra a second, as of `updated`.
-    rate: f64,
-    /// What was sent within about [`LONG_MEMORY`], with no batch as more than a full default one.
-    sent: f64,
-    used: f64,
-    reserved: f64,
-    updated: Instant,
-    /// What the latest batch was counted as, before it was read.
-    guess: f64,
-    /// A batch is ranked before it is read, so it is taken to be as large as the one before.
-    latest_work: f64,
-    latest_admitted: Instant,
-}
-
-impl Sender {
-    fn count(&mut self, work: f64, already: f64) {
-        self.rate += work / MEMORY.as_secs_f64();
-        self.sent += (work.min(FULL_BATCH) - already).max(0.0);
-    }
-
-    fn weight(&self) -> f64 {
-        if self.sent.max(self.rate * MEMORY.as_secs_f64()) <= crate::knob("allow", ALLOWANCE) {
-            return 1.0;
-        }
-        self.rate.max(self.used.max(600.0) / LONG_MEMORY.as_secs_f64()) / crate::knob("unit", UNIT_RATE)
-    }
-}
-
-impl ResearcherRates {
-    /// A draw for a new batch, and its researcher's weight. A refused batch counts too.
-    pub fn draw(&mut self, researcher: &str, now: Instant) -> (f64, f64) {
-        if self.pruned.is_none_or(|pruned| now - pruned > MEMORY) {
-            self.researchers.retain(|_, it| it.sent * decay(now - it.updated, LONG_MEMORY) > 0.5);
-            self.pruned = Some(now);
-            let heavy = self.researchers.values().filter(|it| it.weight() > 1.0 && now - it.updated < 3 * MEMORY);
-            let count = heavy.clone().count();
-            self.heavy = (count, heavy.map(|it| it.used).sum::<f64>() / count.max(1) as f64);
-        }
-        let sender = self.researchers.entry(researcher.into()).or_insert(Sender {
-            rate: 0.0,
-            sent: 0.0,
-            used: 0.0,
-            reserved: 0.0,
-            updated: now,
-            guess: 0.0,
-            latest_work: 1.0,
-            latest_admitted: now,
-        });
-        let elapsed = now - std::mem::replace(&mut sender.updated, now);
-        sender.rate *= decay(elapsed, MEMORY);
-        sender.sent *= decay(elapsed, LONG_MEMORY);
-        sender.used *= decay(elapsed, LONG_MEMORY);
-        let weight = sender.weight();
-        let belief = decay(now - sender.latest_admitted, SIZE_BELIEVED);
-        sender.guess = sender.latest_work.min(FULL_BATCH)
-            + (sender.latest_work - FULL_BATCH).max(0.0) * belief;
-        sender.sent += sender.guess.min(FULL_BATCH);
-        self.draw = (self.draw + GOLDEN_RATIO).fract();
-        (self.draw, weight)
-    }
-
-    pub fn reserve(&mut self, researcher: &str) -> f64 {
-        self.researchers.get_mut(researcher).map_or(0.0, |it| {it.reserved += it.guess; it.guess})
-    }
-    pub fn unreserve(&mut self, researcher: &str) -> f64 {
-        self.researchers.get_mut(researcher).map_or(0.0, |it| std::mem::take(&mut it.reserved))
-    }
-
-    pub fn is_heavy(&self, researcher: &str) -> bool {
-        self.researchers.get(researcher).is_some_and(|it| it.weight() > 1.0)
-    }
-
-    pub fn credit(&self, researcher: &str) -> f64 {
-        if self.researchers.get(researcher).is_some_and(|it| it.used < self.heavy.1) { crate::knob("qcr", 200.0) } else { 0.0 }
-    }
-
-    pub fn note_work(&mut self, researcher: &str, work: f64) {
-        if let Some(sender) = self.researchers.get_mut(researcher) {
-            (sender.latest_work, sender.latest_admitted) = (work.min(MOST_WORK), sender.updated);
-            sender.count(sender.latest_work, sender.guess);
-            sender.used += sender.latest_work;
-        }
-    }
-}
-
 /// The priorities of the work that has come to a node lately.
 #[derive(Default)]
 pub(super) struct RecentPriorities {
@@ -183,10 +70,15 @@ impl RecentPriorities {
         *step = (step.0 + work, step.1 + work * priority.rank());
     }
 
+    /// That of about the last second.
+    pub fn work(&self) -> f64 {
+        self.steps.values().map(|(work, _)| work).sum()
+    }
+
     /// The lowest usual priority, at which a cut should begin. Draws are even, so the highest rank
     /// is twice the mean. A few batches far under the rest are left out, since stopping them is no help.
     pub fn lowest(&self) -> Priority {
-        let mut few = crate::knob("few", NEGLIGIBLE) * self.steps.values().map(|(work, _)| work).sum::<f64>();
+        let mut few = NEGLIGIBLE * self.work();
         let usual = self.steps.values().skip_while(|(work, _)| {
             few -= work;
             few > 0.0
@@ -198,18 +90,4 @@ impl RecentPriorities {
 
 pub(super) fn decay(elapsed: Duration, memory: Duration) -> f64 {
     (-elapsed.div_duration_f64(memory)).exp()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn idle_researchers_take_no_memory() {
-        let (mut weights, start) = (ResearcherRates::default(), Instant::now());
-        for number in 0..1000 {
-            weights.draw(&number.to_string(), start + number * MEMORY);
-        }
-        assert!(weights.researchers.len() < 30);
-    }
 }

@@ -7,21 +7,49 @@
 use std::time::{Duration, Instant};
 
 use super::priority::decay;
-use crate::knob;
+use super::trial::{DELAY_OVER, LEEWAY, SPELL};
 use crate::tuning::ms;
 
-const SERVED_OVER: Duration = ms(1000);
+/// The delay that heavy work may add. It must not put anybody else's batches at risk.
+const AIM: f64 = 0.045;
+/// The aim is lower by this for each doubling of what one researcher gets beyond the least rate. So the
+/// researchers of all gateways come to get the same.
+const AIM_PER_DOUBLING: f64 = 0.003;
+/// The delay of idle labs is the least that was seen, and is taken to grow by this in a second.
+/// Under a limit it grows far less, or the queue that is aimed at would pass for it.
+const IDLE_RISE: f64 = 0.02;
+/// A delay that is no more than this over the aim is no sign of trouble.
+const RIPPLE: f64 = 0.08;
+const PROPORTIONAL: f64 = 1.6;
+/// The most by which the level changes in a second, but for after a long calm.
+const FASTEST: f64 = 0.2;
+/// At this delay the labs work without a break, so what they serve is all that they can.
+const SATURATED: f64 = 0.3;
+/// The level then stays between this share of that, and all of it.
+const LEAST_SHARE: f64 = 0.6;
+/// In default spectra a second.
+const LEAST_RATE: f64 = 100.0;
+/// Unused room is saved up for this long.
+const SAVED_FOR: Duration = ms(100);
+const SECOND: Duration = ms(1000);
+const PEAK_OVER: Duration = ms(5000);
 
+/// Work is in default spectra, and rates are over about a second.
 #[derive(Default)]
 pub(super) struct Quota {
-    /// The heavy work that labs have lately searched in a second.
+    /// Everybody's work, whether or not it was refused.
+    offered: f64,
+    /// The part of it that labs have searched, and the most that this has lately been in a calm without a limit.
     served: f64,
+    borne: f64,
+    /// The heavy researchers' part of what was served, and the most that this has lately been.
+    heavy_served: f64,
     peak: f64,
-    mean: f64,
-    idle: f64,
-    pub t: f64,
+    mean_delay: f64,
+    idle_delay: f64,
     steered: Option<Instant>,
     limit: Option<Limit>,
+    ended: Option<Instant>,
 }
 
 struct Limit {
@@ -30,56 +58,81 @@ struct Limit {
     level: f64,
     /// The work that has been let in ahead of the rate.
     debt: f64,
+    began: Instant,
     last_late: Instant,
     last_refusal: Instant,
+    /// The load was to blame, and not a fault. A calm is then the quota's own doing.
+    is_flood: bool,
 }
 
 impl Quota {
-    pub fn steer(&mut self, delay: f64, aim: f64, is_full: bool, researchers: usize, now: Instant) {
-        let elapsed = now - self.steered.replace(now).unwrap_or(now);
-        self.served *= decay(elapsed, SERVED_OVER);
-        self.peak = self.served.max(self.peak * decay(elapsed, ms(knob("qpk", 5000.0) as u64)));
-        let t = self.t + elapsed.as_secs_f64();
-        if knob("trace", 0.0) > 0.0 && (t * 4.0) as u32 != (self.t * 4.0) as u32 && self.peak > 0.0 {
-            println!("T {:p} {t:.2} d {delay:.2} aim {aim:.2} served {:.0} peak {:.0} {:.0?}", self, self.served, self.peak, self.limit.as_ref().map(|it| (it.level, it.rate, it.debt)));
-        }
-        self.t = t;
-        self.mean = delay + (self.mean - delay) * decay(elapsed, ms(300));
-        self.idle = self.mean.min(self.idle + if self.limit.is_some() { knob("qr", 0.005) } else { 0.02 } * elapsed.as_secs_f64());
-        self.limit.take_if(|it| now - it.last_late > ms(knob("qend", 3800.0) as u64));
-        if is_full && self.limit.is_none() {
-            let (rate, level) = (self.peak, self.peak);
-            self.limit = Some(Limit { rate, level, debt: 0.0, last_late: now, last_refusal: now });
-        }
-        let Some(limit) = &mut self.limit else { return };
-        let least = knob("qmin", 100.0);
-        let each = self.peak.max(least) / researchers.max(1) as f64;
-        let aim = (knob("qa", 0.1) - knob("qs", 0.01) * (each / 1000.0).ln()).max(self.idle + 0.05).min(aim);
-        let (error, seconds) = (delay.min(1.0) - aim, elapsed.as_secs_f64());
-        if error > 0.0 && self.mean > aim {
-            limit.last_late = now;
-        }
-        let growth = match now - limit.last_late > ms(knob("qh", 1000.0) as u64) && error < 0.0 {
-            true => knob("qf", 0.3),
-            false => (-knob("qi", 1.0) * error).clamp(-knob("qd", 0.2), knob("qu", 0.3)),
-        };
-        let mut level = limit.level * (growth * seconds).exp();
-        if delay.min(self.mean) > knob("qc", 0.3) || level.is_infinite() {
-            level = level.clamp(knob("ql", 0.6) * self.peak, knob("qo", 1.0) * self.peak);
-        }
-        level = level.max(least);
-        if error < 0.0 || limit.level.is_finite() {
-            limit.level = level;
-        }
-        limit.rate = level * (-knob("qp", 1.6) * error).exp();
-        limit.debt = (limit.debt - limit.rate * seconds).max(-limit.rate * knob("qb", 0.1));
+    /// The mesh is full.
+    pub fn begin(&mut self, now: Instant) {
+        let has_just_ended = self.ended.is_some_and(|then| now - then < SPELL);
+        self.limit.get_or_insert(Limit {
+            rate: self.peak,
+            level: self.peak,
+            debt: 0.0,
+            began: now,
+            last_late: now,
+            last_refusal: now,
+            is_flood: has_just_ended || self.offered > 2.0 * self.borne + LEAST_RATE,
+        });
     }
 
-    /// Whether there is room for a batch, if so much more work may be owed.
-    pub fn has_room(&mut self, credit: f64, now: Instant) -> bool {
+    /// So many heavy `researchers` share it. They must give way before the delay is at `highest_aim`.
+    pub fn steer(&mut self, delay: f64, highest_aim: f64, researchers: usize, now: Instant) {
+        let elapsed = now - self.steered.replace(now).unwrap_or(now);
+        let (delay, seconds, kept) =
+            (delay.min(1.0), elapsed.as_secs_f64(), decay(elapsed, SECOND));
+        for rate in [&mut self.offered, &mut self.served, &mut self.heavy_served] {
+            *rate *= kept;
+        }
+        self.peak = self.heavy_served.max(self.peak * decay(elapsed, PEAK_OVER));
+        self.mean_delay = delay + (self.mean_delay - delay) * decay(elapsed, DELAY_OVER);
+        let rise = if self.limit.is_some() { IDLE_RISE / 10.0 } else { IDLE_RISE };
+        self.idle_delay = self.mean_delay.min(self.idle_delay + rise * seconds);
+
+        let doublings = (self.peak / researchers.max(1) as f64 / LEAST_RATE).max(1.0).log2();
+        let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
+        let lasting = delay.min(self.mean_delay);
+        let is_over = |it: &mut Limit| {
+            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL)
+        };
+        self.ended = self.limit.take_if(is_over).map(|_| now).or(self.ended);
+        let Some(limit) = &mut self.limit else {
+            let calmly_served = if lasting > aim + RIPPLE { 0.0 } else { self.served };
+            return self.borne = calmly_served.max(self.borne * decay(elapsed, PEAK_OVER));
+        };
+        if lasting > if limit.is_flood { aim } else { highest_aim.min(aim + RIPPLE) } {
+            limit.last_late = now;
+        }
+        // For a while the leaves may still shed what is let in, and a calm then shows no room.
+        let is_unproven = delay <= aim && limit.level > LEEWAY * self.heavy_served;
+        let growth = match now - limit.last_late {
+            calm if calm > 3 * SPELL => 2.0 * FASTEST,
+            _ if is_unproven => 0.0,
+            calm if calm > SPELL => FASTEST,
+            _ => (aim - delay).max(-FASTEST),
+        };
+        limit.level *= (growth * seconds).exp();
+        if lasting > SATURATED {
+            // Labs that go on serving next to nothing are not merely flooded.
+            limit.is_flood &= now - limit.began < SPELL || self.served > LEAST_RATE / 10.0;
+            limit.level = limit.level.clamp(LEAST_SHARE * self.peak, self.peak);
+        }
+        limit.level = limit.level.max(LEAST_RATE);
+        limit.rate = limit.level * (PROPORTIONAL * (aim - delay)).exp();
+        limit.debt = (limit.debt - limit.rate * seconds).max(-limit.rate * SAVED_FOR.as_secs_f64());
+    }
+
+    /// Whether there is room for heavy work, if it may be so far `ahead` of the rate.
+    pub fn has_room(&mut self, ahead: f64, now: Instant) -> bool {
+        // An idle gateway does not steer, so its limit has had no chance to end.
+        let unsteered = now - self.steered.unwrap_or(now);
+        self.limit.take_if(|_| unsteered > SPELL);
         let Some(limit) = &mut self.limit else { return true };
-        let paid = limit.rate * (now - self.steered.unwrap_or(now)).as_secs_f64();
-        let has_room = limit.debt - paid <= credit;
+        let has_room = limit.debt - limit.rate * unsteered.as_secs_f64() <= ahead;
         if !has_room {
             limit.last_refusal = now;
         }
@@ -90,7 +143,12 @@ impl Quota {
         self.limit.iter_mut().for_each(|limit| limit.debt += work);
     }
 
-    pub fn note_served(&mut self, work: f64) {
-        self.served += work / SERVED_OVER.as_secs_f64();
+    pub fn note_offered(&mut self, work: f64) {
+        self.offered += work;
+    }
+
+    pub fn note_served(&mut self, work: f64, is_heavy: bool) {
+        self.served += work;
+        self.heavy_served += work * f64::from(is_heavy);
     }
 }

@@ -31,7 +31,7 @@ const LEAF_GAINS: Gains = Gains {
     memory: 20.0,
     fastest_fall: 0.5,
 };
-const LAB_GAINS: Gains = Gains {
+pub(super) const LAB_GAINS: Gains = Gains {
     onset: 0.19,
     burst: 0.3,
     needed_at: 0.37,

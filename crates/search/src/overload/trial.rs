@@ -12,13 +12,13 @@ use std::time::Duration;
 use crate::tuning::ms;
 
 /// A full mesh is seldom calm for so long, and it leaves time to recover within five seconds.
-const SPELL: Duration = ms(3200);
+pub(super) const SPELL: Duration = ms(3200);
 /// The present delay and rate are means over about this long, and the usual ones over this long.
-const DELAY_OVER: Duration = ms(300);
+pub(super) const DELAY_OVER: Duration = ms(300);
 const RATE_OVER: Duration = ms(2000);
 const USUAL_OVER: Duration = ms(4000);
 /// Things are as usual with up to so many times the requests and the delay, and so much more delay still.
-const LEEWAY: f64 = 1.5;
+pub(super) const LEEWAY: f64 = 1.5;
 const MORE_DELAY: f64 = 0.03;
 /// A flood has ebbed once its requests are down to this share.
 const EBBED: f64 = 0.6;
@@ -102,7 +102,8 @@ impl Trials {
 
     /// There has been a cut for so long. Returns whether to lift it. It is `calm` up to that delay.
     pub fn is_due(&mut self, calm: f64, needed_at: f64, elapsed: Duration) -> bool {
-        let extend = |spell, mark| if self.is_over(mark) { Duration::ZERO } else { spell + elapsed };
+        let extend =
+            |spell, mark| if self.is_over(mark) { Duration::ZERO } else { spell + elapsed };
         let usual_delay = needed_at.min(self.usual.longest_like_it());
         self.spells = Spells {
             untried: self.spells.untried + elapsed,

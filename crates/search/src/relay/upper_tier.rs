@@ -145,7 +145,9 @@ impl Tier for UpperTier {
             let shared = if *self == UpperTier::Gateway { usual } else { Duration::ZERO };
             child.link.line.steer(shared, now);
             child.has_slow_links = child.link.links.is_avoided(now);
-            child.is_avoided = child.link.review(usual, now) && !(crate::knob("lav", 0.0) > 0.0 && child.link.line.is_cut()) || child.has_slow_links;
+            // With a cut it takes only what it can carry, and its twin may need the help.
+            let is_lagging = child.link.review(usual, now) && !child.link.line.is_congested();
+            child.is_avoided = is_lagging || child.has_slow_links;
         }
         if children.by_id.values().all(|child| child.is_avoided) {
             children.by_id.values_mut().for_each(|child| child.link.shorten_avoidance(now));

@@ -22,7 +22,7 @@ struct Client {
 const POLITE: Client = Client { in_flight: 4, after_refusal: ms(1500) };
 const EAGER: Client = Client { in_flight: 32, after_refusal: ms(200) };
 
-/// The runs' batches and the people's, from 8 s after the runs began. The people send so many batches
+/// The runs' batches and the people's, once the runs are under way. The people send so many batches
 /// a second, of so many spectra.
 fn observe(clients: &[Client], cut_off: Duration, rate: f64, size: usize) -> (Record, Record) {
     let cost = LabCost { frame: us(50), spectrum: us(3), threads: 1 };
@@ -50,7 +50,8 @@ fn observe(clients: &[Client], cut_off: Duration, rate: f64, size: usize) -> (Re
         }
         batches
     };
-    play(&mut federation, 8);
+    // Each run passes for a person during its first three batches.
+    play(&mut federation, 8 + (3.0 * clients.len() as f64 / CAPACITY) as u32);
     let batches = play(&mut federation, SECONDS);
     play(&mut federation, 5);
     federation.record(batches, rate).split()
@@ -64,7 +65,7 @@ fn assert_shared(clients: &[Client], rate: f64, size: usize) {
         println!("{cut_off} ms: {used:.2} of the mesh is used; {people}");
         (people.good(), used)
     });
-    assert!(figures.iter().all(|&(good, used)| good >= 0.99 && used >= 0.4), "{figures:.3?}");
+    assert!(figures.iter().all(|&(good, used)| good >= 0.99 && used >= 0.6), "{figures:.3?}");
 }
 
 #[test]

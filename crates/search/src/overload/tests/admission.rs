@@ -3,7 +3,8 @@ use std::time::Instant;
 use super::priority;
 use crate::overload::admission::{Admission, AdmissionError};
 use crate::overload::backlog::Backlog;
-use crate::overload::priority::{Priority, RecentPriorities, ResearcherRates};
+use crate::overload::priority::{Priority, RecentPriorities};
+use crate::overload::usage::Usage;
 use crate::tuning::ms;
 
 #[test]
@@ -15,7 +16,7 @@ fn only_a_heavy_researcher_is_told_that_it_sends_too_much() {
         admission.steer(Backlog::new(0.4, 100, Priority::default()), now);
         refusals[0].extend(admission.admit(&step.to_string(), now).err());
         refusals[1].extend(admission.admit("heavy", now).err());
-        admission.note_work("heavy", 200.0);
+        admission.note_work("heavy", 200.0, now);
     }
     let [light, heavy] = refusals;
     assert!(light.contains(&AdmissionError::Busy) && !light.contains(&AdmissionError::Greedy));
@@ -28,43 +29,42 @@ fn a_heavy_researcher_does_not_pass_the_light_ones_by_naming_one_lab() {
     assert!(heavy.for_lab_share(1.0 / 2000.0) < Priority::of_rank(1.0));
 }
 
+/// The lowest usual priority of 400 light batches, and of one whose researcher has just sent so many of this `work`.
+fn lowest_after(batches: usize, work: f64) -> Priority {
+    let (mut admission, mut recent, now) =
+        (Admission::default(), RecentPriorities::default(), Instant::now());
+    (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
+    for _ in 0..batches {
+        admission.admit("heavy", now).unwrap();
+        admission.note_work("heavy", work, now);
+    }
+    let unluckiest = (0..100).map(|_| admission.admit("heavy", now).unwrap()).min().unwrap();
+    recent.add(unluckiest, 100.0, now);
+    recent.lowest()
+}
+
 /// A cut begins at the usual work, and would otherwise begin far below all of it.
 #[test]
 fn one_batch_after_an_open_search_hardly_moves_the_usual_priority() {
-    let (mut weights, mut recent, now) =
-        (ResearcherRates::default(), RecentPriorities::default(), Instant::now());
-    (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
-    weights.draw("open", now);
-    weights.note_work("open", 200.0 * 100_000.0);
-    weights.draw("open", now);
-    let (draw, weight) = weights.draw("open", now);
-    recent.add(Priority::of_rank(draw * weight), 100.0, now);
-    assert!(recent.lowest().rank() < 3.0);
+    assert!(lowest_after(1, 200.0 * 100_000.0).rank() < 3.0);
 }
 
 #[test]
 fn one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority() {
-    let (mut weights, mut recent, now) =
-        (ResearcherRates::default(), RecentPriorities::default(), Instant::now());
-    (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
-    for _ in 0..1000 {
-        weights.draw("flood", now);
-        weights.note_work("flood", 5000.0);
-    }
-    let (_, weight) = weights.draw("flood", now);
-    recent.add(Priority::of_rank(weight), 100.0, now);
-    assert!(recent.lowest().rank() < 3.0);
+    assert!(lowest_after(1000, 5000.0).rank() < 3.0);
 }
 
 /// A refused batch is not read, so its size is only a guess.
 #[test]
 fn one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused() {
-    let (mut weights, start) = (ResearcherRates::default(), Instant::now());
-    weights.draw("open", start);
-    weights.note_work("open", 200.0 * 100_000.0);
-    let later: Vec<f64> =
-        (1..30).map(|step| weights.draw("open", start + ms(750) * step).1).collect();
-    assert!(later[14..].iter().all(|&weight| weight == 1.0), "{later:?}");
+    let [after_open, after_default] = [5000.0, 200.0].map(|work| {
+        let (mut usage, start) = (Usage::default(), Instant::now());
+        usage.of("ada", start).note_work(work);
+        (1..30).for_each(|step| usage.of("ada", start + ms(750) * step).note_offer());
+        let weight = usage.of("ada", start + ms(22_000)).weight();
+        (weight, (22..100).find(|&second| !usage.of("ada", start + ms(1000) * second).is_heavy()))
+    });
+    assert_eq!(after_open, after_default);
 }
 
 #[test]

@@ -1,4 +1,3 @@
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::priority;
@@ -139,55 +138,6 @@ fn a_ripple_does_not_put_off_the_trial() {
         }
         assert_eq!(steered.controller.cut(), None);
     }
-}
-
-#[test]
-fn a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm() {
-    let mut steered = Steered { weight: 100.0, ..Steered::new() };
-    steered.run(1.0, ms(3000));
-    steered.run(0.08, ms(4000));
-    assert!(steered.controller.cut().is_some());
-    // A calm so near the aim must last twice as long for any cut.
-    steered.run(0.08, ms(3000));
-    assert!(steered.controller.cut().is_some());
-}
-
-#[test]
-fn a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted() {
-    for times_the_limit in [2.0, 4.0] {
-        let mut steered = Steered { weight: 100.0, ..Steered::new() };
-        steered.run(1.0, ms(3000));
-        // The labs' queue in seconds, whose delay is heard of 300 ms later.
-        let (mut queue, mut delays) = (0.0, VecDeque::from([0.0; 3]));
-        for _ in 0..200 {
-            let share = steered.run(delays.pop_front().unwrap(), ms(100));
-            queue = (queue + 0.1 * (share * times_the_limit - 1.0)).max(0.0);
-            delays.push_back(queue / 0.6);
-            assert!(queue < 0.3, "{times_the_limit} times the limit: {queue}");
-        }
-    }
-}
-
-#[test]
-fn an_eased_cut_is_back_at_once_when_the_delay_is() {
-    let mut steered = Steered { weight: 100.0, ..Steered::new() };
-    steered.run(1.0, ms(3000));
-    steered.run(0.0, ms(2500));
-    assert!(steered.controller.cut() < steered.controller.full_cut());
-    steered.run(0.5, ms(2));
-    assert_eq!(steered.controller.cut(), steered.controller.full_cut());
-    // A delay that lasts makes the easing start over.
-    steered.run(0.5, ms(200));
-    steered.run(0.0, ms(1500));
-    assert!(steered.controller.cut().is_some());
-}
-
-#[test]
-fn an_idle_spell_ends_a_heavy_researchers_cut_although_nothing_is_known_of_the_load() {
-    let mut steered = Steered { weight: 100.0, ..Steered::new() };
-    steered.run(1.0, ms(4000));
-    steered.run(0.5 * AIM, ms(4000));
-    assert_eq!(steered.controller.cut(), None);
 }
 
 /// A controller whose delay is over its aim without any load, and under what begins a cut.

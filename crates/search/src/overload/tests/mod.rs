@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod controller;
 mod lag;
+mod quota;
 mod route_change;
 mod shedding;
 
