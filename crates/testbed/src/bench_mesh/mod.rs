@@ -21,6 +21,7 @@ mod sample_ranges;
 pub mod scale;
 mod skim;
 mod slow_labs;
+mod starving;
 mod tally;
 mod usage;
 mod workload;

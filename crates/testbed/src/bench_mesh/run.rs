@@ -21,6 +21,7 @@ use super::restarts::Restart;
 use super::sample::{self, Sample, Sampled};
 use super::sample_ranges::SampleRanges;
 use super::slow_labs::{SlowUsage, slow_labs};
+use super::starving;
 use super::tally::BatchTally;
 use super::usage::{
     CounterReading, Counters, CpuReading, DutyUsage, Gauge, MachineUsage, available_memory,
@@ -136,6 +137,7 @@ pub(super) async fn run_unchecked(
         "--kill-region needs one machine, and must be one of several regions of --wan with labs and researchers, from 0"
     );
     workload.slowdown.validate(plan, workload.warm_up)?;
+    starving::validate(mesh, workload)?;
     let seed = step.as_ref().map_or(options.seed, |step| step.seed);
     let schedule = workload.schedule(seed, plan.labs.len(), options.researchers);
     let is_ours: Vec<bool> =
@@ -182,13 +184,20 @@ pub(super) async fn run_unchecked(
                 slowed = slow_labs(mesh, workload, (stopper, stalls), clock, &mut slow_usage).await;
             };
             let cutting = async { cut = cut_region(mesh, workload, clock).await };
-            tokio::join!(stall_labs(mesh, stopper, stalls, clock), slowing, cutting, async {
-                clock.sleep_until(workload.measured().start).await;
-                cpu_before = CpuReading::take(mesh, &cores);
-                if let Some(time) = workload.kill_time() {
-                    killed = kill_at(mesh, clock, time, workload.kill_region).await;
+            let starving = starving::starve(mesh, workload, stopper, clock);
+            tokio::join!(
+                stall_labs(mesh, stopper, stalls, clock),
+                slowing,
+                starving,
+                cutting,
+                async {
+                    clock.sleep_until(workload.measured().start).await;
+                    cpu_before = CpuReading::take(mesh, &cores);
+                    if let Some(time) = workload.kill_time() {
+                        killed = kill_at(mesh, clock, time, workload.kill_region).await;
+                    }
                 }
-            });
+            );
             std::future::pending().await
         };
         let observations = tokio::select! {

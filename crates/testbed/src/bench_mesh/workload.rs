@@ -78,6 +78,11 @@ pub struct Workload {
     /// Keep the load on the last N cores, and the nodes on the others.
     #[arg(long, value_name = "N")]
     pub load_cores: Option<usize>,
+    /// Deal labs and aggregators onto 8 machines with cores of their own, and stop one of those for
+    /// this share of the time. The spell moves on every 5 s. With 0, none is stopped.
+    #[arg(long, value_name = "SHARE", conflicts_with_all = ["slow_cores", "slow_cpu"])]
+    #[serde(default)]
+    pub starve: Option<f64>,
     #[command(flatten)]
     #[serde(default)]
     pub slowdown: Slowdown,
