@@ -44,7 +44,7 @@ Three of them failed with the quota, and none was changed.
 
 - A retry for three slow labs made its researcher heavy. A batch now counts by the share of the labs that it asks, down to a sixteenth.
 - A run on a thin link was shed for longer after a surge. Its window, idle for seconds, still believed the surge's speed. It now forgets that.
-- Asking one slow lab by name got others refused, on 14 seeds of 20. It had on 5 before. For 2 s after a batch, the other labs counted neither as asked nor as idle, so the slow one passed for the mesh. It now fails on 1.
+- Asking one slow lab by name got others refused, on 14 seeds of 20. It had on 5 before. For 2 s after a batch, the other labs counted neither as asked nor as idle, so the slow one passed for the mesh. It now fails on 2.
 
 ## What it costs
 

@@ -9,12 +9,13 @@ Ten or more did after 7 of 25 wakings at 270cb5cb, 11 of 45 just before that fix
 
 ## Cause
 
-It has not been traced. It may be that of [F596](F596-thin-lab-stays-shed-on-shared-cores.md).
+A trace showed the leaf sending two of the run's batches at a time after a pause, where it had sent one. The others then waited 0.6 s behind them, which began a cut.
+The window is sized by the round trip of a ping that has no work before it. We take that ping's pong to have stood behind the replies on the lab's thin uplink, so that the route seemed longer. Two batches make twice the replies, and so the state lasts.
 
 ## Fix
 
-None has been tried. The fix of F583 stays, since that bug cost idle labs on ordinary links.
+A ping whose pong may have stood behind a reply, or in a pause, can only shorten the window's round trip.
 
 ## Tests
 
-`probes/thin_lab_stays_shed_after_its_leaves_pause.py` is expected to fail, and may pass by chance.
+`replies_on_a_thin_uplink_do_not_pass_for_a_longer_route` in `leaf/holding/tests.rs` stages that cause. The probe is `probes/thin_lab_stays_shed_after_its_leaves_pause.py`.

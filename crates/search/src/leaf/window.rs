@@ -37,6 +37,10 @@ pub(super) struct Window {
     /// When the latest ping left that had none of this work before it, and what such a ping last took.
     drained: Option<Instant>,
     drained_trip: Duration,
+    /// That ping's pong may stand behind a reply, or in a pause, and then shows no longer route.
+    is_drain_spoilt: bool,
+    /// The latest request that a pong has shown to be read.
+    last_read: Option<u64>,
     /// A thin link looks prompt by a long round trip, which may have been a surge's queue.
     doubts_round_trip: bool,
     /// The spectra that it has let out since it was last empty, and those that have passed it by.
@@ -68,6 +72,8 @@ impl Default for Window {
             pinged: None,
             drained: None,
             drained_trip: Duration::MAX,
+            is_drain_spoilt: false,
+            last_read: None,
             doubts_round_trip: false,
             let_out: 0,
             passed: 0,
@@ -109,6 +115,7 @@ impl Window {
     /// The lab's word may have been waiting in the socket while the leaf was paused.
     pub fn discount_own_pause(&mut self, pause: Duration) {
         self.on_the_way.iter_mut().for_each(|flight| flight.paused += pause);
+        self.is_drain_spoilt = true;
     }
 
     /// Notes a request that leaves with the next frame, without being held.
@@ -141,6 +148,7 @@ impl Window {
         self.pinged = Some(now);
         if self.on_the_way.is_empty() {
             (self.drained, self.doubts_round_trip) = (Some(now), false);
+            self.is_drain_spoilt = false;
         }
     }
 
@@ -154,11 +162,13 @@ impl Window {
     pub fn handle_pong(&mut self, left: Instant, now: Instant) -> Vec<(Offer, Instant)> {
         let is_its_frame = |sent: Instant| (left..left + STAMP_GRAIN).contains(&sent);
         if self.drained.is_some_and(is_its_frame) {
-            self.drained_trip = now - left;
+            let longest = if self.is_drain_spoilt { self.drained_trip } else { Duration::MAX };
+            self.drained_trip = longest.min(now - left);
         }
         let count = self.on_the_way.partition_point(|it| it.left < left + STAMP_GRAIN);
         if count > 0 && is_its_frame(self.on_the_way[count - 1].left) {
             self.resize(count - 1, now);
+            self.last_read = Some(self.on_the_way[count - 1].offer.id);
         }
         // A pause that came after the ping is part of the ping's trip already.
         let due = |it: &Flight| it.left + it.paused.min(left - it.left) + (now - left);
@@ -167,6 +177,7 @@ impl Window {
 
     /// The same, for a word on the request `id`.
     pub fn handle_word(&mut self, id: u64, now: Instant) -> Vec<(Offer, Instant)> {
+        self.is_drain_spoilt |= self.last_read == Some(id);
         let Some(place) = self.on_the_way.iter().position(|it| it.offer.id == id) else {
             return Vec::new();
         };

@@ -105,6 +105,7 @@ impl Admission {
         if account.is_heavy() || account.reserved > 0.0 {
             self.quota.charge(work - std::mem::take(&mut account.reserved));
         }
+        self.quota.note_offered(work - account.latest_work);
         account.note_work(work);
     }
 

@@ -13,6 +13,8 @@ pub(crate) const USUAL_BUDGET: Duration = ms(600);
 
 /// A delay counts once over one lab in this many share it. Fewer are left to their leaves.
 pub(crate) const FULL_AT: usize = 5;
+/// Labs with no more delay than this keep up.
+pub(crate) const KEEPING_UP: f64 = 0.1;
 /// A leaf's cut is no cure where the aggregators are short of CPU too, as when they share a machine
 /// with their labs. Such a delay counts once over one lab in this many have it,
 pub(crate) const LAGGING_FULL_AT: usize = 12;
@@ -58,7 +60,7 @@ impl Backlog {
         self.at_most(DELAY_PER_LAG * lag.div_duration_f64(USUAL_BUDGET))
     }
 
-    pub(super) fn at_most(self, most: f64) -> Backlog {
+    pub(crate) fn at_most(self, most: f64) -> Backlog {
         Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
     }
 

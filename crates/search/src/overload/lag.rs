@@ -18,9 +18,8 @@ const SURGE: f64 = 1.5;
 const MEAN_OVER: Duration = ms(1000);
 /// What it said longer ago than this is out of date.
 const FRESH_FOR: Duration = ms(300);
-/// If its labs were behind, their count stands for longer, so that they do not pass for idle between two batches.
+/// Its count of labs stands for longer, so that they do not pass for idle between two batches.
 const ASKED_FOR: Duration = ms(2000);
-const IDLE_UNDER: f64 = 0.1;
 
 /// What a relay knows of the load at one aggregator below it.
 #[derive(Default)]
@@ -67,8 +66,12 @@ impl AggregatorLoad {
 
     /// How many of its labs have been asked lately, as far as this relay knows.
     pub fn labs_asked(&self, now: Instant) -> usize {
-        let stands_for = if self.backlog.delay() > IDLE_UNDER { ASKED_FOR } else { FRESH_FOR };
-        self.last_pong.filter(|&pong| now - pong < stands_for).map_or(0, |_| self.backlog.labs())
+        self.last_pong.filter(|&pong| now - pong < ASKED_FOR).map_or(0, |_| self.backlog.labs())
+    }
+
+    /// The same, if they then had more than this delay.
+    pub fn labs_behind(&self, delay: f64, now: Instant) -> usize {
+        if self.backlog.delay() > delay { self.labs_asked(now) } else { 0 }
     }
 
     fn is_avoided(&self, now: Instant) -> bool {

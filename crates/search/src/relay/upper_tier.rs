@@ -7,7 +7,7 @@ use super::children::Children;
 use super::fanout::{Fanout, Slot};
 use super::room::Room;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
-use crate::overload::backlog::{FULL_AT, LAGGING_FULL_AT};
+use crate::overload::backlog::{FULL_AT, KEEPING_UP, LAGGING_FULL_AT};
 use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
@@ -161,7 +161,14 @@ impl Tier for UpperTier {
             }
             UpperTier::Regional => 0,
         };
-        let of_labs = Backlog::of_all(parts, idle, one_in(FULL_AT));
+        let mut of_labs = Backlog::of_all(parts, idle, one_in(FULL_AT));
+        // Just after a batch, the labs that kept up are not idle yet, and are no longer heard from.
+        let loads = children.by_id.values().map(|child| &child.link);
+        let behind: usize = loads.clone().map(|it| it.labs_behind(KEEPING_UP, now)).sum();
+        let asked: usize = loads.map(|it| it.labs_asked(now)).sum();
+        if *self == UpperTier::Gateway && behind <= (asked + idle) / one_in(FULL_AT) {
+            of_labs = of_labs.at_most(KEEPING_UP);
+        }
         let with_lag = Backlog::of_all(lagging, idle, one_in(LAGGING_FULL_AT));
         if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }

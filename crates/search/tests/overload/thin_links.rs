@@ -114,20 +114,3 @@ fn the_cut_for_a_surge_on_a_thin_link_ends_although_a_run_goes_on() {
     let (run, others) = observe(federation, 10.0, 10);
     assert!(run.complete() == 1.0 && others.good() >= 0.98);
 }
-
-#[test]
-fn a_run_on_a_thin_link_has_the_lab_again_soon_after_its_leaves_pause() {
-    let cases = [200, 280, 330].map(|batch_ms| {
-        [0, 70, 140, 210].map(|phase_ms| {
-            let mut federation = with_a_run(batch_ms);
-            federation.greedy_rate = 200.0;
-            federation.mesh.lab(federation.labs[0]).cost.spectrum = us(400);
-            federation.offer(10.0, ms(6000 + phase_ms));
-            federation.stop(&federation.leaves.clone(), ms(2000));
-            federation.offer(10.0, ms(7000));
-            let (run, others) = observe(federation, 10.0, 5);
-            run.complete() == 1.0 && others.good() >= 0.98
-        })
-    });
-    assert!(cases.as_flattened().iter().all(|&is_whole| is_whole), "{cases:?}");
-}

@@ -23,6 +23,9 @@ struct Link {
     /// When each ping left, and when its pong comes.
     pings: VecDeque<(Instant, Instant)>,
     sent: Vec<Request>,
+    /// The time that a reply takes on the way back, if the lab sends any, and when each comes.
+    per_reply: Option<Duration>,
+    replies: VecDeque<(u64, Instant)>,
     now: Instant,
 }
 
@@ -39,6 +42,8 @@ impl Link {
             free_at: now,
             pings,
             sent,
+            per_reply: None,
+            replies: VecDeque::new(),
             now,
         }
     }
@@ -68,6 +73,9 @@ impl Link {
         for _ in 0..length.as_millis() / 10 {
             self.now += ms(10);
             let now = self.now;
+            while let Some((id, _)) = self.replies.pop_front_if(|(_, comes)| *comes <= now) {
+                self.holding.window.handle_word(id, now);
+            }
             while let Some((left, _)) = self.pings.pop_front_if(|(_, comes)| *comes <= now) {
                 self.holding.window.handle_pong(left, now);
             }
@@ -81,13 +89,19 @@ impl Link {
 
     fn send_frame(&mut self, now: Instant) {
         self.free_at = self.free_at.max(now);
+        let sent_before = self.sent.len();
         while let Some(request) = self.holding.release(self.estimate, now) {
             self.free_at += self.per_batch;
             self.sent.push(request);
         }
+        let last_reply = self.replies.back().map_or(now, |(_, comes)| *comes);
+        let back = last_reply.max(self.free_at + self.round_trip);
         if self.holding.wants_ping(now) {
             self.holding.note_ping(now);
-            self.pings.push_back((now, self.free_at + self.round_trip));
+            self.pings.push_back((now, back));
+        }
+        for (request, place) in self.sent[sent_before..].iter().zip(1..) {
+            self.replies.extend(self.per_reply.map(|each| (request.id, back + each * place)));
         }
     }
 
@@ -124,6 +138,20 @@ fn a_queue_that_passes_for_a_longer_route_does_not_widen_the_window() {
     link.run(ms(2000));
     link.estimate = ms(300);
     assert!(link.run(ms(10_000)) <= ms(180));
+}
+
+#[test]
+fn replies_on_a_thin_uplink_do_not_pass_for_a_longer_route() {
+    let mut link = Link::new(ms(280));
+    link.per_reply = Some(ms(120));
+    // A new link is pinged before it gets work.
+    link.holding.note_ping(link.now);
+    link.pings.push_back((link.now, link.now + link.round_trip));
+    link.run(ms(100));
+    link.hold(0, 0..500);
+    link.run(ms(2000));
+    link.estimate = ms(300);
+    assert!(link.run(ms(20_000)) <= ms(280));
 }
 
 #[test]
