@@ -208,7 +208,7 @@ impl Coordinator {
             let batch = pending_batch.batch();
             let (params, work, labs) = (batch.params.clone(), batch.work(), batch.targets.len());
             let answer = entry.remove().into_answer(verdict, now);
-            self.admission.note_answer(&params.researcher, work, &answer.missing, labs, now);
+            self.admission.note_served(&params.researcher, work * served_share(&answer, labs), now);
             return self.answers.push((id, answer));
         }
         self.alarms.insert((pending_batch.alarm(now), id));
@@ -221,6 +221,15 @@ impl Coordinator {
         self.next_id += 1;
         self.next_id
     }
+}
+
+/// Of so many `labs` that were asked, the share that had time for the batch.
+fn served_share(answer: &Answer, labs: usize) -> f64 {
+    use crate::Reason::{Deadline, Overloaded, PathStalled, SlowAndStalled, Stalled};
+    let reasons = answer.missing.values();
+    let without_time = reasons
+        .filter(|it| matches!(it, Deadline | Overloaded | PathStalled | SlowAndStalled | Stalled));
+    1.0 - without_time.count().min(labs) as f64 / labs.max(1) as f64
 }
 
 impl ParentNode for Coordinator {

@@ -4,7 +4,6 @@
 //! refuse a share of everybody's batches. All gateways hear of the same backlog, so a heavy researcher
 //! at one of them costs nobody anything at the others.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use super::aim::Aim;
@@ -13,7 +12,6 @@ use super::controller::{Controller, Gains};
 use super::priority::Priority;
 use super::quota::Quota;
 use super::usage::{FULL_BATCH, Usage};
-use crate::Reason;
 
 const GAINS: Gains = Gains {
     onset: 0.0,
@@ -109,22 +107,9 @@ impl Admission {
         account.note_work(work);
     }
 
-    /// A batch of so much `work` has been answered without some of the `labs` that it asked.
-    pub fn note_answer(
-        &mut self,
-        researcher: &str,
-        work: f64,
-        missing: &BTreeMap<u16, Reason>,
-        labs: usize,
-        now: Instant,
-    ) {
-        use Reason::{Deadline, Overloaded, PathStalled, SlowAndStalled, Stalled};
-        let had_no_time = missing.values().filter(|it| {
-            matches!(it, Deadline | Overloaded | PathStalled | SlowAndStalled | Stalled)
-        });
-        let share = 1.0 - had_no_time.count() as f64 / labs.max(1) as f64;
-        self.quota
-            .note_served(share * work.min(MOST_WORK), self.usage.of(researcher, now).is_heavy());
+    /// A batch has been answered, and its labs have had time for so much of its work.
+    pub fn note_served(&mut self, researcher: &str, work: f64, now: Instant) {
+        self.quota.note_served(work.min(MOST_WORK), self.usage.of(researcher, now).is_heavy());
     }
 
     /// The share of a light researcher's batches that is admitted.

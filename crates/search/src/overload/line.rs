@@ -9,10 +9,8 @@ use std::time::{Duration, Instant};
 use super::backlog::USUAL_BUDGET;
 use super::company::{Company, LONG_BUDGET};
 use super::controller::Controller;
-use super::lag::TOLERATED_LAG;
-use super::priority::RecentPriorities;
+use super::priority::{Priority, RecentPriorities};
 use super::shedding::LAB_GAINS;
-use crate::BatchParams;
 use crate::tuning::ms;
 
 /// A batch that crosses the line then waits about 60 ms longer.
@@ -77,15 +75,16 @@ impl Line {
     /// Whether to send a request of so many `spectra`, which has `budget` left.
     pub fn lets_through(
         &mut self,
-        params: &BatchParams,
+        researcher: &str,
+        priority: Priority,
         spectra: usize,
         budget: Duration,
         now: Instant,
     ) -> bool {
-        let bearable = self.company.bearable(&params.researcher, budget, now);
+        let bearable = self.company.bearable(researcher, budget, now);
         self.bearable = if bearable < LONG_BUDGET { USUAL_BUDGET } else { bearable };
-        self.recent.add(params.priority, spectra as f64, now);
-        let is_over_cut = self.controller.lets_through(params.priority, now);
+        self.recent.add(priority, spectra as f64, now);
+        let is_over_cut = self.controller.lets_through(priority, now);
         let is_sent = (is_over_cut || self.recent.work() < TRICKLE)
             && self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(HOPELESS_DELAY);
         if !is_sent && self.is_congested() {
@@ -104,7 +103,10 @@ impl Line {
     /// Silence counts only after a late pong, since otherwise it means that the aggregator has stopped.
     fn queue(&self, now: Instant) -> Duration {
         let Some(Pong { came, round_trip, lag }) = self.latest else { return Duration::ZERO };
-        let oldest = self.unanswered.front().filter(|_| lag > TOLERATED_LAG || self.is_congested());
+        let oldest = self
+            .unanswered
+            .front()
+            .filter(|_| lag > USUAL_BUDGET.mul_f64(AIM) || self.is_congested());
         let overdue = oldest.map(|&left| now.saturating_duration_since(left + round_trip));
         lag.saturating_sub(now - came).max(overdue.unwrap_or_default())
     }

@@ -43,8 +43,9 @@ impl Room {
         }
         let child = children.get_mut(id).expect("a plan names only present children");
         let budget = fanout.expires.saturating_duration_since(now);
+        let (researcher, priority) = (&fanout.params.researcher, fanout.params.priority);
         let has_room = !fanout.may_be_shed()
-            || child.link.line.lets_through(&fanout.params, fanout.packed.len(), budget, now);
+            || child.link.line.lets_through(researcher, priority, fanout.packed.len(), budget, now);
         if !has_room {
             // Only pongs show that the queue has gone.
             child.keep_in_touch(now);

@@ -47,13 +47,7 @@ impl Gateway {
                 self.admission.note_work(name, SPECTRA as f64, self.now);
                 if self.room >= 1.0 {
                     self.room -= 1.0;
-                    self.admission.note_answer(
-                        name,
-                        SPECTRA as f64,
-                        &BTreeMap::new(),
-                        100,
-                        self.now,
-                    );
+                    self.admission.note_served(name, SPECTRA as f64, self.now);
                 }
             }
             self.admission.steer(Backlog::new(delay, 100, Priority::of_rank(100.0)), self.now);
