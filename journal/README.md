@@ -20,6 +20,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [whole-runs.md](whole-runs.md) | Complete results from a mesh in which some lab is always stalled |
 | [web-page.md](web-page.md) | A page that speaks of the whole run, and saves the commands' tables |
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
+| [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |
 | [variants.md](variants.md) | How standard searches find a peptide with one substitution |
 | [identification.md](identification.md) | Decoys made from the query, and how their error was measured at 40 billion spectra |
 | [relatives-and-variants.md](relatives-and-variants.md) | Decoys that match no relative, variants that no lab holds, and runs with few true matches |

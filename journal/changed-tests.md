@@ -376,3 +376,8 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 | `a_cut_among_heavy_researchers_aims_low`, in `aim.rs` | Deleted with its rule. The four tests of `tests/overload/whole_runs.rs` demand what it was for | Not yet checked |
 | `one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, same name | Its researcher offers a full batch every 0.75 s, which is now heavy on purpose. It demands the same weight, and the same time until it is light, as after a default batch | Not yet checked |
 | `one_batch_after_an_open_search_hardly_moves_the_usual_priority`, `one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority` and `idle_researchers_take_no_memory`, same names | They follow the new types, with the same limits | Not yet checked |
+
+## Public libraries
+
+- `a_run_that_a_budget_cuts_short_goes_on_where_it_stopped` lists two more files, `results.mzid` and `results.ssl`. Two tests of `formats` build their `PeptideRules` with `with_fixed`, with the same values. Not yet checked.
+- The test of advice no longer expects a dlib to be refused with advice to convert it. An SQLite file of that name which is no library is still refused, and the error still names EncyclopeDIA, so its text is unchanged.

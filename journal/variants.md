@@ -44,3 +44,5 @@ Guessing takes 1.4 to 1.9 ms for a spectrum among 930,000 sequences, and 0.2 to 
 - A few "relatives" are near-isomers with several changes, such as ISDEGIAYLVK for LSDEQISVLK. They had margins of 11 to 12.2, which is why the margin rose.
 
 The planted entries keep their intensities, and we move their peaks by the same rule by which the search moves them back. Both flatter the method.
+
+With 20,000 random proteins of a human proteome's size, the command took 670 MB, and 14 s in a debug build, nearly all of it in building the index on one thread. That is the next thing to speed up.

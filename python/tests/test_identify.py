@@ -9,7 +9,7 @@ import pandas
 import pytest
 from conftest import PATIENT, eventually, mgf_entry, running
 from playwright.sync_api import expect
-from pyteomics import mass, mztab, proforma
+from pyteomics import mass, mzid, mztab, proforma
 
 import spectramesh
 
@@ -160,3 +160,19 @@ def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(stud
     saved, written = (pandas.read_csv(path, sep="\t", dtype=str) for path in [table.value.path(), folder / "psms.tsv"])
     assert saved.drop(columns="file").equals(written.drop(columns=["file", "retention_time_s", "proteins"]))
     page.close()
+
+
+def test_mzidentml_and_skylines_list_hold_the_identified_matches(study):
+    _, folder, psms = study
+    identified = psms[psms.identified]
+    with mzid.read(str(folder / "results.mzid"), read_schema=False) as reader:
+        results = list(reader)
+    items = [result["SpectrumIdentificationItem"][0] for result in results]
+    assert [result["spectrum title"] for result in results] == list(identified.id)
+    assert [item["PeptideSequence"] for item in items] == list(identified.peptide)
+    assert [item["PSM-level q-value"] for item in items] == list(identified.q_value)
+    assert [item["PeptideEvidenceRef"][0]["accession"] for item in items] == list(identified.proteins)
+
+    listed = pandas.read_csv(folder / "results.ssl", sep="\t")
+    assert list(listed.sequence) == list(identified.peptide) and set(listed.file) == {str(folder / "run.mgf")}
+    assert list(listed.scan) == [f"index={place:.0f}" for place in identified.retention_time_s]

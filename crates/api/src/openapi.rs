@@ -161,7 +161,7 @@ fn renumbered() {}
         ("origin" = Option<String>, Query, description = "One of clinical, environmental, cultured, synthetic, consensus and predicted."),
     ),
     request_body(content = String, content_type = "application/octet-stream",
-        description = "MGF with SEQ, MSP, sptxt, mzSpecLib text, blib or a table of fragments, gzipped or not."),
+        description = "MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, dlib, elib or a table of fragments, gzipped or not."),
     responses(
         (status = 201, description = "Saved.", body = DepositReceipt),
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),

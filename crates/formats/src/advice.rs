@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::blib;
+use crate::sqlite;
 
 const THERMO: &str = "it is a Thermo raw file. Convert it to mzML with ThermoRawFileParser, or \
     with msconvert --filter \"peakPicking vendor\"";
@@ -15,8 +15,6 @@ const BRUKER: &str = "it is Bruker raw data. Convert the whole .d folder to mzML
 const AGILENT: &str = "it is Agilent raw data. Convert the whole .d folder to mzML with \
     msconvert --filter \"peakPicking vendor\"";
 const WATERS: &str = "it is Waters raw data. Convert the whole .raw folder to mzML with msconvert";
-const ENCYCLOPEDIA: &str = "it is an EncyclopeDIA library. Convert it to blib or MSP in \
-    EncyclopeDIA's Convert menu";
 const DISCOVERER: &str = "it holds Proteome Discoverer's results. Export them as mzIdentML and \
     the spectra as mzML, and deposit those with --identifications";
 const SKYLINE: &str = "it is a Skyline document. Give the .blib library that belongs to it";
@@ -32,12 +30,11 @@ pub(crate) const IDENTIFICATIONS: &str = "it holds identifications, but no spect
 const UNPACK: &str = "it is compressed, and only gzip can be read, so unpack it first";
 
 /// For files whose first bytes do not tell, because many formats share their container.
-const BY_ENDING: [(&[&str], &str); 16] = [
+const BY_ENDING: [(&[&str], &str); 15] = [
     (&[".wiff", ".wiff2", ".wiff.scan", ".timeseries.data"], SCIEX),
     (&[".lcd"], SHIMADZU),
     (&[".tdf", ".tdf_bin", ".tsf", ".tsf_bin"], TIMS_TOF),
     (&[".baf", ".yep"], BRUKER),
-    (&[".dlib", ".elib"], ENCYCLOPEDIA),
     (&[".msf", ".pdresult"], DISCOVERER),
     (&[".sky", ".skyd", ".sky.zip"], SKYLINE),
     (&[".xls", ".xlsx", ".ods"], SPREADSHEET),
@@ -95,7 +92,9 @@ pub(crate) fn known(head: &[u8], name: &str) -> Option<&'static str> {
         [b'{', ..] => "if it is mzSpecLib JSON, convert it to the text form",
         [b'<', ..] => BY_XML_ROOT.iter().find(|(root, _)| has(root))?.1,
         [b'H', b'\t', ..] => MS2,
-        _ if head.starts_with(blib::MAGIC) => "it is an SQLite database, but not a blib library",
+        _ if head.starts_with(sqlite::MAGIC) => {
+            "it is an SQLite database, but not a blib library, nor one of EncyclopeDIA"
+        }
         _ if head.starts_with(b"MIME-Version") => {
             "it is Mascot's result file. Export it from Mascot as mzIdentML or pepXML"
         }

@@ -7,7 +7,7 @@ use crate::fields::{is_comment, starts_with};
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::FileError;
 use crate::sheet::Header;
-use crate::{blib, transitions};
+use crate::{sqlite, transitions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -20,6 +20,8 @@ pub enum Format {
     MzSpecLib,
     /// BiblioSpec's and Skyline's.
     Blib,
+    /// EncyclopeDIA's, `.elib` too.
+    Dlib,
     /// The libraries of DIA-NN, Spectronaut and EasyPQP, with a row for each fragment.
     Transitions,
 }
@@ -31,6 +33,7 @@ impl fmt::Display for Format {
             Self::MzMl => "mzml",
             Self::MzXml => "mzxml",
             Self::Blib => "blib",
+            Self::Dlib => "dlib",
             Self::Transitions => "transitions",
             Self::Msp => "msp",
             Self::Sptxt => "sptxt",
@@ -51,6 +54,7 @@ impl Format {
             Self::MzMl | Self::MzSpecLib => "a selected ion m/z",
             Self::MzXml => "precursorMz",
             Self::Blib => "precursorMZ",
+            Self::Dlib => "PrecursorMz",
             Self::Transitions => "PrecursorMz",
             Self::Msp | Self::Sptxt => "PrecursorMZ or Parent",
         }
@@ -61,6 +65,7 @@ impl Format {
             Self::Mgf => "SEQ, or the run's identifications with --identifications",
             Self::MzMl | Self::MzXml => "the run's identifications with --identifications",
             Self::Blib => "peptideModSeq",
+            Self::Dlib => "PeptideModSeq",
             Self::Transitions => "ModifiedPeptide",
             Self::Msp | Self::Sptxt => "it in Name",
             Self::MzSpecLib => "an analyte in ProForma",
@@ -100,7 +105,7 @@ pub(crate) fn contains(head: &[u8], word: &str) -> bool {
 }
 
 pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
-    if head.starts_with(blib::MAGIC) {
+    if head.starts_with(sqlite::MAGIC) {
         return Some(Format::Blib);
     }
     let head = first_text(head);

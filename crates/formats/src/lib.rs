@@ -21,7 +21,6 @@
 
 mod acquisition;
 mod advice;
-mod blib;
 mod decimal;
 mod fields;
 mod format;
@@ -43,6 +42,7 @@ mod reader;
 mod record;
 mod sdrf;
 mod sheet;
+mod sqlite;
 mod text;
 mod transcoding;
 mod transitions;

@@ -18,7 +18,9 @@ pub enum FileError {
     Disk { file: String, reason: String },
     #[error("{file}: the file is empty")]
     Empty { file: String },
-    #[error("{file}: this is not MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text or blib; {advice}")]
+    #[error(
+        "{file}: this is not MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text, blib or dlib; {advice}"
+    )]
     UnknownFormat {
         file: String,
         advice: &'static str,

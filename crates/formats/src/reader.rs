@@ -9,7 +9,7 @@ use spectra::Revision;
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
-use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml, transitions};
+use crate::{Format, advice, mgf, msp, mzml, mzspeclib, mzxml, sqlite, transitions};
 
 const MAX_WARNINGS: usize = 100;
 
@@ -73,6 +73,10 @@ impl<'a> LibraryReader<'a> {
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
         self.records.set_rules(rules);
         self
+    }
+
+    pub fn format(&self) -> Format {
+        self.records.format
     }
 
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
@@ -139,12 +143,16 @@ impl<'a> Records<'a> {
         file: &str,
     ) -> Result<Self, FileError> {
         let mut lines = Lines::open(source, file)?;
-        let format = Format::detect(&mut lines, file)?;
+        let mut format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines)),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines)),
-            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
+            Format::Blib | Format::Dlib => {
+                let library = sqlite::Library::open(lines.into_input(), file, scratch)?;
+                format = library.format();
+                Box::new(library)
+            }
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
             Format::Transitions => Box::new(transitions::Transitions::open(lines, file)?),
@@ -154,6 +162,11 @@ impl<'a> Records<'a> {
     }
 
     pub fn set_rules(&mut self, rules: PeptideRules) {
+        if rules.is_massive_kb
+            && let Some(parser) = &mut self.parser
+        {
+            parser.count_sites_from_zero();
+        }
         self.rules = rules;
     }
 

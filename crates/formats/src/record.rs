@@ -41,6 +41,8 @@ pub enum LibraryItem {
 pub struct PeptideRules {
     /// Added to every site of theirs on which the file has nothing.
     pub fixed: Vec<FixedModification>,
+    /// Reads `TMT` as TMT6plex, and adds to the N-terminus what the precursor proves it to lack.
+    pub is_massive_kb: bool,
     /// Takes a peptide whatever its precursor.
     #[cfg(feature = "any-mass")]
     pub any_mass: bool,
@@ -48,11 +50,7 @@ pub struct PeptideRules {
 
 impl PeptideRules {
     pub fn with_fixed(fixed: Vec<FixedModification>) -> PeptideRules {
-        PeptideRules {
-            fixed,
-            #[cfg(feature = "any-mass")]
-            any_mass: false,
-        }
+        PeptideRules { fixed, ..PeptideRules::default() }
     }
 
     pub(crate) fn checks_masses(&self) -> bool {
@@ -67,6 +65,9 @@ impl PeptideRules {
 /// One format's parser. An `Err` is a fault outside any whole entry.
 pub(crate) trait Parser: Send {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding>;
+
+    /// The file is known to count the positions of modifications from 0.
+    fn count_sites_from_zero(&mut self) {}
 }
 
 /// A whole entry, sound or faulty.
@@ -208,8 +209,12 @@ impl Record {
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
         let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
-        let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;
         let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
+        let peptide = peptide.and_then(|it| match rules.is_massive_kb {
+            true => it.with_proven_tags(spectrum.precursor_mz, charge),
+            false => Ok(it),
+        });
+        let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;
         if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {
             return Err(self.finding(Fault::LongUsi));
         }

@@ -38,6 +38,11 @@ pub struct LabConfig {
     // on if the lab's data is public anyway. See journal/access.md.
     #[serde(default)]
     pub trust_everyone: bool,
+    /// Turns on `trust_everyone`, and shows the peaks of any number of hits.
+    // It gives a public library wide searches and mirror plots. It is off because any researcher can
+    // then copy the lab. Turn it on for data that is published. See journal/public-libraries.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub public: bool,
     /// The spectra that a researcher who is not trusted may send the lab in a day, 1,000,000 by
     /// default. `spectramesh policy budget` replaces it.
     pub daily_budget: Option<u64>,

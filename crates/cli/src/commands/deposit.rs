@@ -11,7 +11,7 @@ use crate::depositor::{LabChoice, Selection, blames_the_file, describe, question
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, or a TSV library of DIA-NN or Spectronaut,
+    /// MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, dlib, elib, or a TSV library of DIA-NN or Spectronaut,
     /// gzipped or not. Each is one deposit, saved
     /// whole or not at all. Depositing a file again adds nothing.
     #[arg(required = true, value_name = "FILE")]

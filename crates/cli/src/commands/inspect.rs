@@ -14,7 +14,7 @@ const USUAL_MAX_Q: f64 = 0.01;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Spectra (MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text, blib or a TSV library)
+    /// Spectra (MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text, blib, dlib, elib or a TSV library)
     /// or identifications (pepXML,
     /// mzIdentML, mzTab, TSV or PIN), gzipped or not.
     file: PathBuf,

@@ -49,12 +49,22 @@ pub struct FixedModifications {
     /// or +57.021464@C. It is added wherever the file has no other. Repeat the flag for several.
     #[arg(long, value_name = "NAME@SITES", allow_hyphen_values = true)]
     fixed_modification: Vec<Spelt>,
+    /// Read a public library as its makers write it.
+    #[arg(long, value_name = "NAME")]
+    preset: Option<Preset>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Preset {
+    /// TMT means TMT6plex, and an N-terminal label is added where the precursor's mass proves it.
+    MassiveKb,
 }
 
 impl FixedModifications {
     pub fn rules(&self) -> PeptideRules {
         let fixed = self.fixed_modification.iter().map(|it| it.modification.clone()).collect();
-        PeptideRules::with_fixed(fixed)
+        let is_massive_kb = self.preset == Some(Preset::MassiveKb);
+        PeptideRules { is_massive_kb, ..PeptideRules::with_fixed(fixed) }
     }
 }
 
@@ -110,7 +120,12 @@ impl Selection {
             );
         }
         let context = self.context.read()?.apply(&name, &Default::default())?.to_map();
-        if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
+        let FixedModifications { fixed_modification, preset } = &self.fixed;
+        ensure!(
+            preset.is_none() || identifications.is_none(),
+            "--preset is for libraries, and {name} is a run"
+        );
+        if identifications.is_none() && fixed_modification.is_empty() && preset.is_none() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
             return Ok(Prepared {

@@ -85,7 +85,7 @@ async fn a_run_that_a_budget_cuts_short_goes_on_where_it_stopped() {
     assert!(resumed.status.success(), "{}", String::from_utf8_lossy(&resumed.stderr));
     assert_eq!(
         names_in(&work.join("out")),
-        "peptides.tsv proteins.tsv psms.pin psms.tsv report.html results.mztab summary.json"
+        "peptides.tsv proteins.tsv psms.pin psms.tsv report.html results.mzid results.mztab results.ssl summary.json"
     );
 
     let psms = rows(&work.join("out/psms.tsv"));

@@ -3,8 +3,10 @@
 mod checkpoint;
 mod histogram;
 pub(crate) mod html;
+mod mzidentml;
 mod mztab;
 mod pin;
+mod ssl;
 mod tsv;
 mod variants;
 
@@ -266,11 +268,14 @@ impl Identification {
             ("psms.tsv", tsv::psms),
             ("peptides.tsv", tsv::peptides),
             ("results.mztab", mztab::write),
+            ("results.ssl", ssl::write),
             ("psms.pin", pin::write),
             ("report.html", html::write),
             ("summary.json", |run, out| writeln!(out, "{}", run.to_json())),
         ];
-        let optional: [(bool, &str, Writer); 2] = [
+        let optional: [(bool, &str, Writer); 3] = [
+            // The format has no way to say that nothing was found.
+            (self.psms().any(|it| it.is_identified()), "results.mzid", mzidentml::write),
             (self.settings.fasta.is_some(), PROTEINS_FILE, tsv::proteins),
             (self.variants.is_some(), VARIANTS_FILE, variants::write),
         ];

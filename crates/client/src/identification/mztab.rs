@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::path::Path;
 
 use identify::{Occurrence, ProteinGroup};
 use url::Url;
@@ -65,10 +66,13 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     run.psms().filter(Psm::is_identified).for_each(|psm| found.add(psm.hit));
     found.write(&mut line)?;
     for (file, number) in run.settings.files.iter().zip(1..) {
-        let location = Url::from_file_path(std::path::absolute(file)?);
-        line(&format!("ms_run[{number}]-location"), location.as_ref().map_or("null", Url::as_str))?;
+        line(&format!("ms_run[{number}]-location"), &location_of(file)?)?;
     }
     writeln!(out, "COM\tThe coverage of the run: {}", serde_json::to_string(&run.summary.coverage)?)
+}
+
+pub(super) fn location_of(file: &Path) -> io::Result<String> {
+    Ok(Url::from_file_path(std::path::absolute(file)?).map_or("null".into(), String::from))
 }
 
 fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {

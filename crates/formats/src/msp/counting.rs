@@ -115,6 +115,10 @@ fn variable_bytes(record: &Record) -> usize {
 }
 
 impl Parser for Msp<'_> {
+    fn count_sites_from_zero(&mut self) {
+        self.seen = self.seen.and(Origin::Zero);
+    }
+
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         if self.ready.is_empty() {
             self.read_ahead(index);

@@ -9,6 +9,7 @@ mod composition;
 mod engines;
 mod fixed;
 mod ions;
+mod massive_kb;
 mod merged;
 mod modification;
 mod notation;

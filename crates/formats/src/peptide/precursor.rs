@@ -47,6 +47,7 @@ enum Cause {
     Fixed(Vec<String>),
     Variable(&'static str),
     Charge(u8),
+    OtherTmt,
 }
 
 impl Peptide {
@@ -71,15 +72,20 @@ impl Peptide {
         let other_charge = (1..=8).find(|&other| difference_at(other).abs() <= MAX_DIFFERENCE_DA);
         let modification =
             || missing_modification(&notation::parse(&self.proforma).ok()?, difference);
-        Some(Mismatch { difference, cause: other_charge.map(Cause::Charge).or_else(modification) })
+        let other_tmt = self.proforma.contains("[TMT]").then_some(Cause::OtherTmt);
+        let cause = other_charge.map(Cause::Charge).or(other_tmt).or_else(modification);
+        Some(Mismatch { difference, cause })
     }
+}
+
+pub(super) fn is_close_but_for_isotopes(difference: f64) -> bool {
+    (-1..=3).any(|steps| (difference - f64::from(steps) * ISOTOPE_STEP).abs() <= CLOSE_DA)
 }
 
 /// The exact explanations come before those that need an isotope error or a rough precursor.
 fn missing_modification(draft: &Draft, difference: f64) -> Option<Cause> {
     let exactly = |mass: f64| (difference - mass).abs() <= CLOSE_DA;
-    let but_for_isotopes =
-        |mass: f64| (-1..=3).any(|steps| exactly(mass + f64::from(steps) * ISOTOPE_STEP));
+    let but_for_isotopes = |mass: f64| is_close_but_for_isotopes(difference - mass);
     let roughly = |mass: f64| (difference - mass).abs() <= MAX_DIFFERENCE_DA;
     fixed_cause(draft, exactly)
         .or_else(|| variable_cause(draft, exactly))
@@ -130,6 +136,11 @@ impl fmt::Display for Mismatch {
                 write!(out, "One {name} would explain that; write it into the peptide")
             }
             Some(Cause::Charge(charge)) => write!(out, "A charge of {charge} would explain that"),
+            Some(Cause::OtherTmt) => write!(
+                out,
+                "To Unimod, TMT is the tag without heavy isotopes. If the library is MassIVE-KB's, \
+                 pass --preset massive-kb. Otherwise write TMT6plex or TMTpro"
+            ),
             None => write!(
                 out,
                 "No usual modification explains that. Check the peptide and the charge, or name \

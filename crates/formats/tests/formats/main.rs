@@ -24,6 +24,7 @@ mod odd_files;
 mod peptides;
 mod precursors;
 mod pride_cluster;
+mod public_libraries;
 mod real_files;
 mod real_matches;
 mod revision;

@@ -20,7 +20,7 @@ fn file(peptide: &str, neutral_mass: f64) -> String {
 
 fn read(peptide: &str, neutral_mass: f64, fixed: &[&str]) -> Result<LibraryItem, Problem> {
     let fixed = fixed.iter().map(|text| text.parse().unwrap()).collect();
-    let (file, rules) = (file(peptide, neutral_mass), PeptideRules { fixed, any_mass: false });
+    let (file, rules) = (file(peptide, neutral_mass), PeptideRules::with_fixed(fixed));
     read_library(file.as_bytes(), "file").unwrap().with_rules(rules).next().unwrap()
 }
 

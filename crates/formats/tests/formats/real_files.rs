@@ -143,7 +143,7 @@ fn comets_three_outputs_give_the_same_library() {
     let library = |ending: &str, max_q| {
         let table = read(&format!("identifications/yeast_hcd.comet.{ending}"));
         let fixed = Vec::from_iter((ending == "pin").then(|| "+57.021464@C".parse().unwrap()));
-        let peptides = spectramesh_formats::PeptideRules { fixed, any_mass: false };
+        let peptides = spectramesh_formats::PeptideRules::with_fixed(fixed);
         let rules = TableRules { max_q, peptides, skips_ions: true, ..TableRules::default() };
         let passing = Identifications::read_with(&table[..], ending, rules).unwrap();
         Vec::from_iter(passing.annotate(Cursor::new(&run), "run").unwrap().map(Result::unwrap))

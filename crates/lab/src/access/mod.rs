@@ -64,7 +64,11 @@ impl AccessStore {
         endpoint: &Endpoint,
         decisions: &Decisions,
     ) -> anyhow::Result<Arc<Self>> {
-        let everyone = if lab.trust_everyone { Permission::Trusted } else { Permission::Standard };
+        let everyone = if lab.trust_everyone || lab.public {
+            Permission::Trusted
+        } else {
+            Permission::Standard
+        };
         let policy = decisions.policy(everyone);
 
         let hash = *blake3::hash(endpoint.identity().name.as_bytes()).as_bytes();

@@ -51,7 +51,11 @@ impl Lab {
             access,
             searches,
             search_threads: SearchThreads::new(config.search_threads.unwrap_or(cores.min(16))),
-            peaks_service: PeaksService::new(config.peaks_shown_per_hour),
+            peaks_service: PeaksService::new(if config.public {
+                u32::MAX
+            } else {
+                config.peaks_shown_per_hour
+            }),
             link_health: LinkHealth::default(),
             load: CapacityReport::default(),
             queries_received: AtomicU64::new(0),

@@ -171,7 +171,10 @@ fn examine(path: &Path, rules: &TableRules) -> Result<Content, FileError> {
         return Ok(Content::Spectra(format));
     }
     // Other databases look like a blib library until they are opened.
-    formats::read_queries(formats::open(path)?, &name)?;
+    if formats::read_library(formats::open(path)?, &name)?.format() == Format::Dlib {
+        // EncyclopeDIA leaves one beside every run, so its being here is nobody's decision.
+        return Ok(Content::Other("it is EncyclopeDIA's, so deposit it by hand".into()));
+    }
     Ok(Content::Other(format!("it holds {format}, but its name lacks that format's ending")))
 }
 

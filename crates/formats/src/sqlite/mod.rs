@@ -1,7 +1,10 @@
-//! BiblioSpec's libraries, which Skyline builds: an SQLite database.
+//! Libraries that are SQLite databases.
 //!
 //! SQLite needs a file that it can seek in, so the stream is first copied to a temporary file.
 //! The file may be hostile: only plain columns of plain tables are read, so none of its SQL runs.
+
+mod blib;
+mod dlib;
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -10,12 +13,12 @@ use std::path::Path;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
+use rusqlite::{Connection, ErrorCode, Row};
 use tempfile::{TempDir, TempPath};
 
+use crate::Format;
 use crate::fields::{self, Charge};
 use crate::input::Input;
-use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::record::{Parser, Record};
 
@@ -23,13 +26,24 @@ pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 const MAX_FILE_BYTES: u64 = 64 << 30;
 /// Room for a row with both of its arrays.
 const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
-/// SQLite has no checksums, and the last page of a long row holds nothing but the end of its arrays.
-/// It is never less than about 430 bytes full, so one array has this many zeros if it is zeroed.
-const ZEROED_PAGE: [u8; 200] = [0; 200];
 
-pub(crate) struct Blib {
+/// How one kind of library lays out its entries.
+struct Schema {
+    format: Format,
+    /// A database that has these tables is of this kind.
+    required: &'static [&'static str],
+    /// The tables in which an entry looks something up, if they exist, each with its column.
+    looked_up: &'static [(&'static str, &'static str)],
+    /// The row after a given one. It begins with the columns that [`begin_record`] reads.
+    next_row: &'static str,
+    /// It is told which of `looked_up` exist.
+    read: fn(&Connection, &[&str], &Row<'_>) -> rusqlite::Result<Record>,
+}
+
+pub(crate) struct Library {
     database: Connection,
-    lists_modifications: bool,
+    schema: &'static Schema,
+    tables: Vec<&'static str>,
     last_row: i64,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
@@ -61,7 +75,7 @@ fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Locat
     Ok((file, database, Location::Unnamed { _folder: folder }))
 }
 
-impl Blib {
+impl Library {
     pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
@@ -74,23 +88,34 @@ impl Blib {
         let unreadable = |error| FileError::unreadable(file, damaged(error));
         distrust(&database).map_err(unreadable)?;
         let has = |table| is_plain_table(&database, table).map_err(unreadable);
-        if !(has("RefSpectra")? && has("RefSpectraPeaks")?) {
-            return Err(FileError::unknown_format(file, MAGIC));
+        for schema in [&blib::SCHEMA, &dlib::SCHEMA] {
+            if !schema
+                .required
+                .iter()
+                .try_fold(true, |all, table| has(table).map(|it| all && it))?
+            {
+                continue;
+            }
+            let mut tables = Vec::new();
+            // Not every writer makes the indexes without which each entry would scan a whole table.
+            for (table, column) in schema.looked_up {
+                if has(table)? {
+                    let index = format!("CREATE INDEX by_spectrum_{table} ON {table} ({column})");
+                    database.execute_batch(&index).map_err(unreadable)?;
+                    tables.push(*table);
+                }
+            }
+            return Ok(Self { database, schema, tables, last_row: i64::MIN, _copy: location });
         }
-        // Not every writer makes the indexes without which each entry would scan a whole table.
-        let lists_modifications = has("Modifications")?;
-        for table in &["RefSpectraPeaks", "Modifications"][..1 + usize::from(lists_modifications)] {
-            let index = format!("CREATE INDEX by_spectrum_{table} ON {table} (RefSpectraID)");
-            database.execute_batch(&index).map_err(unreadable)?;
-        }
-        Ok(Self { database, lists_modifications, last_row: i64::MIN, _copy: location })
+        Err(FileError::unknown_format(file, MAGIC))
+    }
+
+    pub fn format(&self) -> Format {
+        self.schema.format
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
-        let mut spectra = self.database.prepare_cached(
-            "SELECT rowid, id, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, numPeaks
-             FROM RefSpectra WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
-        )?;
+        let mut spectra = self.database.prepare_cached(self.schema.next_row)?;
         let mut rows = spectra.query([self.last_row])?;
         let Some(row) = rows.next()? else { return Ok(None) };
         let row_number = row.get(0)?;
@@ -98,64 +123,29 @@ impl Blib {
         if row_number <= std::mem::replace(&mut self.last_row, row_number) {
             return Err(rusqlite::Error::InvalidQuery);
         }
-        let (id, charge) = (row.get(1)?, text(row, 5)?);
-        let notation = Some(text(row, 3)?).filter(|it| !it.is_empty()).unwrap_or(text(row, 2)?);
-        let title = (!notation.is_empty()).then(|| format!("{notation}/{charge}"));
-        let mut record = Record { index, title, ..Record::default() };
-
-        let mz = fields::mass("precursorMZ", text(row, 4)?.as_bytes());
-        let outcome = mz.map(|mz| record.precursor_mz = mz);
-        record.note(outcome, None);
-        let outcome = Charge::parse(charge.as_bytes()).map(|charge| record.charge = charge);
-        record.note(outcome, None);
-        let peaks = self.peaks(id, text(row, 6)?.parse().ok())?;
-        let outcome = peaks.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
-        record.note(outcome, None);
-        if !notation.is_empty() {
-            let listed = self.modifications(id)?;
-            record.add_peptide(&notation, Peptide::with_list(&notation, SiteList::Placed(&listed)));
-        }
-        Ok(Some(record))
+        Ok(Some(Record { index, ..(self.schema.read)(&self.database, &self.tables, row)? }))
     }
+}
 
-    fn peaks(&self, id: i64, count: Option<usize>) -> rusqlite::Result<Result<Peaks, Fault>> {
-        let mut arrays = self.database.prepare_cached(
-            "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks WHERE RefSpectraID = ?1",
-        )?;
-        let decode = |row: &Row<'_>| {
-            let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
-            if has_zeroed_page(mz) || has_zeroed_page(intensity) {
-                let reason =
-                    "it has a block of zero bytes, as a crash leaves them; copy the file again";
-                return Ok(Some(Err(Fault::Array(reason.into()))));
-            }
-            Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
-                let single = |bytes| f32::from_le_bytes(bytes).into();
-                numbers(mz, count, f64::from_le_bytes)
-                    .zip(numbers(intensity, count, single))
-                    .map(Ok)
-            }))
-        };
-        let peaks = arrays.query_row([id], decode).optional()?.flatten();
-        Ok(peaks
-            .unwrap_or_else(|| Err(Fault::Array("it is missing, or does not fit numPeaks".into()))))
-    }
+/// Reads the sequence, the modified sequence, the precursor and the charge, which follow the row's
+/// number. Also returns the peptide's notation.
+fn begin_record(row: &Row<'_>) -> rusqlite::Result<(Record, String)> {
+    let notation = Some(text(row, 2)?).filter(|it| !it.is_empty()).unwrap_or(text(row, 1)?);
+    let charge = text(row, 4)?;
+    let title = (!notation.is_empty()).then(|| format!("{notation}/{charge}"));
+    let mut record = Record { title, ..Record::default() };
 
-    /// `peptideModSeq` may round a mass to one decimal. This table has it in full.
-    fn modifications(&self, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
-        if !self.lists_modifications {
-            return Ok(Vec::new());
-        }
-        let mut listed = self.database.prepare_cached(
-            "SELECT position, mass FROM Modifications WHERE RefSpectraID = ?1 LIMIT 1024",
-        )?;
-        listed.query_map([id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))?.collect()
-    }
+    let mz = fields::mass("precursorMZ", text(row, 3)?.as_bytes());
+    let outcome = mz.map(|mz| record.precursor_mz = mz);
+    record.note(outcome, None);
+    let outcome = Charge::parse(charge.as_bytes()).map(|charge| record.charge = charge);
+    record.note(outcome, None);
+    Ok((record, notation))
 }
 
 type Peaks = (Vec<f64>, Vec<f64>);
 
-impl Parser for Blib {
+impl Parser for Library {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         self.read_record(index).map_err(|error| Finding::between_entries(damaged(error), None))
     }
@@ -166,9 +156,9 @@ fn damaged(error: rusqlite::Error) -> Fault {
         Some(ErrorCode::DiskFull | ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
             Fault::Disk(format!("its temporary copy cannot be used: {error}"))
         }
-        _ => {
-            Fault::Io(format!("the SQLite database is damaged, or is not a blib library ({error})"))
-        }
+        _ => Fault::Io(format!(
+            "the SQLite database is damaged, or is not a blib library, nor a dlib or an elib ({error})"
+        )),
     }
 }
 
@@ -229,21 +219,21 @@ fn text(row: &Row<'_>, column: usize) -> rusqlite::Result<String> {
     })
 }
 
-/// BiblioSpec would have compressed an array that really had so many zeros.
-fn has_zeroed_page(array: ValueRef<'_>) -> bool {
-    array.as_bytes().is_ok_and(|stored| memchr::memmem::find(stored, &ZEROED_PAGE).is_some())
-}
-
-/// BiblioSpec compresses an array only where that shrinks it, but other writers always do.
+/// With `may_be_plain`, an array that is not zlib's is taken as it is.
 fn numbers<const WIDTH: usize>(
     array: ValueRef<'_>,
     count: usize,
+    may_be_plain: bool,
     read: fn([u8; WIDTH]) -> f64,
 ) -> Option<Vec<f64>> {
     let stored = array.as_bytes_or_null().ok()?.unwrap_or_default();
     let mut expanded = Vec::new();
     let decoder = flate2::bufread::ZlibDecoder::new(stored);
     let outcome = decoder.take((count * WIDTH) as u64 + 1).read_to_end(&mut expanded);
-    let bytes = if outcome.is_ok() && !stored.is_empty() { &expanded } else { stored };
+    let bytes = if outcome.is_ok() && !stored.is_empty() {
+        &expanded
+    } else {
+        may_be_plain.then_some(stored)?
+    };
     (bytes.len() == count * WIDTH).then(|| bytes.as_chunks().0.iter().copied().map(read).collect())
 }

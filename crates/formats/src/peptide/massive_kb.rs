@@ -1,0 +1,28 @@
+//! What the sptxt files of MassIVE-KB leave unsaid.
+
+use super::modification::Modification;
+use super::precursor::is_close_but_for_isotopes;
+use super::{Draft, PROTON, Peptide, PeptideError, Site, notation, unimod};
+
+/// The files list one modification for the first residue, so its own hides any of these.
+const HIDDEN_BY_THE_FIRST: [&str; 3] = ["Acetyl", "Carbamyl", "Ammonia-loss"];
+const LABEL: &str = "TMT6plex";
+
+impl Peptide {
+    /// `TMT` becomes TMT6plex. A free N-terminus gets what the precursor proves it to lack.
+    pub(crate) fn with_proven_tags(self, mz: f64, charge: u8) -> Result<Self, PeptideError> {
+        let known = |name| unimod::by_name(name).expect("it is Unimod's name");
+        let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
+        let mut lacking = (mz - PROTON) * f64::from(charge) - self.known_mass;
+        for (_, label) in draft.modifications.iter_mut().filter(|it| it.1.name() == "TMT") {
+            lacking -= known(LABEL).mass - known("TMT").mass;
+            *label = Modification::Known(known(LABEL));
+        }
+        let is_taken = |site| draft.modifications.iter().any(|it| it.0 == site);
+        let hidden = HIDDEN_BY_THE_FIRST.into_iter().filter(|_| is_taken(Site::Residue(0)));
+        let proven = ([LABEL].into_iter().chain(hidden).map(known))
+            .find(|it| !is_taken(Site::NTerminus) && is_close_but_for_isotopes(lacking - it.mass));
+        draft.modifications.extend(proven.map(|it| (Site::NTerminus, Modification::Known(it))));
+        draft.finish()
+    }
+}

@@ -1,0 +1,76 @@
+//! BiblioSpec's libraries, which Skyline builds.
+
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, OptionalExtension, Row};
+
+use super::{Peaks, Schema, begin_record, numbers, text};
+use crate::Format;
+use crate::peptide::{self, Peptide, SiteList};
+use crate::problem::{Fault, MAX_PEAKS};
+use crate::record::Record;
+
+/// SQLite has no checksums, and the last page of a long row holds nothing but the end of its arrays.
+/// It is never less than about 430 bytes full, so one array has this many zeros if it is zeroed.
+const ZEROED_PAGE: [u8; 200] = [0; 200];
+
+pub(super) const SCHEMA: Schema = Schema {
+    format: Format::Blib,
+    required: &["RefSpectra", "RefSpectraPeaks"],
+    looked_up: &[("RefSpectraPeaks", "RefSpectraID"), ("Modifications", "RefSpectraID")],
+    next_row: "SELECT rowid, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, id, numPeaks
+               FROM RefSpectra WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
+    read,
+};
+
+fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Result<Record> {
+    let ((mut record, notation), id) = (begin_record(row)?, row.get(5)?);
+    let peaks = peaks(database, id, text(row, 6)?.parse().ok())?;
+    let outcome = peaks.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
+    record.note(outcome, None);
+    if !notation.is_empty() {
+        let listed = tables.contains(&"Modifications").then(|| modifications(database, id));
+        let listed = listed.transpose()?.unwrap_or_default();
+        record.add_peptide(&notation, Peptide::with_list(&notation, SiteList::Placed(&listed)));
+    }
+    Ok(record)
+}
+
+/// BiblioSpec compresses an array only where that shrinks it, but other writers always do.
+fn peaks(
+    database: &Connection,
+    id: i64,
+    count: Option<usize>,
+) -> rusqlite::Result<Result<Peaks, Fault>> {
+    let mut arrays = database.prepare_cached(
+        "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks WHERE RefSpectraID = ?1",
+    )?;
+    let decode = |row: &Row<'_>| {
+        let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
+        if has_zeroed_page(mz) || has_zeroed_page(intensity) {
+            let reason =
+                "it has a block of zero bytes, as a crash leaves them; copy the file again";
+            return Ok(Some(Err(Fault::Array(reason.into()))));
+        }
+        Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
+            let single = |bytes| f32::from_le_bytes(bytes).into();
+            numbers(mz, count, true, f64::from_le_bytes)
+                .zip(numbers(intensity, count, true, single))
+                .map(Ok)
+        }))
+    };
+    let peaks = arrays.query_row([id], decode).optional()?.flatten();
+    Ok(peaks.unwrap_or_else(|| Err(Fault::Array("it is missing, or does not fit numPeaks".into()))))
+}
+
+/// `peptideModSeq` may round a mass to one decimal. This table has it in full.
+fn modifications(database: &Connection, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
+    let mut listed = database.prepare_cached(
+        "SELECT position, mass FROM Modifications WHERE RefSpectraID = ?1 LIMIT 1024",
+    )?;
+    listed.query_map([id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))?.collect()
+}
+
+/// BiblioSpec would have compressed an array that really had so many zeros.
+fn has_zeroed_page(array: ValueRef<'_>) -> bool {
+    array.as_bytes().is_ok_and(|stored| memchr::memmem::find(stored, &ZEROED_PAGE).is_some())
+}

@@ -1,0 +1,57 @@
+//! EncyclopeDIA's libraries, `.dlib` and `.elib` alike.
+
+use rusqlite::{Connection, Row};
+
+use super::{Peaks, Schema, begin_record, numbers, text};
+use crate::peptide::{Peptide, PeptideError, SiteList};
+use crate::problem::{Fault, MAX_PEAKS};
+use crate::record::Record;
+use crate::{Format, fields};
+
+pub(super) const SCHEMA: Schema = Schema {
+    format: Format::Dlib,
+    required: &["entries"],
+    looked_up: &[("peptidetoprotein", "PeptideSeq")],
+    next_row: "SELECT rowid, PeptideSeq, PeptideModSeq, PrecursorMz, PrecursorCharge,
+               MassEncodedLength, MassArray, IntensityArray
+               FROM entries WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
+    read,
+};
+
+fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Result<Record> {
+    let (mut record, notation) = begin_record(row)?;
+    let outcome = peaks(row)?.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
+    let misfit = || Fault::Array("it is damaged, or does not fit MassEncodedLength".into());
+    record.note(outcome.ok_or_else(misfit), None);
+    if !notation.is_empty() {
+        record.add_peptide(&notation, peptide(&notation));
+    }
+    record.decoy = !tables.is_empty() && is_only_in_decoys(database, &text(row, 1)?)?;
+    Ok(record)
+}
+
+/// As in a blib, the first residue's mass includes the N-terminus's.
+fn peptide(notation: &str) -> Result<Peptide, PeptideError> {
+    match notation.split_once('[').and_then(|(first, rest)| Some((first, rest.split_once(']')?))) {
+        Some((first, (mass, rest))) if first.len() == 1 && !rest.starts_with('[') => {
+            Peptide::with_list(&[first, rest].concat(), SiteList::Placed(&[(1, mass.to_owned())]))
+        }
+        _ => Peptide::parse(notation),
+    }
+}
+
+fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
+    let count = text(row, 5)?.parse().ok().map(|bytes: usize| bytes / size_of::<f64>());
+    let (mz, intensity) = (row.get_ref(6)?, row.get_ref(7)?);
+    Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
+        let single = |bytes| f32::from_be_bytes(bytes).into();
+        numbers(mz, count, false, f64::from_be_bytes).zip(numbers(intensity, count, false, single))
+    }))
+}
+
+fn is_only_in_decoys(database: &Connection, sequence: &str) -> rusqlite::Result<bool> {
+    let mut marks = database
+        .prepare_cached("SELECT isDecoy FROM peptidetoprotein WHERE PeptideSeq = ?1 LIMIT 1024")?;
+    let marks = marks.query_map([sequence], |row| Ok(fields::is_yes(text(row, 0)?.as_bytes())))?;
+    Ok(marks.collect::<Result<Vec<_>, _>>()?.into_iter().min() == Some(true))
+}
