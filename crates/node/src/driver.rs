@@ -54,6 +54,7 @@ struct Downlink {
     node: String,
     kind: ChildKind,
     sender: StripedSender,
+    encoder: wire::DownEncoder,
 }
 
 impl Downlink {
@@ -138,7 +139,8 @@ impl<M: Machine> Driver<M> {
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.node().add_child(kind, now);
-            let mut link = Downlink { node: peer.name.clone(), kind, sender };
+            let encoder = wire::DownEncoder::default();
+            let mut link = Downlink { node: peer.name.clone(), kind, sender, encoder };
             self.notices.all().iter().for_each(|posted| link.pass_on(posted));
             state.children.insert(child, link);
             child
@@ -149,6 +151,16 @@ impl<M: Machine> Driver<M> {
         self.update(|state, now| {
             state.children.remove(&child).inspect(|link| link.sender.close());
             state.machine.node().remove_child(child, now);
+        });
+    }
+
+    /// Takes in the messages of one frame.
+    pub fn hear_child(&self, child: ChildId, messages: Vec<Up>) {
+        self.update(|state, now| {
+            if let Some(link) = state.children.get_mut(&child) {
+                link.encoder.hear(&messages);
+            }
+            state.machine.node().handle_child_frame(child, messages, now);
         });
     }
 
@@ -174,12 +186,8 @@ impl<M: Machine> Driver<M> {
                 self.notices.post(notice);
                 return Ok(());
             }
-            self.handle(|machine, now| {
-                for message in wire::decode_up(&frame) {
-                    machine.node().handle_child_message(child, message?, now);
-                }
-                Ok(())
-            })
+            self.hear_child(child, wire::decode_up(&frame).collect::<Result<_, _>>()?);
+            Ok(())
         };
         let outcome = receiver.read(hear).await;
         self.remove_child(child);
@@ -248,13 +256,14 @@ impl Driver<Aggregator> {
             state.parents.insert(parent, sender);
             parent
         });
+        let decoder = Mutex::new(wire::DownDecoder::default());
         let hear = |received| {
             let Received::Frame(frame) = received else { return Ok(()) };
             if let Some(notice) = notice_frame::decode(&frame) {
                 self.notices.post(notice);
                 return Ok(());
             }
-            let messages = wire::decode_down(&frame)?.into_iter();
+            let messages = decoder.lock().decode(&frame)?.into_iter();
             self.handle(|machine, now| {
                 messages.for_each(|message| machine.handle_parent_message(parent, message, now));
             });
@@ -274,7 +283,7 @@ impl<M: Machine> State<M> {
         match command {
             Command::SendDown(child, messages) => {
                 let Some(link) = self.children.get_mut(&child) else { return };
-                let parts = wire::encode_down(&messages);
+                let parts = link.encoder.encode(&messages);
                 if link.kind == ChildKind::Aggregator {
                     let node = self.machine.node();
                     let is_far = node.round_trip(child) >= Some(TWO_COPIES_FROM);

@@ -40,6 +40,11 @@ pub trait ParentNode {
 
     fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant);
 
+    /// Takes in all the messages of one frame.
+    fn handle_child_frame(&mut self, id: ChildId, messages: Vec<Up>, now: Instant) {
+        messages.into_iter().for_each(|message| self.handle_child_message(id, message, now));
+    }
+
     /// Each lab that this node has a way to, and at what cost.
     fn routes(&self) -> Vec<Route>;
 

@@ -126,16 +126,16 @@ impl Attacker {
     async fn lie(&self, sender: &FrameSender, mut receiver: FrameReceiver) -> Result<()> {
         let offer = Up::Routes { version: 0, routes: vec![Route::new(self.lab, 0)] };
         sender.send(wire::encode_up(&[offer])).await?;
+        let mut decoder = wire::DownDecoder::default();
         while let Some(frame) = receiver.next().await? {
             if search::notice_frame::decode(&frame).is_some() {
                 continue;
             }
-            let replies =
-                wire::decode_down(&frame)?.into_iter().filter_map(|message| match message {
-                    Down::Timestamp { micros, is_ping: true } => Some(Up::Pong(micros)),
-                    Down::Request(request) => Some(Up::Reply(self.forge(&request))),
-                    _ => None,
-                });
+            let replies = decoder.decode(&frame)?.into_iter().filter_map(|message| match message {
+                Down::Timestamp { micros, is_ping: true } => Some(Up::Pong(micros)),
+                Down::Request(request) => Some(Up::Reply(self.forge(&request))),
+                _ => None,
+            });
             sender.send(wire::encode_up(&replies.collect::<Vec<_>>())).await?;
         }
         Ok(())

@@ -32,6 +32,7 @@ pub(super) async fn answer(
 ) -> anyhow::Result<()> {
     let (mut searchable, mut lease) = (lab.driver.searchable(), lab.driver.lease());
     let (mut answerer, mut last_heartbeat) = (Answerer::new(lab, sender), Instant::now());
+    let mut decoder = wire::DownDecoder::default();
     loop {
         let (is_idle, review_at) = (answerer.is_idle(), answerer.link.wake_at());
         let heartbeat_at = last_heartbeat + HEARTBEAT;
@@ -68,7 +69,7 @@ pub(super) async fn answer(
                     answerer.lab.notices.post(notice);
                     continue;
                 }
-                let messages = wire::decode_down(&frame)?;
+                let messages = decoder.decode(&frame)?;
                 answerer.act(|link, state, access, now| {
                     link.handle_frame(messages, state, access, now)
                 });

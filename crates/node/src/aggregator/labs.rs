@@ -19,7 +19,7 @@ use crate::driver::Driver;
 /// Decoding a larger frame would hold up the other labs, so another thread does it.
 const LARGE_FRAME_BYTES: usize = 256 << 10;
 /// A busy lab answers about so many requests in one frame, or fewer.
-const USUAL_FRAME_MESSAGES: usize = 32;
+const USUAL_FRAME_MESSAGES: usize = 128;
 
 pub struct LabLinks {
     driver: Arc<Driver<Aggregator>>,
@@ -128,20 +128,16 @@ impl LabLinks {
             true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
             false => decode(&frame),
         };
-        self.driver.handle(|leaf, now| {
-            // A frame that cannot be read is charged for too.
-            let readable = messages.as_deref_mut().unwrap_or_default();
-            let wait = share.limit.lock().admit_frame(frame_bytes, readable, now);
-            messages?
-                .into_iter()
-                .for_each(|message| leaf.handle_child_message(child, message, now));
-            Ok(wait)
-        })
+        // A frame that cannot be read is charged for too.
+        let readable = messages.as_deref_mut().unwrap_or_default();
+        let wait = share.limit.lock().admit_frame(frame_bytes, readable, Instant::now());
+        self.driver.hear_child(child, messages?);
+        Ok(wait)
     }
 }
 
 fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
-    let mut messages = Vec::with_capacity(USUAL_FRAME_MESSAGES);
+    let mut messages = Vec::with_capacity(USUAL_FRAME_MESSAGES.min(frame.len() / 4));
     for message in wire::decode_from_lab(frame) {
         messages.push(message?);
     }

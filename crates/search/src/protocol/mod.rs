@@ -3,9 +3,12 @@
 pub(crate) mod by_context;
 pub(crate) mod catch_up_hint;
 pub(crate) mod count;
+mod down_frames;
 pub(crate) mod era;
 pub(crate) mod fetch_peaks;
+mod framing;
 pub(crate) mod hits;
+mod known_pins;
 pub(crate) mod message;
 mod metered;
 pub(crate) mod named;

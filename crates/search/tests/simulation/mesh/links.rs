@@ -15,6 +15,8 @@ pub struct Link {
     pub parent_id: Option<ParentId>,
     /// The child's end, if that is a lab's node.
     pub leaf_link: Option<LeafLink>,
+    pub encoder: wire::DownEncoder,
+    pub decoder: wire::DownDecoder,
     pub latency: Duration,
     /// When the last frame arrives, downward and upward.
     pub busy_until: [Instant; 2],

@@ -178,6 +178,8 @@ impl Mesh {
             child_id,
             parent_id,
             leaf_link,
+            encoder: Default::default(),
+            decoder: Default::default(),
             latency,
             busy_until,
             heartbeats_until: now,
@@ -257,11 +259,13 @@ impl Mesh {
                     if let (GATEWAY, Ok(Up::Reply(reply))) = (node, &message) {
                         self.labs_ahead += reply.outcomes.iter().filter(is_ahead).count();
                     }
-                    self.parent_node(node).handle_child_message(child, message.unwrap(), now);
+                    let message = message.unwrap();
+                    self.links[link].encoder.hear(std::slice::from_ref(&message));
+                    self.parent_node(node).handle_child_message(child, message, now);
                 }
             }
             Event::Frame { link, upward: false, frame } => {
-                let messages = wire::decode_down(&frame).unwrap();
+                let messages = self.links[link].decoder.decode(&frame).unwrap();
                 let Some(parent) = self.links[link].parent_id else {
                     return self.answer_as_lab(node, link, messages);
                 };
@@ -365,7 +369,8 @@ impl Mesh {
             };
             match command {
                 Command::SendDown(_, messages) => {
-                    self.send(link, false, wire::encode_down(&messages).concat().into())
+                    let parts = self.links[link].encoder.encode(&messages);
+                    self.send(link, false, parts.concat().into())
                 }
                 Command::SendUp(_, messages) => self.send(link, true, wire::encode_up(&messages)),
                 Command::Disconnect(_) => self.close(link),
