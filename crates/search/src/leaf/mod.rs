@@ -104,7 +104,7 @@ impl Tier for Leaf {
         let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
         let budget = fanout.expires.saturating_duration_since(now);
         // A first try has waited for its tick. A retry has lost time already, and is urgent.
-        let is_retry = fanout.slots.iter().any(|slot| !slot.tries.is_empty());
+        let is_retry = fanout.slots.iter().any(|slot| slot.tries().next().is_some());
         let tick = if is_retry { self.ticks.next(true, now) } else { now };
         let served = tick + self.ticks.grace();
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
@@ -152,7 +152,7 @@ impl Tier for Leaf {
                 true => self.shedder.lets_through(lab, offer, now),
                 false => self.shedder.admit(lab, offer, due, now),
             });
-            fanout.slots[place].tries.push((id, is_sent));
+            fanout.slots[place].add_try(id, is_sent);
             if !is_sent {
                 child.link.shed.add(entries.len());
                 // A lab that is sent nothing must still hear what is shed.

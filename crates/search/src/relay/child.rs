@@ -65,6 +65,8 @@ pub(crate) struct Child<Link> {
     pub reported_silent: Option<Instant>,
     pub routes: Vec<Route>,
     pub routes_version: u64,
+    /// Where it was last listed as changed.
+    pub(super) place_among_changed: usize,
     outbox: Vec<Down>,
     /// When the outbox leaves.
     pub send_at: Option<Instant>,
@@ -98,6 +100,7 @@ impl<Link> Child<Link> {
             reported_silent: None,
             routes: Vec::new(),
             routes_version: 0,
+            place_among_changed: 0,
             outbox: Vec::new(),
             send_at: Some(now),
             load: 0,

@@ -49,10 +49,12 @@ impl<Link> Children<Link> {
     }
 
     pub fn get_mut(&mut self, id: ChildId) -> Option<&mut Child<Link>> {
-        if self.changed.last() != Some(&id) {
+        let child = self.by_id.get_mut(&id)?;
+        if self.changed.get(child.place_among_changed) != Some(&id) {
+            child.place_among_changed = self.changed.len();
             self.changed.push(id);
         }
-        self.by_id.get_mut(&id)
+        Some(child)
     }
 
     /// The children that may have changed since the last call, some perhaps twice.

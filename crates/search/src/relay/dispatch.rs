@@ -48,8 +48,8 @@ impl<T: Tier> Dispatcher<'_, T> {
         if how == SecondTry::Hedge {
             // Paths that are down get no new work, so only what they owed can be moved for free.
             let is_free = |&(place, _): &(usize, _)| {
-                let Slot { tries, target, .. } = &fanout.slots[place];
-                tries.iter().all(|&(child, _)| self.children.is_down(child, target.lab))
+                let slot = &fanout.slots[place];
+                slot.tries().all(|(child, _)| self.children.is_down(child, slot.target.lab))
             };
             if !self.hedges.spend(plan.iter().filter(|it| !is_free(it)).count()) {
                 plan.retain(is_free);
@@ -71,9 +71,9 @@ impl<T: Tier> Dispatcher<'_, T> {
         self.retry(fanout, &shed, SecondTry::OtherNode);
         for place in shed {
             let slot = &mut fanout.slots[place];
-            let shed_for = slot.tries.iter().filter(|(_, is_awaited)| !is_awaited);
-            let mut nodes = shed_for.filter_map(|(id, _)| self.children.by_id.get(id));
-            let is_silent = nodes.all(|node| node.is_excused_from_probation);
+            let shed_for = slot.tries().filter(|(_, is_awaited)| !is_awaited);
+            let is_silent = (shed_for.filter_map(|(id, _)| self.children.by_id.get(&id)))
+                .all(|node| node.is_excused_from_probation);
             slot.was_shed |= !is_silent;
             if !slot.awaits_any() {
                 let reason = if is_silent { Reason::SlowAndStalled } else { Reason::Overloaded };

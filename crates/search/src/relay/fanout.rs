@@ -6,83 +6,23 @@ use std::time::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
+pub(crate) use super::slot::{LabProgress, Slot};
 use crate::protocol::count::form_bytes;
 use crate::protocol::hits::TopKMerger;
 use crate::tuning::earlier;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{
-    BatchParams, ChildId, Forms, Named, Outcome, PackedBatch, Pin, Reason, Reply, Request, Target,
-    Work,
+    BatchParams, ChildId, Forms, Named, Outcome, PackedBatch, Pin, Reason, Reply, Request, Work,
 };
 
 /// The second wave waits for the first, so its results are held no longer than this.
 const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
 /// Once the hold is over, time is short and results go up within this long.
 const STRAGGLER_HOLD: Duration = Duration::from_millis(15);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LabProgress {
-    Awaited,
-    /// Still hoped for, but no longer a reason to hold the others' results back.
-    Late,
-    Missing,
-    Covered,
-}
+const NEAR_PLACES: usize = 32;
 
 /// For each of a reply's outcomes, the place of its lab in the fan-out.
-pub(crate) type OutcomeSlots = SmallVec<[usize; 32]>;
-
-pub(crate) struct Slot {
-    pub target: Target,
-    pub progress: LabProgress,
-    /// Each child that was asked, and whether its outcome is still to come.
-    pub tries: SmallVec<[(ChildId, bool); 2]>,
-    /// The children that have called the lab late.
-    late_at: SmallVec<[ChildId; 2]>,
-    /// A leaf that had not found the lab silent has shed it, so no other path makes it stalled.
-    pub was_shed: bool,
-    /// This node has looked for the lab's ceilings.
-    pub was_weighed: bool,
-    /// The lab was not sent the query entries that only deposits beyond this could match.
-    pub entries_suit_through: u32,
-    has_ceilings: bool,
-}
-
-impl Slot {
-    pub fn is_open(&self) -> bool {
-        matches!(self.progress, LabProgress::Awaited | LabProgress::Late)
-    }
-
-    pub fn has_tried(&self, child: ChildId) -> bool {
-        self.tries.iter().any(|(tried, _)| *tried == child)
-    }
-
-    /// The children whose outcome is still to come.
-    pub fn awaited(&self) -> impl Iterator<Item = ChildId> {
-        self.tries.iter().filter(|(_, is_awaited)| *is_awaited).map(|(child, _)| *child)
-    }
-
-    pub fn awaits_any(&self) -> bool {
-        self.awaited().next().is_some()
-    }
-
-    pub fn note_late_at(&mut self, child: ChildId) {
-        if !self.late_at.contains(&child) {
-            self.late_at.push(child);
-        }
-    }
-
-    /// Whether children are awaited, and each of them has called the lab late.
-    pub fn is_late_wherever_awaited(&self) -> bool {
-        self.awaits_any() && self.awaited().all(|child| self.late_at.contains(&child))
-    }
-
-    /// Returns whether the child was awaited.
-    pub fn stop_awaiting(&mut self, child: ChildId) -> bool {
-        let awaited = self.tries.iter_mut().find(|tried| **tried == (child, true));
-        awaited.is_some_and(|(_, is_awaited)| std::mem::take(is_awaited))
-    }
-}
+pub(crate) type OutcomeSlots = SmallVec<[usize; 2]>;
 
 pub(crate) struct Fanout {
     /// The number under which children are asked.
@@ -119,16 +59,6 @@ impl Fanout {
     pub fn new(id: u64, request: Request, hold: Duration, now: Instant) -> Fanout {
         let budget = Duration::from_millis(request.budget_ms.into());
         let hold = hold.min(if request.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
-        let slot = |&target| Slot {
-            target,
-            progress: LabProgress::Awaited,
-            tries: SmallVec::new(),
-            late_at: SmallVec::new(),
-            was_shed: false,
-            was_weighed: false,
-            entries_suit_through: u32::MAX,
-            has_ceilings: false,
-        };
         Fanout {
             id,
             hits: TopKMerger::default(),
@@ -142,7 +72,7 @@ impl Fanout {
             slow: Vec::new(),
             slow_until: None,
             postponed: None,
-            slots: request.targets.iter().map(slot).collect(),
+            slots: request.targets.iter().copied().map(Slot::new).collect(),
             ordinals: request.targets.iter().map(|target| target.ordinal).collect(),
             awaited: request.targets.len(),
             open: request.targets.len(),
@@ -225,7 +155,7 @@ impl Fanout {
 
     /// The places for which `child` owes an outcome.
     pub fn owed_by(&self, child: ChildId) -> Vec<usize> {
-        let is_owed = |&place: &usize| self.slots[place].tries.contains(&(child, true));
+        let is_owed = |&place: &usize| self.slots[place].awaited().any(|it| it == child);
         (0..self.slots.len()).filter(is_owed).collect()
     }
 
@@ -269,12 +199,16 @@ impl Fanout {
     /// Finds the labs that `reply` speaks of, unless no honest `child` could have sent it.
     pub fn places_in(&self, child: ChildId, reply: &Reply) -> Option<OutcomeSlots> {
         let mut places = OutcomeSlots::with_capacity(reply.outcomes.len());
+        let mut next = if reply.outcomes.len() > 1 { 0 } else { self.ordinals.len() };
         for &(ordinal, outcome) in &reply.outcomes {
             // Only a gateway gives these reasons.
             if matches!(outcome, Outcome::Missing(Reason::Excluded | Reason::Suspended)) {
                 return None;
             }
-            places.push(self.place_of(ordinal)?);
+            // An aggregator lists its labs in order, and mostly has one of the next few.
+            let near = self.ordinals[next..].iter().take(NEAR_PLACES).position(|&it| it == ordinal);
+            next = near.map(|ahead| next + ahead).or_else(|| self.place_of(ordinal))?;
+            places.push(next);
         }
         let was_asked = |place: usize| self.slots[place].has_tried(child);
         let is_plausible = places.iter().copied().all(was_asked)
@@ -305,7 +239,7 @@ impl Fanout {
         if reply.hits.is_empty() && reply.counts.is_empty() {
             return true;
         }
-        let mut covered: SmallVec<[u64; 8]> = smallvec![0; self.slots.len().div_ceil(64)];
+        let mut covered: SmallVec<[u64; 2]> = smallvec![0; self.slots.len().div_ceil(64)];
         for (&place, &(_, outcome)) in places.iter().zip(&reply.outcomes) {
             covered[place / 64] |= u64::from(outcome == Outcome::Covered) << (place % 64);
         }
@@ -384,6 +318,8 @@ impl Fanout {
             return None;
         }
         self.unsent.tidy();
+        // The parent then goes through its slots from end to end. One lab's outcomes keep their order.
+        self.unsent.outcomes.sort_by_key(|&(lab, _)| lab);
         let id = self.unsent.id;
         let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });
         Some(Reply { hits: self.hits.take(&self.params.options), ..reply })

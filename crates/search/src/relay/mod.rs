@@ -13,6 +13,7 @@ mod hedging;
 mod merging;
 mod room;
 mod second_opinion;
+mod slot;
 pub(crate) mod slow_links;
 pub(crate) mod tier;
 pub(crate) mod upper_tier;

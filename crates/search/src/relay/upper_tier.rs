@@ -58,7 +58,7 @@ impl Tier for UpperTier {
                 by_child.len() - 1
             });
             by_child[share].1.push(target);
-            fanout.slots[place].tries.push((child, true));
+            fanout.slots[place].add_try(child, true);
         }
         for (id, targets) in by_child {
             let child = children.get_mut(id).expect("a plan names only present children");

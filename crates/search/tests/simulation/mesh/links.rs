@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::prelude::*;
-use spectramesh_search::{ChildId, LeafLink, ParentId};
+use spectramesh_search::{ChildId, LeafLink, ParentId, wire};
 
 use super::{Event, GATEWAY, Mesh, Node, NodeId, Role, ms};
 
