@@ -255,6 +255,11 @@ impl ParentNode for Aggregator {
         }
     }
 
+    fn handle_child_frame(&mut self, id: ChildId, messages: Vec<Up>, now: Instant) {
+        self.labs.prefetch(&messages);
+        messages.into_iter().for_each(|message| self.handle_child_message(id, message, now));
+    }
+
     fn routes(&self) -> Vec<Route> {
         let own = self.labs.children.routes().filter(|route| self.is_own(route.lab));
         let all = self.aggregators.children.routes().chain(own).map(|route| (route.lab, route));

@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up, notice_frame, pieces};
+use search::{Aggregator, ChildId, InboundLimit, Up, notice_frame, pieces};
 use spectra::LabId;
 use tokio::sync::watch;
 

@@ -129,6 +129,12 @@ impl<Link> Children<Link> {
         child.routes = routes;
     }
 
+    /// Brings these labs' paths into the processor's cache. In one tight loop the waits for memory overlap.
+    pub fn prefetch(&self, labs: impl Iterator<Item = LabId>) {
+        let paths = labs.filter_map(|lab| self.paths.get(&lab));
+        std::hint::black_box(paths.map(SmallVec::len).sum::<usize>());
+    }
+
     /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
     /// whether the lab is up that way. Among equals, the least loaded.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {

@@ -19,6 +19,7 @@ pub(super) struct Dispatcher<'a, T: Tier> {
 impl<T: Tier> Dispatcher<'_, T> {
     /// Asks for every lab of a new fan-out, or says at once why that cannot be done.
     pub fn start(&mut self, fanout: &mut Fanout) {
+        self.children.prefetch(fanout.slots.iter().map(|slot| slot.target.lab));
         let best = |lab| self.children.best(lab, |_| true).map(|(child, _)| child);
         let plan = fanout.slots.iter().map(|slot| best(slot.target.lab)).enumerate().collect();
         self.send(fanout, plan);

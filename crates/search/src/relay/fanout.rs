@@ -98,6 +98,18 @@ impl Fanout {
         self.ordinals.binary_search(&ordinal).ok()
     }
 
+    /// Reads all that a reply about one lab needs, but for its slot. The result means nothing.
+    pub fn prefetch(&self) -> usize {
+        let lists = self.unsent.outcomes.len() + self.unsent.named.len() + self.slow.len();
+        let lines = self.ordinals.iter().step_by(32).take(8).fold(0, |all, one| all | one);
+        let shared = self.packed.len() + usize::from(self.params.options.k | lines);
+        lists + shared + self.hits.byte_count() + self.open + usize::from(self.flush_at.is_some())
+    }
+
+    pub fn slot_of(&self, ordinal: u16) -> Option<&Slot> {
+        self.slots.get(self.place_of(ordinal)?)
+    }
+
     /// A lab only moves forward: from awaited to late, to missing, to covered. The last step is
     /// forced: once its hits have displaced others from a list, the lab cannot be left out.
     pub fn record(&mut self, place: usize, outcome: Outcome) {

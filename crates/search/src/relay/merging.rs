@@ -1,12 +1,15 @@
 //! The life of a fan-out in a relay: it starts, merges replies, passes them up, and ends.
 
 use std::cmp::Reverse;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use super::fanout::Fanout;
+use smallvec::SmallVec;
+
+use super::fanout::{Fanout, Slot};
 use super::tier::{Tier, Violation};
 use super::{HEARTBEAT, Relay, RelayOutput};
-use crate::{ChildId, Outcome, Reason, Reply, Request};
+use crate::{ChildId, Outcome, Reason, Reply, Request, Up};
 
 /// An aggregator at work is polled for each heartbeat, so a longer gap is a pause or a leap of its clock.
 const LONG_GAP: Duration = HEARTBEAT.saturating_mul(2);
@@ -27,7 +30,8 @@ impl<T: Tier> Relay<T> {
 
     /// Marks the fan-outs that have lived through a gap in this node's time, and blames no child for it.
     pub(super) fn note_time(&mut self, now: Instant) {
-        let gap = now - self.latest_time.replace(now).unwrap_or(now);
+        let Some(then) = self.latest_time.replace(now).filter(|&then| then != now) else { return };
+        let gap = now - then;
         // A node without work has gaps of any length.
         if gap <= LONG_GAP || self.fanouts.is_empty() {
             return;
@@ -49,6 +53,22 @@ impl<T: Tier> Relay<T> {
             fanouts.entry(id).and_modify(|fanout| dispatch.start(fanout));
             self.advance(id, now);
         }
+    }
+
+    /// A lab's frame has a reply for each of many fan-outs, which have all left the processor's cache.
+    /// In these tight loops the waits for memory overlap, where each reply would wait several times.
+    pub fn prefetch(&self, messages: &[Up]) {
+        let replies = messages.iter().filter_map(|message| match message {
+            Up::Reply(reply) => Some((self.fanouts.get(&reply.id)?, reply.outcomes.first()?.0)),
+            _ => None,
+        });
+        let replies = SmallVec::<[_; 128]>::from_iter(replies);
+        black_box(replies.iter().map(|(fanout, _)| fanout.prefetch()).sum::<usize>());
+        let slots = replies.iter().filter_map(|&(fanout, lab)| fanout.slot_of(lab));
+        let slots = SmallVec::<[_; 128]>::from_iter(slots);
+        let is_due =
+            |slot: &&&Slot| slot.awaits_any() & slot.is_open() & !slot.target.pin.is_spent();
+        black_box(slots.iter().filter(is_due).count());
     }
 
     pub(super) fn handle_reply(
