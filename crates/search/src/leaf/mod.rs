@@ -106,7 +106,6 @@ impl Tier for Leaf {
         // A first try has waited for its tick. A retry has lost time already, and is urgent.
         let is_retry = fanout.slots.iter().any(|slot| slot.tries().next().is_some());
         let tick = if is_retry { self.ticks.next(true, now) } else { now };
-        let served = tick + self.ticks.grace();
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let bearable = match params.work {
@@ -147,7 +146,7 @@ impl Tier for Leaf {
                 fanout.give_up(place, Self::without_path(children, target.lab));
                 continue;
             };
-            let (due, lab) = (served + child.round_trip(), &mut child.link.shedder);
+            let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);
             let is_sent = offer.is_none_or(|offer| match is_long {
                 true => self.shedder.lets_through(lab, offer, now),
                 false => self.shedder.admit(lab, offer, due, now),

@@ -6,9 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Tuning;
-use crate::tuning::ms;
-
 /// Urgent requests have ticks of their own, this many times as frequent.
 const URGENT_TICKS: u32 = 4;
 const LONGEST_STRETCH: Duration = Duration::from_millis(60);
@@ -28,14 +25,6 @@ impl Ticks {
     /// Lengthens the ticks by a third of the time for which frames wait at the labs anyway.
     pub fn stretch(&mut self, usual_wait: Duration) {
         self.stretch = (usual_wait / 3).min(LONGEST_STRETCH);
-    }
-
-    /// The part of a frame's wait that is no sign of a queue.
-    ///
-    /// A tick's work comes all at once, so labs that keep up can still need most of a tick for it. The
-    /// controllers' aims allow for that up to the usual tick.
-    pub fn grace(&self) -> Duration {
-        self.length.saturating_sub(ms(Tuning::default().tick_ms))
     }
 
     /// On an idle leaf, that is now.
@@ -59,6 +48,7 @@ impl Ticks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tuning::ms;
 
     #[test]
     fn the_last_urgent_tick_before_an_ordinary_one_falls_on_it() {
