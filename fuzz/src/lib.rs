@@ -53,6 +53,7 @@ pub const TARGETS: &[Target] = &[
     target("certificates", net::fuzzing::certificates, net::fuzzing::certificate_seeds),
     target("frames", frames, Vec::new),
     target("search_down", search_frames::down, search_frames::down_seeds),
+    target("search_link", search_frames::link, search_frames::link_seeds),
     target("search_up", search_frames::up, search_frames::up_seeds),
     target("directory_messages", directory::fuzzing::messages, directory::fuzzing::message_seeds),
     target("lab_messages", lab::fuzzing::lab_messages, Vec::new),

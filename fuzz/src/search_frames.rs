@@ -96,6 +96,48 @@ pub fn down(bytes: &[u8]) {
     }
 }
 
+/// Each frame follows its length in one byte.
+pub fn link(mut bytes: &[u8]) {
+    let (mut first, mut second) = (wire::DownDecoder::default(), wire::DownDecoder::default());
+    let mut encoder = wire::DownEncoder::default();
+    while let Some(&length) = bytes.split_off_first()
+        && let Some(frame) = bytes.split_off(..length.into())
+        && let Ok(messages) = first.decode(&frame.to_vec().into())
+    {
+        let passed_on = second.decode(&exchange(&mut encoder, &messages).into()).unwrap();
+        assert_eq!(messages.len(), passed_on.len());
+        for pair in messages.iter().zip(&passed_on) {
+            let (Down::Request(sent), Down::Request(read)) = pair else { continue };
+            assert_eq!((&sent.targets, &sent.params), (&read.targets, &read.params));
+            assert!(read.targets.is_sorted_by(|one, next| one.ordinal < next.ordinal));
+        }
+    }
+}
+
+/// Writes a frame, and answers its ping.
+fn exchange(encoder: &mut wire::DownEncoder, messages: &[Down]) -> Vec<u8> {
+    let frame = encoder.encode(messages).concat();
+    if let Some(&Down::Timestamp { micros, is_ping: true }) = messages.first() {
+        encoder.hear(&[Up::Pong(micros)]);
+    }
+    frame
+}
+
+pub fn link_seeds() -> Vec<Vec<u8>> {
+    let (_, _, sent) = gateway(Instant::now());
+    let request = sent.into_iter().find(|it| matches!(it, Down::Request(_))).unwrap();
+    let (mut encoder, mut moved) = (wire::DownEncoder::default(), request.clone());
+    if let Down::Request(moved) = &mut moved {
+        moved.targets[0].pin.deposits += 1;
+    }
+    let frames = [0, 3_000_000, 6_000_000].map(|micros| {
+        let ping = Down::Timestamp { micros, is_ping: true };
+        let frame = exchange(&mut encoder, &[ping, request.clone(), moved.clone()]);
+        [vec![frame.len().try_into().unwrap()], frame].concat()
+    });
+    vec![frames.concat()]
+}
+
 /// A gateway with one batch under way, and what it has sent to its one child.
 fn gateway(now: Instant) -> (Coordinator, ChildId, Vec<Down>) {
     let mut gateway = Coordinator::new(tuning());
