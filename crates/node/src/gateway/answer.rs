@@ -139,9 +139,10 @@ fn coverage(
     view: ViewFacts,
 ) -> Coverage<'_, Counts<impl Iterator<Item = &Member> + Clone>> {
     let member = |rank: u16| &answer.roster[usize::from(rank)];
+    let mut missing = answer.missing.keys().peekable();
     let members = answer.roster.iter().zip(0..=u16::MAX);
-    let covered =
-        members.filter(|(_, rank)| !answer.missing.contains_key(rank)).map(|(member, _)| member);
+    let covered = members.filter(move |(_, rank)| missing.next_if_eq(&rank).is_none());
+    let covered = covered.map(|(member, _)| member);
     let RetiredLists { listed, omitted } = RetiredLists::of(covered.clone());
     Coverage {
         covered: Counts(covered),

@@ -9,8 +9,8 @@ use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
 use crate::tuning::ms;
 use crate::{
-    Batch, BatchParams, Count, Hits, Member, Named, Outcome, QuerySubset, Reason, Reply, Request,
-    Roster,
+    AnswerRoster, Batch, BatchParams, Count, Hits, Member, Named, Outcome, QuerySubset, Reason,
+    Reply, Request,
 };
 
 /// A lab is asked at most so often for one batch.
@@ -21,7 +21,7 @@ const REVIEW_EVERY: Duration = ms(50);
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
-    pub roster: Roster,
+    pub roster: AnswerRoster,
     /// By ordinal. Every other member is covered, at its count in the roster.
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.

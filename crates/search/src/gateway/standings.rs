@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
-use crate::{Batch, Member, Named, Pin, Reason, Roster, Target};
+use crate::{AnswerRoster, Batch, Member, Named, Pin, Reason, Roster, Target};
 
 /// The furthest state that each lab is known to have reached. A clone is cheap.
 #[derive(Clone)]
@@ -215,17 +214,15 @@ impl Standings {
     }
 
     /// With each lab at the state in which it is covered, if it is.
-    pub fn into_roster(self) -> Roster {
-        let Pins { mut roster, moved } = self.pins;
-        for (lab, member) in moved {
-            Arc::make_mut(&mut roster)[usize::from(lab)] = member;
-        }
-        for (place, lab) in self.by_ordinal.iter().enumerate() {
-            if let Some(count) = lab.count().filter(|&count| count != roster[place].deposits) {
-                Arc::make_mut(&mut roster)[place].deposits = count;
-            }
-        }
-        roster
+    pub fn into_roster(self) -> AnswerRoster {
+        let mut all = AnswerRoster { viewed: self.pins.roster, moved: self.pins.moved };
+        let labs = all.iter().zip(&self.by_ordinal).zip(0..=u16::MAX);
+        let recounted = Vec::from_iter(labs.filter_map(|((member, standing), lab)| {
+            let deposits = standing.count().filter(|&count| count != member.deposits)?;
+            Some((lab, Member { deposits, ..member.clone() }))
+        }));
+        all.moved.extend(recounted);
+        all
     }
 }
 
