@@ -20,12 +20,16 @@ const SAVED_FOR: Duration = ms(400);
 const LONGEST_DEBT: Duration = ms(4000);
 /// Less than this is not worth counting, which spares thin labs the work.
 const LEAST_COUNTED: Duration = ms(1);
+/// Nor is anything while all researchers together owe less than this, since none can owe more.
+const LEAST_DEBT: Duration = ms(10);
 
 /// Only processor time counts, so nobody gives way merely because the lab is starved.
 pub struct Turns {
     threads: u32,
     /// When each researcher's free part will have paid for what they have used.
     paid_at: FxHashMap<CompactString, Instant>,
+    /// The same, if one researcher had sent everything.
+    all_paid_at: Option<Instant>,
     pruned: Option<Instant>,
     /// The time that other jobs get before one that gives way has its next turn.
     owed_to_others: Duration,
@@ -33,8 +37,8 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(threads: usize) -> Turns {
-        let (paid_at, pruned, owed_to_others) = Default::default();
-        Turns { threads: threads.max(1) as u32, paid_at, pruned, owed_to_others }
+        let (paid_at, all_paid_at, pruned, owed_to_others) = Default::default();
+        Turns { threads: threads.max(1) as u32, paid_at, all_paid_at, pruned, owed_to_others }
     }
 
     /// A request without spectra costs nothing, and never gives way.
@@ -51,6 +55,13 @@ impl Turns {
         };
         if used < LEAST_COUNTED {
             return;
+        }
+        let earlier =
+            self.all_paid_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now));
+        let debt = earlier + used * FREE_PART / self.threads;
+        self.all_paid_at = Some(now + debt.min(LONGEST_DEBT));
+        if debt < LEAST_DEBT {
+            return self.paid_at.clear();
         }
         if self.pruned.is_none_or(|pruned| now > pruned + LONGEST_DEBT) {
             self.paid_at.retain(|_, at| *at > now);
