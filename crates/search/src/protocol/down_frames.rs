@@ -150,7 +150,7 @@ impl DownDecoder {
                     {
                         return Err(WireError::Malformed);
                     }
-                    let (entries, word) = (QuerySubset::all(Arc::new(packed)), Default::default());
+                    let (entries, word) = (QuerySubset::received(packed), Default::default());
                     Down::Request(Request {
                         id,
                         budget_ms,

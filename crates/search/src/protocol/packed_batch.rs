@@ -38,7 +38,7 @@ impl<'a> QueryEntry<'a> {
 pub struct PackedBatch {
     bytes: Bytes,
     /// Where each query entry starts, and where the last one ends. The fullest batch takes 45 KB.
-    bounds: SmallVec<[u16; 32]>,
+    bounds: SmallVec<[u16; 16]>,
 }
 
 impl PackedBatch {
@@ -95,6 +95,11 @@ impl PackedBatch {
         self.len() == 0
     }
 
+    fn all_places(&self) -> EntryMask {
+        let in_word = |word: usize| self.len().saturating_sub(64 * word).min(64);
+        std::array::from_fn(|word| ((1u128 << in_word(word)) - 1) as u64)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = QueryEntry<'_>> {
         (0..self.len()).map(|place| self.entry(place))
     }
@@ -109,9 +114,13 @@ impl PackedBatch {
 /// Some of a packed batch's query entries. A leaf makes one for each lab, and copies no bytes until
 /// it sends it.
 #[derive(Clone, Debug)]
-pub struct QuerySubset {
-    packed: Arc<PackedBatch>,
-    chosen: EntryMask,
+pub struct QuerySubset(Subset);
+
+#[derive(Clone, Debug)]
+enum Subset {
+    Shared(Arc<PackedBatch>, EntryMask),
+    /// All that came off the wire. A lab shares them with nobody, and so saves an allocation.
+    Received(PackedBatch),
 }
 
 /// A bit for each place in a packed batch.
@@ -119,22 +128,38 @@ pub(crate) type EntryMask = [u64; MAX_QUERY_ENTRIES / 64];
 
 impl QuerySubset {
     pub fn all(packed: Arc<PackedBatch>) -> QuerySubset {
-        let in_word = |word: usize| packed.len().saturating_sub(64 * word).min(64);
-        let chosen = std::array::from_fn(|word| ((1u128 << in_word(word)) - 1) as u64);
-        QuerySubset { packed, chosen }
+        let chosen = packed.all_places();
+        QuerySubset::some(packed, chosen)
+    }
+
+    pub(crate) fn received(packed: PackedBatch) -> QuerySubset {
+        QuerySubset(Subset::Received(packed))
     }
 
     pub(crate) fn some(packed: Arc<PackedBatch>, chosen: EntryMask) -> QuerySubset {
-        QuerySubset { packed, chosen }
+        QuerySubset(Subset::Shared(packed, chosen))
     }
 
     /// The whole packed batch. Query entries that came off the wire are all of theirs.
-    pub fn pack(&self) -> &Arc<PackedBatch> {
-        &self.packed
+    pub fn pack(&self) -> &PackedBatch {
+        match &self.0 {
+            Subset::Shared(packed, _) => packed,
+            Subset::Received(packed) => packed,
+        }
+    }
+
+    pub(crate) fn into_pack(self) -> Arc<PackedBatch> {
+        match self.0 {
+            Subset::Shared(packed, _) => packed,
+            Subset::Received(packed) => Arc::new(packed),
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.chosen.iter().map(|word| word.count_ones() as usize).sum()
+        match &self.0 {
+            Subset::Shared(_, chosen) => chosen.iter().map(|word| word.count_ones() as usize).sum(),
+            Subset::Received(packed) => packed.len(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -143,14 +168,18 @@ impl QuerySubset {
 
     /// The chosen query entries' bytes, in the longest runs possible.
     pub(crate) fn runs(&self) -> impl Iterator<Item = Bytes> {
-        self.chosen.iter().enumerate().flat_map(move |(word, &bits)| {
+        let (packed, chosen) = match &self.0 {
+            Subset::Shared(packed, chosen) => (&**packed, *chosen),
+            Subset::Received(packed) => (packed, packed.all_places()),
+        };
+        chosen.into_iter().enumerate().flat_map(move |(word, bits)| {
             let mut bits = u128::from(bits);
             std::iter::from_fn(move || {
                 let first = (bits != 0).then(|| bits.trailing_zeros())?;
                 let end = first + (bits >> first).trailing_ones();
                 bits = bits >> end << end;
-                let bound = |bit: u32| self.packed.bounds[64 * word + bit as usize] as usize;
-                Some(self.packed.bytes.slice(bound(first)..bound(end)))
+                let bound = |bit: u32| packed.bounds[64 * word + bit as usize] as usize;
+                Some(packed.bytes.slice(bound(first)..bound(end)))
             })
         })
     }

@@ -62,7 +62,7 @@ impl Fanout {
         Fanout {
             id,
             hits: TopKMerger::default(),
-            packed: request.entries.pack().clone(),
+            packed: request.entries.into_pack(),
             params: request.params,
             expires: now + budget,
             may_expire_early: false,
