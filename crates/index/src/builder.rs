@@ -42,10 +42,26 @@ impl SegmentBuilder {
         let sorted = Sorted::new([self.sorter])?;
         let spectra = sorted.spectra();
         Ok(Staged {
-            unlisted: self.writer.write_layer(sorted, |_| true, 1, &self.room)?,
+            unlisted: self.writer.write_layer(
+                sorted,
+                |_| true,
+                threads_for(spectra),
+                &self.room,
+            )?,
             spectra,
             bins,
         })
+    }
+}
+
+/// A curator waits for a large deposit. Half of the cores are left to searches all the same.
+fn threads_for(spectra: u64) -> usize {
+    const SPECTRA_PER_THREAD: u64 = 100_000;
+    match (spectra / SPECTRA_PER_THREAD).min(4) as usize {
+        0 | 1 => 1,
+        useful => {
+            std::thread::available_parallelism().map_or(1, |it| (it.get() / 2).clamp(1, useful))
+        }
     }
 }
 

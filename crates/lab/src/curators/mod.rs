@@ -10,6 +10,7 @@ mod given_context;
 mod known_files;
 mod parse;
 mod policy;
+mod read_ahead;
 mod samples;
 mod saving;
 mod searches;

@@ -8,9 +8,12 @@ use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
 
 use super::error::DepositError;
 use super::given_context::GivenContext;
+use super::read_ahead::read_ahead;
 use super::upload::Upload;
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
+/// A smaller file is parsed in a few hundredths of a second, so a second thread would gain nothing.
+const LARGE_FILE_BYTES: u64 = 8 << 20;
 
 /// A curator's wish.
 pub struct DepositRequest {
@@ -92,12 +95,18 @@ pub fn stage(
     before_keeping: impl Fn() -> Result<(), DepositError>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid)?;
-    let mut has_entry = false;
-    let all = std::iter::from_fn(|| match entries.next() {
-        None if std::mem::take(&mut has_entry) => before_keeping().err().map(Err),
-        next => next.inspect(|_| has_entry = true),
-    });
-    let staged = library.stage_with(builder, provenance, &request.name, digest, all);
+    let save = |entries: &mut dyn Iterator<Item = _>| {
+        let mut has_entry = false;
+        let all = std::iter::from_fn(|| match entries.next() {
+            None if std::mem::take(&mut has_entry) => before_keeping().err().map(Err),
+            next => next.inspect(|_| has_entry = true),
+        });
+        library.stage_with(builder, provenance, &request.name, digest, all)
+    };
+    let staged = match request.upload.file.written() {
+        ..LARGE_FILE_BYTES => save(&mut entries),
+        _ => std::thread::scope(|threads| save(&mut read_ahead(threads, &mut entries))),
+    };
     let report = entries.report();
     if let Err(library::Error::Empty) = staged {
         let ParseReport { decoys, skipped, problems, .. } = report;
