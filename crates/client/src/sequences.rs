@@ -1,13 +1,18 @@
 //! Looking up any number of sequences, in batches.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use api::{
     DepositContexts, LabCount, MAX_LOOKUP_SEQUENCES, SearchAnswer, SequencesAnswer,
     SequencesRequest, SpectrumResult,
 };
+use futures::{StreamExt, TryStreamExt};
 
 use crate::{Error, Gateways, RunSummary};
+
+/// A quarter of the look-ups that a gateway allows one researcher.
+const AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct SequenceRun {
@@ -28,22 +33,38 @@ impl Gateways {
         sequences: &[String],
         options: &SequencesRequest,
     ) -> Result<SequenceRun, Error> {
-        let (mut run, mut rest, mut size) =
-            (SequenceRun::default(), sequences, MAX_LOOKUP_SEQUENCES);
+        let (mut run, size) = (SequenceRun::default(), &AtomicUsize::new(MAX_LOOKUP_SEQUENCES));
+        let parts = sequences.chunks(MAX_LOOKUP_SEQUENCES);
+        let asking = Vec::from_iter(parts.map(|part| self.lookup_part(part, options, size)));
+        let mut answers = futures::stream::iter(asking).buffered(AT_ONCE);
+        while let Some(of_part) = answers.try_next().await? {
+            of_part.into_iter().for_each(|answer| run.add(answer));
+        }
+        Ok(run)
+    }
+
+    /// All parts share the `size` of a batch.
+    async fn lookup_part(
+        &self,
+        mut rest: &[String],
+        options: &SequencesRequest,
+        size: &AtomicUsize,
+    ) -> Result<Vec<SequencesAnswer>, Error> {
+        let mut answers = Vec::new();
         while !rest.is_empty() {
-            let (batch, later) = rest.split_at(size.min(rest.len()));
+            let (batch, later) = rest.split_at(size.load(Relaxed).min(rest.len()));
             let request = SequencesRequest { sequences: batch.to_vec(), ..options.clone() };
             match self.lookup_sequences(&request).await {
                 Err(Error::Rejected(problem)) if problem.status == 413 && batch.len() > 1 => {
-                    size = batch.len() / 2;
+                    size.fetch_min(batch.len() / 2, Relaxed);
                 }
                 answer => {
-                    run.add(answer?);
+                    answers.push(answer?);
                     rest = later;
                 }
             }
         }
-        Ok(run)
+        Ok(answers)
     }
 }
 
