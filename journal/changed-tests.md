@@ -301,6 +301,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 | The fixture `identify` of `test_coverage.py` | It alters the second batch's answer where `Gateways.run` gives it, since a run no longer goes through `Gateways.post`. No test changed | not yet checked |
 | `probes/python_*.py` | They import the installed package, since its source alone lacks the compiled part. One no longer installs `backports.zstd` | not yet checked |
 | `.ci/wheel` | There is no pure wheel to check. It reads a file with the package, where it only imported it | not yet checked |
+| Two calls of `warnings` in `identify/tests/identify.rs` | It takes an iterator in place of a slice. The inputs and the assertions are the same | not yet checked |
 | The proxy of `test_late_answers.py` | It asks the gateway for plain answers, so that it can still stain them, and inflates a request to read its deadline | not yet checked |
 
 ## Lone quotes and shared peptides in tables (F882)

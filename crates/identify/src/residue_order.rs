@@ -42,9 +42,10 @@ pub(crate) fn trusted_peaks(query: &QuerySpectrum) -> Vec<u32> {
     let mut peaks: Vec<_> = (query.mz.iter().zip(&query.intensity))
         .filter(|(mz, intensity)| **intensity > 0.0 && (*mz - query.precursor_mz).abs() > 1.5)
         .collect();
+    let least = peaks.iter().map(|peak| *peak.1).fold(0.0, f64::max) * LEAST_SHARE_OF_BASE;
+    peaks.retain(|peak| *peak.1 >= least);
     peaks.sort_by(|a, b| b.1.total_cmp(a.1));
-    let least = peaks.first().map_or(0.0, |base| base.1 * LEAST_SHARE_OF_BASE);
-    let trusted = peaks.iter().take(PEAKS_TRUSTED).filter(|peak| *peak.1 >= least);
+    let trusted = peaks.iter().take(PEAKS_TRUSTED);
     let mut positions: Vec<_> = trusted.map(|peak| ions::position_of(*peak.0)).collect();
     positions.sort_unstable();
     positions

@@ -1,6 +1,8 @@
 //! Signs that a run does not fit the settings that it was searched with.
 
-use api::{Assessment, Verdict};
+use std::borrow::Borrow;
+
+use api::{Assessment, Verdict, Winner};
 use formats::Acquisition;
 use spectra::{PrecursorTolerance, SearchOptions};
 
@@ -17,12 +19,24 @@ const LEAST_ERROR: f64 = 0.005;
 
 /// Whole sentences, each naming what to change.
 pub fn warnings(
-    run: &[(&Acquisition, &Assessment)],
+    spectra: impl IntoIterator<Item = (Acquisition, impl Borrow<Assessment>)>,
     options: &SearchOptions,
     fdr: f64,
 ) -> Vec<String> {
-    let measured = |how: fn(&Acquisition) -> bool| run.iter().filter(|each| how(each.0)).count();
-    let judged = |verdict| run.iter().filter(|each| each.1.verdict == verdict).count();
+    let spectra = spectra.into_iter();
+    let count = spectra.size_hint().0;
+    let (mut run, mut winners, mut errors) =
+        (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
+    for (acquisition, assessment) in spectra {
+        let Assessment { verdict, target, winner, .. } = assessment.borrow();
+        run.push((acquisition, *verdict));
+        // The estimate reads no peptide.
+        winners.extend(winner.as_ref().map(|it| Winner { peptide: String::new(), ..*it }));
+        let confident = target.as_ref().filter(|_| *verdict == Verdict::Confident);
+        errors.extend(confident.map(|target| target.mass_error_ppm));
+    }
+    let measured = |how: fn(&Acquisition) -> bool| run.iter().filter(|each| how(&each.0)).count();
+    let judged = |verdict| run.iter().filter(|each| each.1 == verdict).count();
     let is_coarse = precursor::is_coarse(options.fragment);
     let (in_trap, not_in_trap) =
         (measured(|how| how.ion_trap == Some(true)), measured(|how| how.ion_trap == Some(false)));
@@ -60,7 +74,7 @@ pub fn warnings(
     let mut warnings: Vec<_> = (counted.iter().filter(|(count, _)| *count > 0))
         .map(|(count, problem)| format!("{count} of {} spectra {problem}", run.len()))
         .collect();
-    warnings.extend(off_centre(run, options.precursor));
+    warnings.extend(off_centre(errors, options.precursor));
 
     let confident = judged(Verdict::Confident);
     if confident == 0 && in_trap + not_in_trap == 0 && !is_coarse {
@@ -70,7 +84,6 @@ pub fn warnings(
                 .to_owned(),
         );
     }
-    let winners = Vec::from_iter(run.iter().filter_map(|each| each.1.winner.clone()));
     if let Some(error) = error_of_confident(&winners).filter(|&error| error > fdr) {
         warnings.push(format!(
             "Of the {confident} confident matches, the decoys estimate that {:.1}% are wrong, which \
@@ -88,14 +101,9 @@ pub fn warnings(
     warnings
 }
 
-fn off_centre(
-    run: &[(&Acquisition, &Assessment)],
-    tolerance: PrecursorTolerance,
-) -> Option<String> {
+/// `errors` are those of the confident matches.
+fn off_centre(mut errors: Vec<f64>, tolerance: PrecursorTolerance) -> Option<String> {
     let PrecursorTolerance::Ppm(ppm) = tolerance else { return None };
-    let confident = run.iter().filter(|each| each.1.verdict == Verdict::Confident);
-    let mut errors: Vec<f64> =
-        confident.filter_map(|each| Some(each.1.target.as_ref()?.mass_error_ppm)).collect();
     errors.sort_by(f64::total_cmp);
     let median = *errors.get(errors.len() / 2)?;
     (errors.len() >= FEWEST_ERRORS && median.abs() > CENTRED_SHARE * ppm).then(|| {

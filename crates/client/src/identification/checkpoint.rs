@@ -10,6 +10,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use api::{Coverage, IdentifyAnswer};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 /// A batch's file, and how many sound spectra come before it there.
 pub type BatchKey = (usize, u32);
@@ -94,7 +96,7 @@ impl Checkpoint {
             result.hits = best.into_iter().collect();
         }
         make_way(&mut self.lines, &mut self.sizes, key, &answer);
-        let mut line = serde_json::to_vec(&(key, answer))?;
+        let mut line = serde_json::to_vec(&(key, answer.search, answer.assessments))?;
         line.push(b'\n');
         self.file.write_all(&line)?;
         let end = self.file.stream_position()?;
@@ -112,8 +114,8 @@ impl Checkpoint {
     ) -> Result<(), Failure> {
         self.carried_over.clear();
         let (mut carried_over, mut last) = (BTreeSet::new(), None);
-        for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
-            let searched = batch?.search.coverage;
+        for ((key, place), batch) in self.lines.iter().zip(self.coverages()) {
+            let searched = batch?;
             if place.start >= self.resumed_at || searched.era == now.era {
                 continue;
             }
@@ -134,12 +136,12 @@ impl Checkpoint {
     /// Their best hits alone cannot tell: a rival or a decoy's match may have come from there too.
     pub fn forget_outdated(&mut self, mut now: Coverage) -> io::Result<usize> {
         // A lab that is missing now lists no retirements, but a later batch may have seen them.
-        for batch in self.batches() {
-            now.merge_retired(&batch?.search.coverage);
+        for batch in self.coverages() {
+            now.merge_retired(&batch?);
         }
         let mut outdated = Vec::new();
-        for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
-            let searched = batch?.search.coverage;
+        for ((key, place), batch) in self.lines.iter().zip(self.coverages()) {
+            let searched = batch?;
             // Within one try, it is only a gateway that lags.
             let was_restored = place.start < self.resumed_at
                 && (searched.era != now.era || now.has_fewer_than(&searched.covered));
@@ -152,8 +154,8 @@ impl Checkpoint {
     /// The labs whose lists `now` omits, and without which some batch would pass for outdated.
     pub fn labs_in_doubt(&self, now: &Coverage) -> io::Result<BTreeSet<String>> {
         let mut labs = BTreeSet::new();
-        for batch in self.batches() {
-            let searched = batch?.search.coverage;
+        for batch in self.coverages() {
+            let searched = batch?;
             let omitted = now.retired_omitted.keys();
             labs.extend(omitted.filter(|lab| searched.may_have_lost_deposits(lab, now)).cloned());
         }
@@ -163,8 +165,8 @@ impl Checkpoint {
     /// The labs of which some batch has searched a deposit.
     pub fn searched_labs(&self) -> io::Result<BTreeSet<String>> {
         let mut labs = BTreeSet::new();
-        for batch in self.batches() {
-            let covered = batch?.search.coverage.covered.into_iter();
+        for batch in self.coverages() {
+            let covered = batch?.covered.into_iter();
             labs.extend(covered.filter(|(_, deposits)| *deposits > 0).map(|(lab, _)| lab));
         }
         Ok(labs)
@@ -173,15 +175,36 @@ impl Checkpoint {
     /// In the order of the run's files.
     pub fn batches(&self) -> impl Iterator<Item = io::Result<IdentifyAnswer>> {
         self.lines.iter().map(|(key, place)| {
-            let mut line = vec![0; (place.end - place.start) as usize];
-            (&self.file).seek(SeekFrom::Start(place.start))?;
-            (&self.file).read_exact(&mut line)?;
-            let mut batch = parse(&line)?.1;
-            if self.carried_over.contains(key) {
-                batch.search.coverage.era.clone_from(&self.carried_to);
-            }
+            let mut batch = parse(&self.read(place)?)?.1;
+            self.update_era(key, &mut batch.search.coverage);
             Ok(batch)
         })
+    }
+
+    /// Those of [`Checkpoint::batches`], at a fraction of the cost.
+    fn coverages(&self) -> impl Iterator<Item = io::Result<Coverage>> {
+        #[derive(Deserialize)]
+        struct Answer {
+            coverage: Coverage,
+        }
+        self.lines.iter().map(|(key, place)| {
+            let (IgnoredAny, Answer { mut coverage }, IgnoredAny) =
+                serde_json::from_slice(&self.read(place)?)?;
+            self.update_era(key, &mut coverage);
+            Ok(coverage)
+        })
+    }
+
+    fn read(&self, place: &Range<u64>) -> io::Result<Vec<u8>> {
+        let mut line = vec![0; (place.end - place.start) as usize];
+        (&self.file).seek(SeekFrom::Start(place.start))?;
+        (&self.file).read_exact(&mut line).map(|()| line)
+    }
+
+    fn update_era(&self, key: &BatchKey, coverage: &mut Coverage) {
+        if self.carried_over.contains(key) {
+            coverage.era.clone_from(&self.carried_to);
+        }
     }
 
     pub fn remove(mut self) -> io::Result<()> {
@@ -229,7 +252,8 @@ fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {
-    serde_json::from_slice(line)
+    let (key, search, assessments) = serde_json::from_slice(line)?;
+    Ok((key, IdentifyAnswer { search, assessments }))
 }
 
 #[cfg(test)]

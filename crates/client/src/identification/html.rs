@@ -98,7 +98,7 @@ fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 
 fn plots(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let margins = |decoy: bool| {
-        let winners = run.spectra.iter().filter_map(|each| each.assessment.winner.as_ref());
+        let winners = run.spectra().filter_map(|each| each.assessment.winner);
         winners.filter(|winner| winner.decoy == decoy).map(|winner| winner.margin).collect()
     };
     writeln!(out, r#"<h2>Scores and mass errors</h2><div class="row"><figure>"#)?;
@@ -110,8 +110,7 @@ fn plots(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         "<figcaption>Targets (green) and decoys (orange) that won. Confident matches lie right of \
          the line. Counts are on a square-root scale.</figcaption></figure><figure>"
     )?;
-    let errors: Vec<_> =
-        run.psms().filter(Psm::is_confident).map(|psm| psm.target.mass_error_ppm).collect();
+    let errors: Vec<_> = run.confident().map(|psm| psm.target.mass_error_ppm).collect();
     let reach =
         errors.iter().fold(20.0, |most, error| ((error.abs() / 10.0).ceil() * 10.0).max(most));
     let (axis, series) = ("Precursor mass error, ppm", &[("target", errors)]);
@@ -129,7 +128,7 @@ fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
          that is not identified is only a candidate. The ions do not prove the order of the \
          residues within <code>(?…)</code>."
     )?;
-    let peptides = run.peptides().into_iter().filter(|peptide| peptide.best().is_confident());
+    let peptides = run.peptides().filter(|peptide| peptide.best().is_confident());
     let rows = peptides.take(PEPTIDES_SHOWN).map(|peptide| {
         let Psm { spectrum, target, .. } = peptide.best();
         [

@@ -5,6 +5,7 @@ mod histogram;
 pub(crate) mod html;
 mod mzidentml;
 mod mztab;
+mod packed;
 mod pin;
 mod ssl;
 mod tsv;
@@ -19,11 +20,13 @@ use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, SearchRequest,
 use atomic_write_file::AtomicWriteFile;
 use formats::{Acquisition, Composition};
 use identify::{Occurrence, Proteins, peptide_key};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
+pub use self::packed::Packed;
+use self::packed::{AcquisitionFields, WholeHit};
 pub use self::variants::{Variant, VariantSearch};
 use crate::RunSummary;
 
@@ -41,7 +44,7 @@ pub struct Settings {
 }
 
 /// What is kept of a query spectrum once it has been searched.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     /// Which of the run's files, and its place among that file's MS2 spectra, both from 0.
     pub file: usize,
@@ -52,17 +55,18 @@ pub struct Scan {
     /// What mzTab calls it.
     pub native_id: String,
     pub precursor_mz: f64,
+    #[serde(with = "AcquisitionFields")]
     pub acquisition: Acquisition,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct AssessedScan {
     scan: Scan,
     id: String,
     assessment: Assessment,
-    /// The hit behind the assessment's target.
-    hit: Option<Hit>,
     /// That of the hit's deposit, as a cell.
     context: String,
+    #[serde(skip, default = "no_q_values")]
     q_values: QValues,
     /// How many of the wanted labs its batch lacked.
     labs_missing: usize,
@@ -71,30 +75,36 @@ struct AssessedScan {
     stale_members: bool,
 }
 
-/// A spectrum with its best match, whether that is to be believed or not.
-#[derive(Clone, Copy)]
-struct Psm<'a> {
-    spectrum: &'a AssessedScan,
-    target: &'a PeptideMatch,
-    hit: &'a Hit,
+fn no_q_values() -> QValues {
+    QValues::NONE
 }
 
-impl Psm<'_> {
-    fn is_identified(&self) -> bool {
-        self.spectrum.q_values.identified
-    }
+/// What is asked of all spectra so often that it is not packed.
+struct Standing {
+    q_values: QValues,
+    is_confident: bool,
+}
 
+/// A spectrum with its best match, whether that is to be believed or not.
+#[derive(Clone)]
+struct Psm {
+    spectrum: AssessedScan,
+    target: PeptideMatch,
+    hit: Hit,
+}
+
+impl Psm {
     fn is_confident(&self) -> bool {
         self.spectrum.assessment.verdict == Verdict::Confident
     }
 }
 
 /// The spectra of one peptide that beat their decoys, best first.
-struct Peptide<'a>(Vec<Psm<'a>>);
+struct Peptide(Vec<Psm>);
 
-impl<'a> Peptide<'a> {
-    fn best(&self) -> Psm<'a> {
-        self.0[0]
+impl Peptide {
+    fn best(&self) -> &Psm {
+        &self.0[0]
     }
 
     fn labs(&self) -> String {
@@ -118,7 +128,12 @@ pub struct Counts {
 /// A whole run, with its q-values.
 pub struct Identification {
     pub settings: Settings,
-    spectra: Vec<AssessedScan>,
+    /// Each with the hit behind its assessment's target.
+    spectra: Packed<(AssessedScan, Option<WholeHit>)>,
+    /// One for each of `spectra`.
+    standings: Vec<Standing>,
+    /// The places in `spectra` of each [`Peptide`], best first.
+    peptides: Vec<Vec<u32>>,
     proteins: Proteins,
     pub summary: RunSummary,
     pub warnings: Vec<String>,
@@ -131,12 +146,14 @@ impl Identification {
     /// [`RunSummary`].
     pub fn new(
         settings: Settings,
-        scans: Vec<Scan>,
+        scans: Packed<Scan>,
         batches: impl Iterator<Item = io::Result<IdentifyAnswer>>,
         unchecked_labs: BTreeMap<String, String>,
     ) -> io::Result<Identification> {
-        let (mut summary, mut spectra) = (RunSummary::default(), Vec::new());
-        let (expected, mut scans) = (scans.len(), scans.into_iter());
+        let (mut summary, mut spectra) = (RunSummary::default(), Packed::default());
+        let (mut standings, mut winners, mut competed) =
+            (Vec::with_capacity(scans.len()), Vec::with_capacity(scans.len()), Vec::new());
+        let (expected, mut scans) = (scans.len(), scans.drain());
         for batch in batches {
             let IdentifyAnswer { mut search, assessments } = batch?;
             if unchecked_labs.keys().any(|lab| search.coverage.covered.contains_key(lab)) {
@@ -151,17 +168,25 @@ impl Identification {
                 let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
                 let context = hit.as_ref().and_then(|it| crate::context_of(it, &search.deposits));
                 let (id, q_values) = (result.id, QValues::NONE);
-                spectra.push(AssessedScan {
+                standings.push(Standing {
+                    q_values,
+                    is_confident: assessment.verdict == Verdict::Confident,
+                });
+                if let Some(winner) = &assessment.winner {
+                    winners.push(winner.clone());
+                    competed.push(spectra.len() as u32);
+                }
+                let spectrum = AssessedScan {
                     scan,
                     id,
                     assessment,
-                    hit,
                     context: crate::contexts::context_cell(context),
                     q_values,
                     labs_missing,
                     status,
                     stale_members,
-                });
+                };
+                spectra.push(&(spectrum, hit.map(WholeHit)));
             }
         }
         summary.unchecked_labs = unchecked_labs;
@@ -171,27 +196,25 @@ impl Identification {
             ));
         }
 
-        let winners =
-            Vec::from_iter(spectra.iter().filter_map(|each| each.assessment.winner.clone()));
-        let competed = spectra.iter_mut().filter(|each| each.assessment.winner.is_some());
-        for (spectrum, q_values) in competed.zip(identify::q_values(&winners, settings.fdr)) {
-            spectrum.q_values = q_values;
+        for (&place, q_values) in competed.iter().zip(identify::q_values(&winners, settings.fdr)) {
+            standings[place as usize].q_values = q_values;
         }
-        let run =
-            Vec::from_iter(spectra.iter().map(|each| (&each.scan.acquisition, &each.assessment)));
-        // With no lab behind them, the results say nothing about the run.
-        let warnings = match summary.has_any_lab {
-            true => identify::warnings(&run, &settings.options, settings.fdr),
-            false => Vec::new(),
-        };
-        Ok(Identification {
+        let mut run = Identification {
             settings,
             spectra,
+            standings,
+            peptides: group_by_peptide(winners, &competed),
             proteins: Proteins::default(),
             summary,
-            warnings,
+            warnings: Vec::new(),
             variants: None,
-        })
+        };
+        // With no lab behind them, the results say nothing about the run.
+        if run.summary.has_any_lab {
+            let all = run.spectra().map(|each| (each.scan.acquisition, each.assessment));
+            run.warnings = identify::warnings(all, &run.settings.options, run.settings.fdr);
+        }
+        Ok(run)
     }
 
     /// Groups rest on the identified spectra or, in a run too small to have any, the confident ones.
@@ -199,7 +222,8 @@ impl Identification {
         let has_identified = self.counts().identified_spectra > 0;
         let mut sequences = BTreeMap::new();
         for psm in self.psms() {
-            let is_accepted = if has_identified { psm.is_identified() } else { psm.is_confident() };
+            let is_accepted =
+                if has_identified { psm.spectrum.q_values.identified } else { psm.is_confident() };
             if let Some(sequence) = sequence_of(&psm.target.peptide) {
                 *sequences.entry(sequence).or_default() |= is_accepted;
             }
@@ -230,19 +254,23 @@ impl Identification {
 
     /// The file and the place of each spectrum that has a confident match.
     pub fn confident_places(&self) -> BTreeSet<(usize, u32)> {
-        let scans = self.psms().filter(Psm::is_confident).map(|psm| &psm.spectrum.scan);
+        let scans = self.confident().map(|psm| psm.spectrum.scan);
         scans.map(|scan| (scan.file, scan.place)).collect()
     }
 
     pub fn counts(&self) -> Counts {
-        let is_identified = |each: &&Peptide| each.best().spectrum.q_values.peptide_identified;
+        let is_identified =
+            |each: &&Vec<u32>| self.standings[each[0] as usize].q_values.peptide_identified;
+        let confident = || self.standings.iter().filter(|each| each.is_confident);
         Counts {
-            confident_spectra: self.psms().filter(Psm::is_confident).count(),
-            confident_q_value: (self.psms().filter(Psm::is_confident))
-                .map(|psm| psm.spectrum.q_values.q_value)
-                .reduce(f64::max),
-            identified_spectra: self.psms().filter(Psm::is_identified).count(),
-            identified_peptides: self.peptides().iter().filter(is_identified).count(),
+            confident_spectra: confident().count(),
+            confident_q_value: confident().map(|each| each.q_values.q_value).reduce(f64::max),
+            identified_spectra: self
+                .standings
+                .iter()
+                .filter(|each| each.q_values.identified)
+                .count(),
+            identified_peptides: self.peptides.iter().filter(is_identified).count(),
             protein_groups: self.settings.fasta.as_ref().map(|_| self.proteins.groups.len()),
         }
     }
@@ -280,15 +308,19 @@ impl Identification {
             (self.variants.is_some(), VARIANTS_FILE, variants::write),
         ];
         outputs.extend(optional.iter().filter(|it| it.0).map(|&(_, name, write)| (name, write)));
-        let mut drafts = Vec::new();
-        for (name, write) in outputs {
+        let draft = |(name, write): (&str, Writer)| {
             let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(name))?);
             write(self, &mut out)?;
             let draft = out.into_inner()?;
             // A full disk may show only now.
-            draft.sync_all()?;
-            drafts.push(draft);
-        }
+            draft.sync_all().map(|()| draft)
+        };
+        let drafts: Vec<_> = std::thread::scope(|threads| {
+            let writing =
+                Vec::from_iter(outputs.iter().map(|&it| threads.spawn(move || draft(it))));
+            let written = writing.into_iter().map(|it| it.join().expect("writing does not panic"));
+            written.collect::<io::Result<_>>()
+        })?;
         // An earlier run's tables would pass for this one's.
         for (is_written, name, _) in optional {
             if !is_written && folder.join(name).exists() {
@@ -298,28 +330,41 @@ impl Identification {
         drafts.into_iter().try_for_each(AtomicWriteFile::commit)
     }
 
-    fn psms(&self) -> impl Iterator<Item = Psm<'_>> {
-        self.spectra.iter().filter_map(|spectrum| {
-            let (target, hit) = (spectrum.assessment.target.as_ref()?, spectrum.hit.as_ref()?);
-            Some(Psm { spectrum, target, hit })
-        })
+    fn spectra(&self) -> impl Iterator<Item = AssessedScan> {
+        (0..self.spectra.len()).map(|place| self.unpack(place).0)
+    }
+
+    fn psms(&self) -> impl Iterator<Item = Psm> {
+        self.psms_that(|_| true)
+    }
+
+    fn confident(&self) -> impl Iterator<Item = Psm> {
+        self.psms_that(|standing| standing.is_confident)
+    }
+
+    fn identified(&self) -> impl Iterator<Item = Psm> {
+        self.psms_that(|standing| standing.q_values.identified)
+    }
+
+    fn psms_that(&self, is_wanted: fn(&Standing) -> bool) -> impl Iterator<Item = Psm> {
+        let wanted = self.standings.iter().enumerate().filter(move |each| is_wanted(each.1));
+        wanted.filter_map(|(place, _)| self.psm(place))
     }
 
     /// Best first.
-    fn peptides(&self) -> Vec<Peptide<'_>> {
-        let has_won =
-            |psm: &Psm| psm.spectrum.assessment.winner.as_ref().is_some_and(|it| !it.decoy);
-        let mut psms: Vec<_> = self.psms().filter(has_won).collect();
-        psms.sort_by(|a, b| b.target.margin.total_cmp(&a.target.margin));
-        let (mut places, mut peptides) = (HashMap::new(), Vec::new());
-        for psm in psms {
-            let place = *places.entry(peptide_key(&psm.target.peptide)).or_insert(peptides.len());
-            if place == peptides.len() {
-                peptides.push(Peptide(Vec::new()));
-            }
-            peptides[place].0.push(psm);
-        }
-        peptides
+    fn peptides(&self) -> impl Iterator<Item = Peptide> {
+        let psm = |&place: &u32| self.psm(place as usize);
+        self.peptides.iter().map(move |places| Peptide(places.iter().filter_map(psm).collect()))
+    }
+
+    fn psm(&self, place: usize) -> Option<Psm> {
+        let (spectrum, hit) = self.unpack(place);
+        Some(Psm { target: spectrum.assessment.target.clone()?, hit: hit?.0, spectrum })
+    }
+
+    fn unpack(&self, place: usize) -> (AssessedScan, Option<WholeHit>) {
+        let (spectrum, hit) = self.spectra.get(place);
+        (AssessedScan { q_values: self.standings[place].q_values, ..spectrum }, hit)
     }
 
     fn occurrences(&self, peptide: &str) -> &[Occurrence] {
@@ -361,6 +406,21 @@ impl Settings {
         all.remove("spectra");
         all
     }
+}
+
+/// The `places` of the targets among `winners`, by peptide, and the best first.
+fn group_by_peptide(winners: Vec<api::Winner>, places: &[u32]) -> Vec<Vec<u32>> {
+    let mut targets = Vec::from_iter(winners.iter().zip(places).filter(|each| !each.0.decoy));
+    targets.sort_by(|a, b| b.0.margin.total_cmp(&a.0.margin));
+    let (mut numbers, mut peptides) = (HashMap::new(), Vec::new());
+    for (winner, &place) in targets {
+        let number = *numbers.entry(peptide_key(&winner.peptide)).or_insert(peptides.len());
+        if number == peptides.len() {
+            peptides.push(Vec::new());
+        }
+        peptides[number].push(place);
+    }
+    peptides
 }
 
 /// As [`Proteins`] spells it.

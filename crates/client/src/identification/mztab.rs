@@ -17,7 +17,7 @@ use crate::text::printable;
 
 struct Row<'a> {
     number: usize,
-    psm: Psm<'a>,
+    psm: Psm,
     place: Option<&'a Occurrence>,
 }
 
@@ -31,7 +31,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
 
 /// Where nothing is identified, the groups rest on matches that fail the rate.
 fn has_proteins(run: &Identification) -> bool {
-    !run.proteins.groups.is_empty() && run.psms().any(|psm| psm.is_identified())
+    !run.proteins.groups.is_empty() && run.identified().next().is_some()
 }
 
 fn null<Row>(_: &Row) -> String {
@@ -63,7 +63,7 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let fdr = run.settings.fdr;
     line("false_discovery_rate", &format!("[MS, MS:1002350, PSM-level global FDR, {fdr}]"))?;
     let mut found = Modifications::default();
-    run.psms().filter(Psm::is_identified).for_each(|psm| found.add(psm.hit));
+    run.identified().for_each(|psm| found.add(&psm.hit));
     found.write(&mut line)?;
     for (file, number) in run.settings.files.iter().zip(1..) {
         line(&format!("ms_run[{number}]-location"), &location_of(file)?)?;
@@ -97,20 +97,19 @@ fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 
 fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let leaders: BTreeSet<_> = run.proteins.groups.iter().map(|group| group.proteins[0]).collect();
-    let mut rows = Vec::new();
-    for (psm, number) in run.psms().filter(Psm::is_identified).zip(1..) {
+    let rows = run.identified().zip(1..).flat_map(|(psm, number)| {
         let places = run.occurrences(&psm.target.peptide).iter();
         let mut places: Vec<_> =
             places.filter(|it| leaders.contains(&it.protein)).map(Some).collect();
         places.resize(places.len().max(1), None);
-        rows.extend(places.into_iter().map(|place| Row { number, psm, place }));
-    }
+        places.into_iter().map(move |place| Row { number, psm: psm.clone(), place })
+    });
     let placed =
         |row: &Row, fill: &dyn Fn(&Occurrence) -> String| row.place.map_or(null(row), fill);
-    let length = |row: &Row| take_apart(row.psm.hit).0.len();
+    let length = |row: &Row| take_apart(&row.psm.hit).0.len();
     let is_unique = |row: &Row| run.occurrences(&row.psm.target.peptide).len() == 1;
     let columns: &[TableColumn<Row>] = &[
-        ("sequence", &|row| take_apart(row.psm.hit).0),
+        ("sequence", &|row| take_apart(&row.psm.hit).0),
         ("PSM_ID", &|row| row.number.to_string()),
         ("accession", &|row| {
             placed(row, &|at| labs_text(&run.proteins.proteins[at.protein].accession))
@@ -122,7 +121,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("search_engine_score[1]", &|row| row.psm.spectrum.q_values.q_value.to_string()),
         ("search_engine_score[2]", &|row| row.psm.target.margin.to_string()),
         ("search_engine_score[3]", &|row| row.psm.target.score.to_string()),
-        ("modifications", &|row| take_apart(row.psm.hit).1),
+        ("modifications", &|row| take_apart(&row.psm.hit).1),
         ("retention_time", &|row| {
             let seconds = row.psm.spectrum.scan.acquisition.retention_time_s;
             seconds.map_or(null(row), |seconds| format!("{seconds:.3}"))

@@ -11,13 +11,13 @@ use formats::{Composition, PinId, run_stem};
 use identify::{DECOY_SHIFT, neutral_mass};
 
 use super::tsv::{TableColumn, table};
-use super::{Identification, Scan};
+use super::{AssessedScan, Identification, Scan};
 use crate::text::inert;
 
-struct Row<'a> {
-    scan: &'a Scan,
-    id: &'a str,
-    found: &'a PeptideMatch,
+struct Row {
+    scan: Scan,
+    id: String,
+    found: PeptideMatch,
     is_decoy: bool,
 }
 
@@ -39,19 +39,15 @@ fn run_names(files: &[PathBuf]) -> io::Result<Vec<String>> {
 }
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let mut rows = Vec::new();
-    for spectrum in &run.spectra {
-        let assessment = &spectrum.assessment;
-        // Without a decoy to compete with, it would lower the estimated error.
-        // A variant, or a match of another mass, has good features, and would be accepted although it is wrong.
-        if assessment.winner.is_none() {
-            continue;
-        }
-        let (scan, id) = (&spectrum.scan, spectrum.id.as_str());
-        for (found, is_decoy) in [(&assessment.target, false), (&assessment.decoy, true)] {
-            rows.extend(found.iter().map(|found| Row { scan, id, found, is_decoy }));
-        }
-    }
+    // Without a decoy to compete with, it would lower the estimated error.
+    // A variant, or a match of another mass, has good features, and would be accepted although it is wrong.
+    let competed = run.spectra().filter(|spectrum| spectrum.assessment.winner.is_some());
+    let rows = competed.flat_map(|AssessedScan { scan, id, assessment, .. }| {
+        let sides = [(assessment.target, false), (assessment.decoy, true)].into_iter();
+        sides.filter_map(move |(found, is_decoy)| {
+            Some(Row { found: found?, scan: scan.clone(), id: id.clone(), is_decoy })
+        })
+    });
     let length = |row: &Row| Composition::of(&row.found.peptide).map_or(0, |it| it.sequence.len());
     // A decoy's match is a real peptide that is heavier than the spectrum's precursor. With the
     // shift taken off it has that mass, and cannot be taken for the same as a target's.

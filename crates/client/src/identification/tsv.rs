@@ -36,7 +36,7 @@ fn unproven_order(psm: &Psm) -> String {
 }
 
 pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let contact = |lab| run.summary.contacts.get(lab).map_or("", String::as_str);
+    let contact = |lab: &str| run.summary.contacts.get(lab).map_or("", String::as_str);
     let columns: &[TableColumn<Psm>] = &[
         ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy()).into()),
         ("id", &|psm| cell(&psm.spectrum.id).into()),
@@ -79,13 +79,13 @@ pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<
         ("q_value", &|it| it.best().spectrum.q_values.peptide_q_value.to_string()),
         ("identified", &|it| it.best().spectrum.q_values.peptide_identified.to_string()),
         ("confident", &|it| it.best().is_confident().to_string()),
-        ("unproven_order", &|it| unproven_order(&it.best())),
+        ("unproven_order", &|it| unproven_order(it.best())),
         ("spectra", &|it| it.0.len().to_string()),
         ("identified_spectra", &|it| it.0.iter().filter(identified).count().to_string()),
         ("best_id", &|it| cell(&it.best().spectrum.id).into()),
         ("charge", &|it| it.best().target.charge.to_string()),
         ("margin", &|it| format!("{:.6}", it.best().target.margin)),
-        ("retention_time_s", &|it| retention_time(&it.best())),
+        ("retention_time_s", &|it| retention_time(it.best())),
         ("mass_error_ppm", &|it| format!("{:.2}", it.best().target.mass_error_ppm)),
         ("proteins", &|it| labs_cell(&run.proteins_of(&it.best().target.peptide).join(";"))),
         ("labs", &|it| labs_cell(&it.labs())),
@@ -96,18 +96,16 @@ pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<
 }
 
 /// Each protein group with its confident spectra.
-pub(super) fn groups(run: &Identification) -> Vec<(&ProteinGroup, Vec<Psm<'_>>)> {
-    let mut by_sequence: HashMap<String, Vec<Psm>> = HashMap::new();
-    for psm in run.psms().filter(Psm::is_confident) {
-        by_sequence
-            .entry(sequence_of(&psm.target.peptide).unwrap_or_default())
-            .or_default()
-            .push(psm);
+pub(super) fn groups(run: &Identification) -> impl Iterator<Item = (&ProteinGroup, Vec<Psm>)> {
+    let mut by_sequence: HashMap<String, Vec<usize>> = HashMap::new();
+    for place in (0..run.standings.len()).filter(|&place| run.standings[place].is_confident) {
+        let sequence = run.psm(place).and_then(|psm| sequence_of(&psm.target.peptide));
+        by_sequence.entry(sequence.unwrap_or_default()).or_default().push(place);
     }
-    let psms_of = |group: &ProteinGroup| {
-        group.sequences.iter().flat_map(|sequence| &by_sequence[sequence]).copied().collect()
-    };
-    run.proteins.groups.iter().map(|group| (group, psms_of(group))).collect()
+    run.proteins.groups.iter().map(move |group| {
+        let places = group.sequences.iter().flat_map(|sequence| &by_sequence[sequence]);
+        (group, places.filter_map(|&place| run.psm(place)).collect())
+    })
 }
 
 pub(super) fn best_peptide_q_value(psms: &[Psm]) -> f64 {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use api::{MAX_IDENTIFY_SPECTRA, QuerySpectrum};
 use client::Batch;
-use client::identification::{BatchKey, Scan};
+use client::identification::{BatchKey, Packed, Scan};
 use formats::{NamedSpectrum, QueryReader};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
@@ -17,13 +17,13 @@ pub struct RunReader {
     done: BTreeMap<BatchKey, u32>,
     skips_invalid: bool,
     /// Every spectrum, whether its batch was done before or not.
-    pub scans: Vec<Scan>,
+    pub scans: Packed<Scan>,
     pub skipped: usize,
 }
 
 impl RunReader {
     pub fn new(done: BTreeMap<BatchKey, u32>, skips_invalid: bool) -> RunReader {
-        RunReader { done, skips_invalid, scans: Vec::new(), skipped: 0 }
+        RunReader { done, skips_invalid, scans: Packed::default(), skipped: 0 }
     }
 
     /// Sends the spectra that are not done yet. Stops early once nobody takes them.
@@ -77,7 +77,7 @@ impl RunReader {
                     acquisition,
                 })) => {
                     let number = (self.scans.len() - before) as u32;
-                    self.scans.push(Scan {
+                    self.scans.push(&Scan {
                         file,
                         place,
                         position,
