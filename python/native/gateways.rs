@@ -35,6 +35,15 @@ impl Gateways {
         gateways.client().map(|_| gateways)
     }
 
+    /// The answer of each batch. `request` may have any number of sequences.
+    fn lookup_all(&self, py: Python, request: &str) -> PyResult<Vec<u8>> {
+        let (client, mut options) = (self.client()?, from_json::<api::SequencesRequest>(request)?);
+        let (sequences, mut answers) = (std::mem::take(&mut options.sequences), Vec::new());
+        let asking = client.lookup_in_batches(&sequences, &options, |it| answers.push(it));
+        wait_for(py, asking)?.map_err(raised)?;
+        Ok(to_json(answers))
+    }
+
     /// `route` is a method, and the path after `/v1/`.
     fn call(&self, py: Python, route: &str, request: &str) -> PyResult<Vec<u8>> {
         let client = self.client()?;

@@ -33,14 +33,26 @@ impl Gateways {
         sequences: &[String],
         options: &SequencesRequest,
     ) -> Result<SequenceRun, Error> {
-        let (mut run, size) = (SequenceRun::default(), &AtomicUsize::new(MAX_LOOKUP_SEQUENCES));
+        let mut run = SequenceRun::default();
+        self.lookup_in_batches(sequences, options, |answer| run.add(answer)).await?;
+        Ok(run)
+    }
+
+    /// As [`Gateways::lookup_all`], but gives each batch's answer to `take`, in order.
+    pub async fn lookup_in_batches(
+        &self,
+        sequences: &[String],
+        options: &SequencesRequest,
+        mut take: impl FnMut(SequencesAnswer),
+    ) -> Result<(), Error> {
+        let size = &AtomicUsize::new(MAX_LOOKUP_SEQUENCES);
         let parts = sequences.chunks(MAX_LOOKUP_SEQUENCES);
         let asking = Vec::from_iter(parts.map(|part| self.lookup_part(part, options, size)));
         let mut answers = futures::stream::iter(asking).buffered(AT_ONCE);
         while let Some(of_part) = answers.try_next().await? {
-            of_part.into_iter().for_each(|answer| run.add(answer));
+            of_part.into_iter().for_each(&mut take);
         }
-        Ok(run)
+        Ok(())
     }
 
     /// All parts share the `size` of a batch.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, fields
 from typing import TYPE_CHECKING, Any
@@ -12,6 +13,7 @@ if TYPE_CHECKING:
     import pandas
 
 COVERAGE_COLUMNS = ["status", "labs_missing", "stale_members", "uneven_coverage"]
+_COLUMN_TYPES = {"score": "float64", "precursor_mz": "float64"} | dict.fromkeys(["charge", "matched_peaks", "deposit", "index"], "Int64")
 
 
 @dataclass(frozen=True)
@@ -152,11 +154,14 @@ class Hit:
 
     @classmethod
     def _of(cls, hit: Mapping[str, Any], batch: Mapping[str, Any]) -> Hit:
-        context = batch.get("deposits", {}).get(hit["lab"], {}).get(str(hit["deposit"]))
-        values = {"usi": None, **hit, "contact": batch.get("contacts", {}).get(hit["lab"]), "context": context}
+        lab = sys.intern(hit["lab"])
+        context = batch.get("deposits", {}).get(lab, {}).get(str(hit["deposit"]))
         # A run has half a million hits, and a frozen class's own constructor sets each field slowly.
+        # With one field set first, all hits share the names of their fields, which halves their memory.
         made = object.__new__(cls)
-        object.__setattr__(made, "__dict__", values)
+        values = vars(made)
+        values["usi"] = None
+        values.update(hit, lab=lab, contact=batch.get("contacts", {}).get(lab), context=context)
         return made
 
     @classmethod
@@ -218,13 +223,22 @@ class Answer:
         """
         import pandas
 
-        rows = []
-        for result in self.results:
-            query = {"id": result.id, **result.coverage._columns(self.coverage)}
-            hits = [{"rank": rank, **vars(hit), **(hit.context or {})} for rank, hit in enumerate(result.hits, 1)]
-            rows += [query | hit for hit in hits or [{}]]
-        columns = ["id", "rank", *(column.name for column in fields(Hit) if column.name != "context"), *COVERAGE_COLUMNS, *FIELDS]
-        integers = dict.fromkeys(["rank", "charge", "matched_peaks", "deposit", "index"], "Int64")
-        frame = pandas.DataFrame(rows, columns=columns).astype(integers)
+        # Column by column, since a dictionary for each row would take more memory than the hits do.
+        hits: list[Hit | None] = []
+        places: list[int] = []
+        ranks: list[int | None] = []
+        for place, result in enumerate(self.results):
+            hits += result.hits or [None]
+            ranks += range(1, len(result.hits) + 1) or [None]
+            places += [place] * (len(result.hits) or 1)
+        queries = pandas.DataFrame([{"id": it.id, **it.coverage._columns(self.coverage)} for it in self.results], columns=["id", *COVERAGE_COLUMNS])
+        frame = queries.take(places).reset_index(drop=True)
+        frame.insert(1, "rank", pandas.Series(ranks, dtype="Int64"))
+        for number, name in enumerate((column.name for column in fields(Hit) if column.name != "context"), 2):
+            cells = [hit and getattr(hit, name) for hit in hits]
+            frame.insert(number, name, pandas.Series(cells, dtype=_COLUMN_TYPES.get(name)))
+        contexts = [hit.context if hit else None for hit in hits]
+        for name in FIELDS:
+            frame[name] = [context.get(name) if context else None for context in contexts]
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame

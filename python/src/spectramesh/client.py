@@ -13,12 +13,11 @@ from typing import Any, Literal
 from . import _native
 from .answer import Answer, Coverage, Hit
 from .context import Where, lists_of, text_of
-from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, UnevenCoverageWarning
+from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 
-BATCH_SEQUENCES = 2000
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 RESTORED = "the directory may have been restored since, and have given numbers again"
@@ -191,20 +190,10 @@ class Client:
         return ProteinLookup(found.results, found.contacts, found.coverage, found.contexts, peptides)
 
     def _lookup_all(self, sequences: Sequence[str], where: Where | None, deadline_ms: int) -> SequenceLookup:
-        """A batch whose answer would be too large is halved."""
-        rest, size, answers = list(dict.fromkeys(sequences)), BATCH_SEQUENCES, []
-        if not rest:
+        if not sequences:
             raise ValueError("give at least one sequence")
         options = {"where": lists_of(where), "context": True, "deadline_ms": deadline_ms}
-        while batch := rest[:size]:
-            try:
-                answers.append(self._gateways.post("peptides", {"sequences": batch, **options}))
-                del rest[:size]
-            except Rejected as refusal:
-                if refusal.status != 413 or len(batch) == 1:
-                    raise
-                size = len(batch) // 2
-        found = SequenceLookup._of(answers)
+        found = SequenceLookup._of(self._gateways.lookup_all({"sequences": list(dict.fromkeys(sequences)), **options}))
         if not found.coverage.has_all_wanted:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=3)
         elif found.coverage.uneven:

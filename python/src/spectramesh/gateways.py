@@ -26,6 +26,10 @@ class Gateways:
     def get(self, endpoint: str, request: Mapping[str, Any]) -> Any:
         return json.loads(self._native.call(f"GET {endpoint}", _to_json(request)))
 
+    def lookup_all(self, request: Mapping[str, Any]) -> Any:
+        """The answer of each batch, for any number of sequences."""
+        return json.loads(self._native.lookup_all(_to_json(request)))
+
     def run(self, endpoint: str, spectra: Any, options: Mapping[str, Any], skipped: list[str] | None) -> Generator[Any, None, None]:
         """Each batch's answer, as the endpoint `search` or `identify` would give it.
 

@@ -7,6 +7,7 @@ mod mzidentml;
 mod mztab;
 mod packed;
 mod pin;
+mod settings;
 mod ssl;
 mod tsv;
 mod variants;
@@ -14,34 +15,24 @@ mod variants;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::io::{self, BufRead, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, SearchRequest, Status, Verdict};
+use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
 use atomic_write_file::AtomicWriteFile;
 use formats::{Acquisition, Composition};
 use identify::{Occurrence, Proteins, peptide_key};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
+pub use self::settings::Settings;
 pub use self::variants::{Variant, VariantSearch};
 use crate::RunSummary;
 
 const PROTEINS_FILE: &str = "proteins.tsv";
 const VARIANTS_FILE: &str = "variants.tsv";
-
-#[derive(Clone, Debug)]
-pub struct Settings {
-    pub files: Vec<PathBuf>,
-    pub fasta: Option<PathBuf>,
-    pub fdr: f64,
-    /// A request without spectra, and what it resolves to.
-    pub request: SearchRequest,
-    pub options: SearchOptions,
-}
 
 /// What is kept of a query spectrum once it has been searched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -378,33 +369,6 @@ impl Identification {
 
     fn proteins_of(&self, peptide: &str) -> Vec<&str> {
         self.accessions(self.occurrences(peptide).iter().map(|each| each.protein))
-    }
-}
-
-impl Settings {
-    /// The fields of [`Settings::to_json`] that are not options of a search.
-    pub const OWN_FIELDS: [&str; 5] = ["files", "fasta", "fdr", "confident_margin", "version"];
-
-    /// All that bears on the result, defaults included.
-    pub fn to_json(&self) -> serde_json::Map<String, Value> {
-        let mut all = json!(SearchRequest { context: None, ..self.request.clone() });
-        match self.options.precursor {
-            PrecursorTolerance::Ppm(ppm) => all["precursor_ppm"] = ppm.into(),
-            PrecursorTolerance::Da(da) => all["precursor_da"] = da.into(),
-        }
-        match self.options.fragment {
-            FragmentTolerance::Ppm(ppm) => all["fragment_ppm"] = ppm.into(),
-            FragmentTolerance::Da(da) => all["fragment_da"] = da.into(),
-        }
-        all["k"] = self.options.k.into();
-        all["files"] = self.files.iter().map(|file| file.to_string_lossy()).collect();
-        all["fasta"] = self.fasta.as_ref().map(|file| file.to_string_lossy()).into();
-        all["fdr"] = self.fdr.into();
-        all["confident_margin"] = identify::CONFIDENT_MARGIN.into();
-        all["version"] = env!("CARGO_PKG_VERSION").into();
-        let mut all = all.as_object().cloned().unwrap_or_default();
-        all.remove("spectra");
-        all
     }
 }
 

@@ -1,0 +1,44 @@
+//! What an identification was asked to do.
+
+use std::path::PathBuf;
+
+use api::SearchRequest;
+use serde_json::{Value, json};
+use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub files: Vec<PathBuf>,
+    pub fasta: Option<PathBuf>,
+    pub fdr: f64,
+    /// A request without spectra, and what it resolves to.
+    pub request: SearchRequest,
+    pub options: SearchOptions,
+}
+
+impl Settings {
+    /// The fields of [`Settings::to_json`] that are not options of a search.
+    pub const OWN_FIELDS: [&str; 5] = ["files", "fasta", "fdr", "confident_margin", "version"];
+
+    /// All that bears on the result, defaults included.
+    pub fn to_json(&self) -> serde_json::Map<String, Value> {
+        let mut all = json!(SearchRequest { context: None, ..self.request.clone() });
+        match self.options.precursor {
+            PrecursorTolerance::Ppm(ppm) => all["precursor_ppm"] = ppm.into(),
+            PrecursorTolerance::Da(da) => all["precursor_da"] = da.into(),
+        }
+        match self.options.fragment {
+            FragmentTolerance::Ppm(ppm) => all["fragment_ppm"] = ppm.into(),
+            FragmentTolerance::Da(da) => all["fragment_da"] = da.into(),
+        }
+        all["k"] = self.options.k.into();
+        all["files"] = self.files.iter().map(|file| file.to_string_lossy()).collect();
+        all["fasta"] = self.fasta.as_ref().map(|file| file.to_string_lossy()).into();
+        all["fdr"] = self.fdr.into();
+        all["confident_margin"] = identify::CONFIDENT_MARGIN.into();
+        all["version"] = env!("CARGO_PKG_VERSION").into();
+        let mut all = all.as_object().cloned().unwrap_or_default();
+        all.remove("spectra");
+        all
+    }
+}
