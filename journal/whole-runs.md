@@ -56,7 +56,66 @@ That makes three readers, so the tests hold them against each other on every rea
 found that pyteomics narrows numpress m/z values to the array's declared 32 bits
 (231.3888397217 for 231.3888396973), which the score forbids. The package now keeps the doubles.
 
-## The times in the guide
+## Keeping the pipe full
 
-[The guide's run of 20,000 spectra](../docs/guide/searching.md#how-long-a-run-takes) took 11.8, 11.7 and 11.7 s at
-537d191. Its time with `--require-complete` is from 6189dd5.
+All of the above is about 0.1 and 0.2. There, 20,000 spectra took 11.7 to 11.8 s at 537d191. In 0.2.0 a run of 48,417 took 26 s with 3 s of CPU, since four batches waited for their round trips.
+A thin uplink failed altogether ([F960](bugs/F960-run-fails-on-a-home-uplink.md)). A higher fixed number was no cure: the first table shows it costing labs. So the window now adapts, and a lost lab is asked again by default.
+All decisions are in `client/run/`, which has no sockets and no clock, so [Python](python-on-rust.md) and a browser can use them too. `client/tests/run.rs` runs them against a modelled line in a second.
+
+### What is sent
+
+A prepared peak is a position and a weight. The client sends `position / 1000` and `weight²`, which prepare to the same. The exception is a peak that rounding would take to within 1.5 of the precursor, and it keeps its digits.
+A decoy is made from the raw spectrum first, because its shift moves peaks across the limits. With gzip, the probe's 12 MB became under 1 MB. Trimming and gzip were not measured apart.
+A binary body would be smaller still, but a second format to keep. A gateway reads the length in gzip's trailer, and claims that memory or refuses before it inflates a byte.
+A request without the headers takes the old path, and `bench mesh` sends none. We did not time the main job again.
+
+### The window
+
+| Rule | Verdict |
+|---|---|
+| Double until something is lost, as TCP does | Not built. A loss here is a missed deadline, for other researchers too |
+| Judge each round by its median wait | Not built. A step takes two round trips, and a whole run has about seven |
+| Grow by the share of an allowed queue that is free, as LEDBAT does | Not built. On paper its gain is over 3 at our waits, so it swings |
+| **Hold the rate times (the idle wait + 300 ms) in flight, as FAST TCP does** | Its gain is 1, and it grows by about 1.6 a round |
+
+It starts at 8, spaced by 25 ms so that the first wait is not that of eight uploads together. Refusals, late answers and busy labs halve it, once a round. At a window of 1, a want of time halves the batch.
+A busy lab counts only if it is one in 20 of those asked. Otherwise the stalls of a large mesh would halve the window all the time. It does count when it is asked alone and fails again.
+
+| The model, with batches of 180 queries | Seconds | The least possible | Requests |
+|---|---|---|---|
+| 240 batches, idle | 3.4 | 1.8, with 64 in flight from the start | 240 |
+| 200 over a line of 4,000 a second | 9.6 | 9.0 | 200 |
+| 100 over 800 a second | 32 | 23 | 131 |
+| 40 over 150 a second | 123 | 48 | 159 |
+| 100, with room for three | 20 | 15 | 112 |
+| 30, and a lab sheds two in three whatever the load | 34 | | 88 |
+
+The last row is the price of being complete by default: 0.2.0 would end in 4 s, mostly partial. A lab that never serves costs a run 15 to 20 s, once.
+
+A batch that is split keeps each spectrum with its decoy, and each part has its own coverage. So `identify`'s checkpoint now holds ranges of spectra, and a later range replaces those that it overlaps.
+
+### On real processes
+
+[The results](../docs/evaluation/results.md#whole-runs) are for seed 31. Seed 1, before the changes below, gave 4.1 s against 26.1 s for `search`, and 8.3 and 8.7 s against 53.2 s for `identify`.
+`search` is now near the model's 3.4 s of round trips. `identify` uses a second of CPU each second, on four cores that the mesh uses too. Its profile is flat: the largest item, counting the ions of 20 hits, has 8%.
+
+## Every command on ten times the input
+
+Each ran once on four cores of a busy machine, against 8 labs of 200,000 on `global`. The real spectra are not those of the results.
+
+| Command | Small | Tenfold | Tenfold, after the change |
+|---|---|---|---|
+| `inspect`, 20,000 spectra in mzML | 0.4 s, 13 MB | 2.9 s, 13 MB | |
+| `search` to TSV | 2.5 s, 54 MB | 10.0 s, 94 MB | |
+| `search` to mzTab | 2.6 s, 54 MB | 10.6 s, 108 MB | |
+| `identify --fasta` | 4.2 s, 97 MB | 26 to 30 s, 213 to 233 MB, in three runs | 25 s, 145 MB |
+| Python's `search` and `to_pandas` | 4.4 s, 433 MB | 21 s, 2.6 GB | 27 s, 1.8 GB, with ten more columns |
+| `lookup --fasta`, 40 proteins | 1.1 s | 8.5 s | 2.8 s |
+| `follow --once`, 300 spectra | 1.2 s | 11.7 s | |
+| `deposit`, 100,000 spectra | 1.0 s | 7.3 to 10 s | 6.4 to 7.9 s |
+
+- **`identify`** keeps each spectrum as packed bytes, and unpacks it for each table. Its memory grows by 290 bytes a spectrum, where it grew by about 700. It reads only the coverage of its checkpoint
+  for its last checks, and writes its files side by side. All seven files are the same to the byte. Flat memory would need every table to read from the disk, and was not built. A small run takes more than in 0.2.0, for its 128 open batches.
+- **Look-ups** go four at a time. **`follow`** still sends one batch at a time, because their order decides which get the budget.
+- **A large deposit** is parsed on a second thread, and indexed on up to half of the cores. Side by side, a million spectra took 8.4 and 9.1 s before, and 6.4 s twice after. The two changes were not measured apart.
+  The profile had promised 5 s: the index had about 45%, parsing 22% and the log 15%. A deposit of 5 million was not timed, for want of disk.

@@ -1,0 +1,30 @@
+# Python on the Rust reader and client
+
+The package had its own readers of MGF and mzML, its own retries and its own batching. They cost 28 to 31 s of CPU for a run that cost the command 7 s.
+Eleven of our bugs were in those readers or the page's. And [the new pacing](whole-runs.md#keeping-the-pipe-full) would have had to be written twice.
+
+| Option | For | Against |
+|---|---|---|
+| Run the command, and read its files | No binding | Spectra in memory need a file first, and errors come as text |
+| The reader as WebAssembly, through `wasmtime` | One wheel for all systems. A trial read 9 MB of MGF in 0.2 to 0.3 s, against 2.1 to 2.4 s | Each start compiles for 0.4 s. Sockets, TLS and threads stay in Python. A build from source needs a Rust target that plain Rust lacks, or a binary in the repository |
+| **PyO3, with the stable ABI** | The whole client, with its threads. One wheel fits Python 3.10 and later | A wheel for each system. We build only that for Linux, so others need Rust |
+
+Only the last was built in full. Nobody has built it on macOS or Windows yet.
+
+Requests and answers cross as the API's JSON, so a new option needs no code in the binding: `where` was added by somebody else without touching it. A run goes on in Rust's threads,
+and Python makes objects of each answer meanwhile. A fork, Ctrl-C and a generator that raises each have a test, because compiled code breaks those most easily.
+
+## What it gained
+
+For 48,417 spectra, `identify` went from 63 s to 11.4 to 12.3 s, and `search` from 34 s to 6.5 to 6.8 s. **That is 1.4 to 1.6 times the command's time, and the goal for `identify` was 1.2.**
+Python uses 4 to 6 s more CPU than the command, on four cores that the mesh fills too. We did not profile it. The likely cause is that Python makes an object of each of up to 480,000 hits, where the command
+keeps only each spectrum's best. Making them on demand is the next thing to try, but `hits` would then no longer be a list. The extension also lacks the command's allocator.
+
+`search(...).to_pandas()` of 200,000 spectra took 2.6 GB. With hits that share their field names, and a table that is built by columns, it takes 1.8 GB. The two were not measured apart.
+It took 21 s before and 27 s after, once each. Contexts added ten columns in between, so we cannot say what the change did to the time.
+
+## What changed for a program
+
+- A file that is cut off is still an error, even with `skip_invalid=True`. The command skips the cut entry.
+- The reader's warnings now reach Python as warnings.
+- `HTTPS_PROXY` is obeyed.
