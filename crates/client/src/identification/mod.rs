@@ -294,7 +294,7 @@ impl Identification {
         ];
         let optional: [(bool, &str, Writer); 3] = [
             // The format has no way to say that nothing was found.
-            (self.psms().any(|it| it.is_identified()), "results.mzid", mzidentml::write),
+            (self.identified().next().is_some(), "results.mzid", mzidentml::write),
             (self.settings.fasta.is_some(), PROTEINS_FILE, tsv::proteins),
             (self.variants.is_some(), VARIANTS_FILE, variants::write),
         ];

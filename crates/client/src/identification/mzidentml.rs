@@ -15,16 +15,15 @@ use crate::text::printable;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Each peptide that can be taken apart, with its number.
-type Peptides<'a> = BTreeMap<&'a str, (usize, Composition)>;
+type Peptides = BTreeMap<String, (usize, Composition)>;
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let (mut peptides, mut psms) = (Peptides::new(), Vec::new());
-    for psm in run.psms().filter(Psm::is_identified) {
+    let mut peptides = Peptides::new();
+    for psm in run.identified() {
         let (number, Ok(parts)) = (peptides.len(), Composition::of(&psm.target.peptide)) else {
             continue;
         };
-        peptides.entry(&psm.target.peptide).or_insert((number, parts));
-        psms.push(psm);
+        peptides.entry(psm.target.peptide).or_insert((number, parts));
     }
     writeln!(
         out,
@@ -43,8 +42,9 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     protocol(run, out)?;
     inputs(run, out)?;
     writeln!(out, r#"<AnalysisData><SpectrumIdentificationList id="matches">"#)?;
-    for (number, psm) in psms.into_iter().enumerate() {
-        result(run, psm, [number, peptides[&*psm.target.peptide].0], out)?;
+    let psms = run.identified().filter_map(|psm| Some((peptides.get(&psm.target.peptide)?.0, psm)));
+    for (number, (peptide, psm)) in psms.enumerate() {
+        result(run, psm, [number, peptide], out)?;
     }
     writeln!(out, "</SpectrumIdentificationList></AnalysisData></DataCollection></MzIdentML>")
 }
@@ -141,8 +141,10 @@ fn inputs(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         r#"<DataCollection><Inputs>
 <SearchDatabase id="database" location="{fasta}"><FileFormat>{format}</FileFormat><DatabaseName><userParam name="SpectraMesh"/></DatabaseName></SearchDatabase>"#
     )?;
+    let mut first_scans = BTreeMap::new();
+    run.spectra().for_each(|it| _ = first_scans.entry(it.scan.file).or_insert(it));
     for (number, path) in run.settings.files.iter().enumerate() {
-        let first = run.spectra.iter().find(|it| it.scan.file == number);
+        let first = first_scans.get(&number);
         let (format, ids) =
             match first.and_then(|it| it.scan.native_id.split_once('=')).map(|it| it.0) {
                 Some("index") => (

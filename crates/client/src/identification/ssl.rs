@@ -11,7 +11,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     writeln!(out, "file\tscan\tcharge\tsequence\tscore-type\tscore")?;
     let files =
         run.settings.files.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
-    for Psm { spectrum, target, .. } in run.psms().filter(Psm::is_identified) {
+    for Psm { spectrum, target, .. } in run.identified() {
         let Some(sequence) = with_masses(&target.peptide) else { continue };
         let (scan, q_value) = (&spectrum.scan, spectrum.q_values.q_value);
         let file = printable(&files[scan.file].to_string_lossy()).into_owned();
