@@ -6,6 +6,7 @@ mod errors;
 mod gateways;
 mod reader;
 mod run;
+mod variants;
 mod waiting;
 
 use pyo3::prelude::*;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{gateways::Gateways, q_values, reader::Reader, run::Run};
+    use super::{gateways::Gateways, q_values, reader::Reader, run::Run, variants::Shifts};
 }
 
 /// The `results` of `POST /v1/q-values`, counted here.

@@ -176,3 +176,19 @@ def test_mzidentml_and_skylines_list_hold_the_identified_matches(study):
     listed = pandas.read_csv(folder / "results.ssl", sep="\t")
     assert list(listed.sequence) == list(identified.peptide) and set(listed.file) == {str(folder / "run.mgf")}
     assert list(listed.scan) == [f"index={place:.0f}" for place in identified.retention_time_s]
+
+
+def test_the_package_finds_the_same_variants_as_the_command(study, tmp_path):
+    mesh, folder, psms = study
+    chance, held = random.Random(2), list(psms[psms.identified].peptide[:30])
+    changed = [it[:5] + "W" + it[6:] for it in held[:20]]
+    (tmp_path / "run.mgf").write_text("".join(mgf_entry(measured(it, chance), TITLE=it) for it in held[20:] + changed))
+    fasta = folder / "proteins.fasta"
+    mesh.run("identify", tmp_path / "run.mgf", "-o", tmp_path, "--variants", "--fasta", fasta, "--deadline-ms", PATIENT)
+    table = pandas.read_csv(tmp_path / "variants.tsv", sep="\t").sort_values("id")
+
+    found = spectramesh.Client.from_mesh(mesh.folder).variants(tmp_path / "run.mgf", fasta, deadline_ms=PATIENT)
+    assert found.coverage.complete and [(it.id, it.peptide) for it in found] == list(zip(changed, held))
+    assert sum(it.confident and f"{it.peptide[5]}6->W" in it.explanations for it in found) >= 18
+    columns = ["id", "peptide", "site", "confident", "index"]
+    assert found.to_pandas().sort_values("id")[columns].to_dict("list") == table[columns].to_dict("list")

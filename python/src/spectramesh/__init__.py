@@ -7,6 +7,7 @@ from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Un
 from .identification import Identifications, Match
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .spectra import Spectrum
+from .variants import Variant, Variants
 
 __all__ = [
     "Answer",
@@ -28,4 +29,6 @@ __all__ = [
     "SpectrumError",
     "Unavailable",
     "UnevenCoverageWarning",
+    "Variant",
+    "Variants",
 ]

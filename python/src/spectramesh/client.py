@@ -6,7 +6,7 @@ import gzip
 import json
 import os
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -17,6 +17,7 @@ from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCovera
 from .gateways import Gateways
 from .identification import Identifications
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
+from .variants import Variants
 
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
@@ -149,6 +150,18 @@ class Client:
         assessments = [assessment for batch in batches for assessment in batch["assessments"]]
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
         return Identifications._of(answer, assessments, json.loads(_native.q_values(json.dumps(winners), fdr)))
+
+    def variants(self, spectra: Any, fasta: str | os.PathLike[str], *, fdr: float = 0.01, **options: Any) -> Variants:
+        """Identifies the spectra, and searches those without a confident match for one substitution or modification.
+
+        `fasta` has the known proteins, and stays on this computer. The options are those of `identify`.
+        """
+        of_guesses = {name: options.get(name) for name in ("fragment_da", "fragment_ppm", "isotope_errors")}
+        shifts = _native.Shifts(_text_of(fasta), json.dumps({"spectra": [], **of_guesses}, default=list))
+        spectra = list(spectra) if isinstance(spectra, Iterator) else spectra
+        found = self.identify(spectra, fdr=fdr, **options)
+        options = {"deadline_ms": 5000, **options, "isotope_errors": [0], "skip_invalid": False}
+        return Variants._of(spectra, found, shifts, lambda guesses: self.search(guesses, **options))
 
     def lookup(self, peptide: str, *, where: Where | None = None, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""

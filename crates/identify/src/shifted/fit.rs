@@ -94,7 +94,10 @@ impl Fit {
             mz - charge.map_or(0.0, |charge| self.shift / charge)
         };
         let peaks = strongest_peaks(query).into_iter();
-        let (mz, intensity) = peaks.map(|(mz, intensity)| (moved_back(mz), intensity)).unzip();
+        let (mz, intensity) = peaks
+            .map(|(mz, intensity)| (moved_back(mz), intensity))
+            .filter(|it| it.0 > 0.0)
+            .unzip();
         let precursor_mz = mass / f64::from(fragments.charge) + PROTON;
         QuerySpectrum { id: String::new(), precursor_mz, charge: query.charge, mz, intensity }
     }

@@ -1,0 +1,67 @@
+//! Guessing the shifts of spectra, and judging the hits of the guesses.
+
+use api::{QuerySpectrum, SearchRequest, SpectrumResult};
+use identify::{Parents, ShiftTrial};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use rayon::prelude::*;
+use serde_json::json;
+use spectra::SearchOptions;
+
+use crate::errors::rejected;
+use crate::{from_json, to_json};
+
+/// The fields of the package's `Spectrum`.
+type Fields = (f64, Vec<f64>, Vec<f64>, Option<i64>, String);
+
+#[pyclass]
+pub struct Shifts {
+    parents: Parents,
+    options: SearchOptions,
+    trials: Vec<(String, ShiftTrial)>,
+}
+
+#[pymethods]
+impl Shifts {
+    /// `request` has the options of the identification.
+    #[new]
+    fn new(py: Python, fasta: &str, request: &str) -> PyResult<Self> {
+        let mut request: SearchRequest = from_json(request)?;
+        let options = identify::search_options(&mut request).map_err(rejected)?;
+        identify::shift_request(&request).map_err(rejected)?;
+        let parents = py.detach(|| Parents::read(fasta.as_bytes()));
+        let unusable = |error| PyValueError::new_err(format!("cannot use the FASTA file: {error}"));
+        Ok(Shifts { parents: parents.map_err(unusable)?, options, trials: Vec::new() })
+    }
+
+    /// The spectra to search.
+    fn guess(&mut self, py: Python, spectra: Vec<Fields>) -> Vec<Fields> {
+        let guess = |(precursor_mz, mz, intensity, charge, id): Fields| {
+            let query = QuerySpectrum { id, precursor_mz, charge, mz, intensity };
+            let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;
+            Some(((query.id, trial), spectra))
+        };
+        let (trials, spectra): (Vec<_>, Vec<Vec<_>>) =
+            py.detach(|| spectra.into_par_iter().filter_map(guess).unzip());
+        self.trials.extend(trials);
+        let fields = |it: QuerySpectrum| (it.precursor_mz, it.mz, it.intensity, it.charge, it.id);
+        spectra.into_iter().flatten().map(fields).collect()
+    }
+
+    /// `results` are those of all the guesses, in their order. Gives the fields of each `Variant`.
+    fn judge(&self, results: &str) -> PyResult<Vec<u8>> {
+        let results: Vec<SpectrumResult> = from_json(results)?;
+        let mut rest = &results[..];
+        let found = self.trials.iter().filter_map(|(id, trial)| {
+            let it = trial.judge(rest.split_off(..trial.shifts.len())?)?;
+            Some(json!({
+                "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
+                "explanations": it.explanations, "confident": it.is_confident,
+                "first_site": it.sites.0, "last_site": it.sites.1, "shifted_ions": it.shifted_ions,
+                "margin": it.margin, "isotope_error": it.isotope_error, "fasta_peptide": it.unshifted,
+                "shifts_tried": trial.shifts, "hit": (it.hit.lab, it.hit.deposit, it.hit.index, it.hit.score),
+            }))
+        });
+        Ok(to_json(Vec::from_iter(found)))
+    }
+}

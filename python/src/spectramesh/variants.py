@@ -1,0 +1,82 @@
+"""Peptides that differ from a library's by one substitution or modification."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import asdict, dataclass, fields
+from itertools import islice
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+from .answer import Answer, Coverage, Hit
+from .identification import Identifications
+from .spectra import Spectrum, entries_of
+
+if TYPE_CHECKING:
+    import pandas
+
+GUESSED_AT_ONCE = 1000
+
+
+@dataclass(frozen=True)
+class Variant:
+    """A candidate, which has no error rate. The fields are the columns of the command's `variants.tsv`."""
+
+    id: str
+    #: The library's peptide, without the change.
+    peptide: str
+    delta_mass: float
+    #: The likeliest residue, from 1.
+    site: int
+    explanations: Sequence[str]
+    confident: bool
+    first_site: int
+    last_site: int
+    shifted_ions: int
+    margin: float
+    isotope_error: int
+    fasta_peptide: str | None
+    shifts_tried: Sequence[float]
+    hit: Hit
+
+
+@dataclass(frozen=True)
+class Variants:
+    """The candidates, in the order of the run."""
+
+    candidates: Sequence[Variant]
+    #: That of the search for variants. The identifications have their own.
+    coverage: Coverage
+    identifications: Identifications
+
+    @classmethod
+    def _of(cls, spectra: Any, found: Identifications, shifts: _native.Shifts, search: Callable[[Any], Answer]) -> Variants:
+        confident = {id(match.hit) for match in found if match.confident}
+        sound = (entry for entry in entries_of(spectra) if isinstance(entry, Spectrum))
+        rest = (it for it, result in zip(sound, found.answer, strict=True) if confident.isdisjoint(map(id, result.hits)))
+        guesses: list[Spectrum] = []
+        while some := [(it.precursor_mz, it.mz, it.intensity, it.charge, it.id) for it in islice(rest, GUESSED_AT_ONCE)]:
+            guesses += (Spectrum(*guess) for guess in shifts.guess(some))
+        if not guesses:
+            return cls([], found.coverage, found)
+        answer = search(guesses)
+        hits = {(hit.lab, hit.deposit, hit.index, hit.score): hit for result in answer for hit in result.hits}
+        results = json.dumps([{"id": "", "hits": list(map(vars, result.hits))} for result in answer])
+        candidates = [Variant(**{**it, "hit": hits[tuple(it["hit"])]}) for it in json.loads(shifts.judge(results))]
+        return cls(candidates, answer.coverage, found)
+
+    def __iter__(self) -> Iterator[Variant]:
+        return iter(self.candidates)
+
+    def __len__(self) -> int:
+        return len(self.candidates)
+
+    def to_pandas(self) -> pandas.DataFrame:
+        import pandas
+
+        own, of_hit = [it.name for it in fields(Variant) if it.name != "hit"], ["charge", "score", "lab", "deposit", "index"]
+        rows = [[*(getattr(it, name) for name in own), *(getattr(it.hit, name) for name in of_hit)] for it in self]
+        frame = pandas.DataFrame(rows, columns=[*own, *of_hit])
+        frame.attrs["coverage"] = asdict(self.coverage)
+        return frame
