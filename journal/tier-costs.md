@@ -99,6 +99,21 @@ the load is 4 ms late at the 99th percentile. So the quarter is lost to putting 
 The **grace** was our wrong guess: that a tick of 100 ms is a burst whose own work passes for a queue, so that its first 60 ms should not count. It admitted little or no more, and batches missed
 their deadline. By itself, on 500 labs and 8 cores, it gave 35% good for 57%. It is in "Take a long tick's own work for no queue". `SCHED_BATCH` did nothing there either.
 
+## Against 0.2.0
+
+By turns on 32 cores of an AMD EPYC (family 25), without link-time optimisation: `bench mesh --seconds 10 --warm-up 3 --check 10 --seed 9313`, once for each figure. No checked answer was wrong.
+"Now" also has the read beside the search, the new scan and the new sheets, but no guessed thresholds.
+
+| Labs | Batches a second | 0.2.0: good, cores | Now |
+|---|---|---|---|
+| 2,000 of 20,000, mean 10 | 450 | 99.9%, 21.4 | **97.2%, 22.2** |
+| | 560 | 75.5%, 22.2 | 78.3%, 21.8 |
+| 200 of 100,000, mean 100 | 420 | 99.9%, 22.7 | 99.8%, 23.2 |
+| | 520 | 75.1%, 23.2 | 82.9%, 24.2 |
+
+The peak has not risen, and among 2,000 labs it may have fallen a little. Gateways take 13 to 20% more than in 0.2.0, probably since a batch is now routed twice and its replies are verified.
+For each admitted batch, overload cost 1% more CPU or less, and 4 to 8% in 0.2.0.
+
 ## What is left, largest first
 
 1. **Frames to labs.** On these machines about 305, 360 and 450 admitted batches a second took 19.0, 20.6 and 22.7 cores. The runs differ in more than their rate, but they suggest 11 cores that no batch explains,
