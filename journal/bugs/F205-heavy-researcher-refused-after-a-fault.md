@@ -27,6 +27,11 @@ One sample above that mark suspends the easing, and a delay that lasts undoes it
 - Holding the easing, and not undoing it, while the delay is between that mark and the aim. On one seed of five the others lost 6%.
 - Easing every cut, in place of the guesses at whether a flood has ebbed. It made the controller ring near the limit. Each of three versions failed one of the simulations of a full mesh, or more.
 
+## Since then
+
+The easing is gone: heavy researchers now have [a quota](../sharing-a-full-mesh.md), which allows for the delay of idle labs. So the heavy researcher's part below is mended, and the rest is open.
+We also tried a trial whenever the least delay before the cut was over a third of the usual one, whatever the load. It failed `a_load_under_which_the_queue_only_grew_does_not_pass_for_usual` and `a_slow_lab_is_not_excused_by_one_other_that_is_as_late`, and was dropped.
+
 ## What is left
 
 Where even idle labs have some delay, nothing tells a new load from a flood that is held at the limit. From a wait of 30 ms, light researchers whose load has grown by half get their trial only after 6.4 s.
