@@ -382,3 +382,10 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 
 - `a_run_that_a_budget_cuts_short_goes_on_where_it_stopped` lists two more files, `results.mzid` and `results.ssl`. Two tests of `formats` build their `PeptideRules` with `with_fixed`, with the same values. Not yet checked.
 - The test of advice no longer expects a dlib to be refused with advice to convert it. An SQLite file of that name which is no library is still refused, and the error still names EncyclopeDIA, so its text is unchanged.
+
+## Fewer rules for overload
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests` | Deleted with the list that it bounded. A leaf now keeps nothing of a request that has given way | Not yet checked |
+| The helper `Link` of `leaf/holding/tests.rs` | It can send replies, which only the new test of F636 turns on | Not yet checked |

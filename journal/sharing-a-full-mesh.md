@@ -52,4 +52,5 @@ Three of them failed with the quota, and none was changed.
   A load that began a second before the fault is whole after 4 s, as before.
 - **The first seconds are not protected.** Nothing is refused until the mesh is full, and each run passes for a person during its first three batches. A hundred runs that begin at once keep the simulated mesh full for 13 s, and for up to 19 s with long deadlines.
   The new tests first began to count after 8 s. Two of them failed in their first second, and all now begin once the runs' first three batches could have been searched, and 8 s more.
+- People who send 100 spectra at a time are 99% good on only 5 seeds of 10. In the runs that we read, the others had 95 to 98%.
 - A crowd whose members each send over 60 spectra a second is now heavy, and is held to a shorter queue than a light one.

@@ -61,14 +61,8 @@ impl Admission {
         if was_on_trial && self.controller.is_open() {
             self.aim = Aim::default();
         }
-        if self.controller.cut().is_some() {
-            if backlog.delay() > aim {
-                self.quota.begin(now);
-            }
-            // While much of the labs' work is heavy, the quotas can make room without a cut.
-            if backlog.lowest.is_heavy() {
-                self.controller.start_over();
-            }
+        if self.controller.cut().is_some() && backlog.delay() > aim {
+            self.quota.begin(now);
         }
         self.quota.steer(backlog.delay(), aim, self.usage.heavy, now);
     }

@@ -60,8 +60,6 @@ const ACTIVE_FOR: Duration = ms(1000);
 /// A request is taken for lost once a ping that left this long after it has come back. Its age alone
 /// proves nothing: it may still be waiting on a thin link, which must not be filled again.
 const LOST_AFTER: Duration = ms(5000);
-/// No request is answered later than this, so one that has given way is then forgotten without a pong.
-const LONGEST_DEADLINE: Duration = ms(60_000);
 
 /// A request that may be shed.
 #[derive(Clone, Copy)]
@@ -108,8 +106,6 @@ pub(crate) struct LeafShedder {
 pub(crate) struct LabShedder {
     /// Oldest first. They outlive their batches, as the frames do.
     pending: VecDeque<Sent>,
-    /// Those that hold up only their own researcher's.
-    giving_way: VecDeque<Sent>,
     /// The delay of the requests that the leaf holds back from it.
     pub held_delay: f64,
     replies: LatestDelay,
@@ -231,7 +227,6 @@ impl Default for LabShedder {
         let controller = Controller::new(LAB_GAINS);
         LabShedder {
             pending: VecDeque::new(),
-            giving_way: VecDeque::new(),
             held_delay: 0.0,
             replies: LatestDelay::default(),
             wanted: None,
@@ -272,7 +267,7 @@ impl LabShedder {
 
     /// Its replies may have been waiting in the socket while the leaf was paused.
     pub fn discount_own_pause(&mut self, pause: Duration) {
-        self.pending.iter_mut().chain(&mut self.giving_way).for_each(|sent| sent.due += pause);
+        self.pending.iter_mut().for_each(|sent| sent.due += pause);
     }
 
     /// From when to when its silence is excused, if it is slow and owes a reply.
@@ -303,42 +298,28 @@ impl LabShedder {
     }
 
     /// Whether the request could not be answered in time, behind those that have been sent.
-    fn turns_away(&mut self, offer: Offer, now: Instant) -> bool {
-        let delay_behind = |sent: &Sent| offer.delay(sent.due, now);
-        let own =
-            self.giving_way.iter().find(|Sent { offer: it, .. }| it.researcher == offer.researcher);
-        let behind_own = own.map(delay_behind).filter(|&delay| delay > HOPELESS_DELAY);
-        // The lab would have reported that queue, and gateways must not take the flood for over.
-        if let Some(delay) = behind_own {
-            self.replies.note(delay, now);
-            return true;
-        }
-        self.pending.front().map(delay_behind) > Some(HOPELESS_DELAY)
+    fn turns_away(&self, offer: Offer, now: Instant) -> bool {
+        self.pending.front().is_some_and(|sent| offer.delay(sent.due, now) > HOPELESS_DELAY)
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
-        match take(&mut self.pending, id) {
-            Some(sent) => self.replies.note(sent.delay(now), now),
-            None => _ = take(&mut self.giving_way, id),
+        if let Some(sent) = take(&mut self.pending, id) {
+            self.replies.note(sent.delay(now), now);
         }
     }
 
     /// The request holds up nobody else from now on, so only the `queue` that it joins counts as its
     /// delay. A flood finds that queue long. A burst does not, and is over before any cut could help.
     pub fn handle_gave_way(&mut self, id: u64, queue: Duration, now: Instant) {
-        if let Some(sent @ Sent { offer, due, .. }) = take(&mut self.pending, id) {
+        if let Some(Sent { offer, due, .. }) = take(&mut self.pending, id) {
             let since = now.checked_sub(queue).map_or(due, |began| began.min(due));
             self.replies.note(offer.delay(since, now), now);
-            self.giving_way.push_back(sent);
-            while self.giving_way.pop_front_if(|it| it.due + LONGEST_DEADLINE < now).is_some() {}
         }
     }
 
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
-        for sent in [&mut self.pending, &mut self.giving_way] {
-            while sent.pop_front_if(|it| it.due + LOST_AFTER + lag < now).is_some() {}
-        }
+        while self.pending.pop_front_if(|it| it.due + LOST_AFTER + lag < now).is_some() {}
     }
 
     fn delay(&self, now: Instant) -> f64 {

@@ -226,20 +226,3 @@ fn requests_that_a_slow_lab_declines_take_none_of_its_capacity() {
     let shares = [0, 8].map(utilisation);
     assert!(shares.iter().all(|&share| share > 0.9), "{shares:?}");
 }
-
-#[test]
-fn a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests() {
-    let (mut shedder, mut lab, start) =
-        (LeafShedder::default(), LabShedder::default(), Instant::now());
-    let mut is_sent = |id: u64, researcher| {
-        let (offer, now) = (
-            Offer { id, researcher, priority: priority(1), budget: BUDGET },
-            start + ms(1000 * id),
-        );
-        let is_sent = shedder.admit(&mut lab, offer, now, now);
-        lab.handle_gave_way(id, ms(0), now);
-        is_sent
-    };
-    assert_eq!([is_sent(0, 0), is_sent(59, 1), is_sent(60, 0)], [true, true, false]);
-    assert_eq!([is_sent(61, 2), is_sent(62, 0)], [true, true]);
-}
