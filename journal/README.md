@@ -73,6 +73,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
 | [congested-lines.md](congested-lines.md) | A region on a thin line is shed as a slow lab is |
+| [fewer-rules.md](fewer-rules.md) | The rules of overload on twenty seeds, and a starved machine |
 | [admission.md](admission.md) | Refusing early and fairly |
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |

@@ -34,7 +34,8 @@ The probe, once each on four cores of its own:
 |---|---|---|---|
 | 0.2.0 | 932 ms | 0% | 100% good |
 | With the cut | 482 ms, against 477 without congestion | 36%, with each line carrying 7 of its 8 Mbit/s | 100% good |
+| The same, with the read beside the search | 475 ms | 50% | 100% good |
 
-2% of the batches still waited for their deadline, since they met a queue that had just formed.
+In the first of those runs, 2% of the batches still waited for their deadline, since they met a queue that had just formed.
 
 `a_standing_queue_is_not_taken_for_a_slip` failed at first. Its 20 spectra a second were cut, the delay stayed, and the relay took it for a longer route. A cut now spares so small a trickle.

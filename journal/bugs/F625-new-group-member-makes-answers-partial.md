@@ -1,6 +1,6 @@
 # F625: adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`
 
-Found by a tester of the fix of [F581](F581-thawed-gateway-hides-a-suspension.md), which caused it. It is open, and no fix was tried, for lack of time. That fix stays, since F581 gave wrong answers.
+Found by a tester of the fix of [F581](F581-thawed-gateway-hides-a-suspension.md), which caused it. That fix stays, since F581 gave wrong answers.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ and 66 to 80 while one was added to groups. None had it before that fix, at rest
 
 By reading: such a batch now asks the replicas whether anything was removed or reinstated. A replica says so for any command of an administrator that it has yet to apply (`leaves_members_alone`), and joining a group seems to count as a reinstatement.
 
-## What a fix would take
+## Fix
 
-A replica could let a new researcher pass, but not a new token for an old one. A new member of a group is harder, since the view of a frozen gateway could lack one that is over 10 s old.
+It went when the read moved beside the search. A read that comes while the labs search now makes the members fresh. A batch whose read comes later still asks the replicas, as before.
 
 ## Tests
 
-`probes/new_group_member_makes_answers_partial.py` is expected to fail.
+`probes/new_group_member_makes_answers_partial.py` ran once with each version. With 0.2.0, 73 of 768 answers had `stale_members`, and now none of 913. No test in a crate was written for this bug alone.

@@ -1,6 +1,6 @@
 # F628: the first batches after a gateway's long pause can lack far labs
 
-Found by a tester of the fix of [F580](F580-busy-gateway-wakes.md), which caused it. It is open, and no fix was tried, for lack of time. That fix stays, since F580 obeyed revoked tokens.
+Found by a tester of the fix of [F580](F580-busy-gateway-wakes.md), which caused it. That fix stays, since F580 obeyed revoked tokens.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ None did before that fix, or after a pause of 6 s. A run with 850 ms lost no lab
 
 By reading: `pin_batch` waits for the read that ends the waking, for up to two fifths of the batch's time. It then waits for a read of its own, for up to two fifths of the rest. Too little is left for a far lab.
 
-## What a fix would take
+## Fix
 
-The batch could ask for its own read before the first wait, and both waits could share one allowance.
+It went when the read moved beside the search. A batch still waits for the waking, but no longer for a read of its own.
 
 ## Tests
 
-`probes/woken_gateway_loses_far_labs.py` is expected to fail.
+`probes/woken_gateway_loses_far_labs.py` ran once with each version. With 0.2.0, on two cores, 20 batches of 192 lacked a lab. Now, on four, 1 did, which is within what was seen at rest. No test in a crate was written for this bug alone.

@@ -9,9 +9,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
-| F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
-| F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
-| F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F942 | [A lab with nodes in two regions can miss a deadline when one node stops](F942-stopped-node-in-one-region-costs-a-deadline.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
@@ -372,3 +369,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F596 | [On a busy host, a lab on a thin link can still stay shed after a stop](F596-thin-lab-stays-shed-on-shared-cores.md) |
+| F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
+| F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
+| F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
