@@ -13,3 +13,5 @@ To see it, raise the probe's `STOPS` to 24, and run ten copies on a busy machine
 ## Cause
 
 It is not known. A gateway tries another region only for a lab that it awaits nowhere (`search/relay/dispatch.rs`), so we would look first at a batch that was hedged to the twin regional.
+
+We tried that: without the condition for `OtherRegion`, 11 and 12 of 960 answers lacked the lab, against 27 with it, side by side. So it is at most half of the cause, and we did not keep the change.
