@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | A lab ([`shedding`]) | The delay that is the lab's own | Not sent to that lab |
 //! | A leaf ([`shedding`]) | The delay that its labs share | Not sent to any of them |
-//! | An aggregator's [`line`] | How late its pongs are | Sent to its twin, or not at all |
+//! | An aggregator's [`mod@line`] | How late its pongs are | Sent to its twin, or not at all |
 //! | A gateway ([`admission`]) | The delay that a fifth of the labs share ([`backlog`]) | Refused |
 //!
 //! Since all cuts are on one scale, the batches above the highest cut stay complete. Before a gateway
