@@ -15,6 +15,7 @@
 //!
 //! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
+mod admission;
 mod bounds;
 mod candidates;
 mod exact;
@@ -35,6 +36,7 @@ use std::collections::VecDeque;
 
 use spectra::SearchOptions;
 
+use admission::Admission;
 use locate::Locator;
 use prefetch_queue::PrefetchQueue;
 use query_state::QueryState;
@@ -86,13 +88,12 @@ impl Kernel {
         let kept_groups = scope.only.map(|only| snapshot.filters.get(only));
         let kept_groups = kept_groups.as_deref();
         let search = &mut Search {
-            scope,
+            admission: Admission::new(scope),
             kept_groups,
             options,
             cancel_check,
             prefetch_queue,
             scratch,
-            refusals: 0,
         };
         let states = &mut buffers[..under_way].iter_mut().map(QueryState::new).collect::<Vec<_>>();
         let queries = (index_queries, Locator::new(snapshot, options, index_queries));
