@@ -51,6 +51,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | A lab's speed | |
 |---|---|
 | [sheets.md](sheets.md) | A full-size lab in three quarters of the time |
+| [records.md](records.md) | A full-size lab in half the time: a miss |
 | [frames.md](frames.md) | Sorted frames, threads by waiting time, and two savings that did not pay |
 | [compact-index.md](compact-index.md) | The index before that, in 158 bytes a spectrum |
 | [kernel.md](kernel.md) | The fragment index that it replaced |

@@ -389,3 +389,12 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 |---|---|---|
 | `a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests` | Deleted with the list that it bounded. A leaf now keeps nothing of a request that has given way | Not yet checked |
 | The helper `Link` of `leaf/holding/tests.rs` | It can send replies, which only the new test of F636 turns on | Not yet checked |
+
+
+## Columns in the record
+
+| Old test | New test | Why | Checked |
+|---|---|---|---|
+| `every_bin_lies_in_its_list_and_no_list_has_256` | `every_position_lies_in_its_list_and_no_list_has_512` | A posting has nine bits of its position, where it had eight of its bin | Not yet checked |
+| `all_versions_agree` | The same name | It leaves out the operations that are gone, and has the new ones | Not yet checked |
+| `spectra_come_back_as_they_went_in`, `damage_never_changes_what_a_spectrum_is_said_to_be` | The same names | They define their own aligned line, since the format's is gone | Not yet checked |

@@ -72,7 +72,7 @@ pub struct LabConfig {
     /// Seconds from one check of the whole index to the next; by default an hour.
     pub scrub_every_s: Option<u64>,
     /// Keeps no copy of the index on the disk. It is then built from the log at every start.
-    // It saves the index's room on the disk, about 174 bytes a spectrum (journal/sheets.md); no
+    // It saves the index's room on the disk, about 186 bytes a spectrum (journal/records.md); no
     // gain in speed was measured. It is off because every start then waits for a rebuild, 28 s for
     // 50 million spectra on 8 cores. Turn it on if the disk is short. See journal/index-damage.md.
     #[serde(default)]
