@@ -100,12 +100,6 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn raw_widen(self, bytes: &[u8; VECTOR]) -> Halves {
-        let bytes: [i64; 2] = cast(*bytes);
-        each_half!(bytes => _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(bytes)))
-    }
-
-    #[inline(always)]
     fn after(self, words: Halves, before: Halves) -> Halves {
         let before = [before[1], words[0]];
         each_half!(words, before => {

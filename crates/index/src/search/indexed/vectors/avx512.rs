@@ -9,7 +9,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::avx2::Avx2;
-use super::{BitSet, ShortVectors, VECTOR, Vectors, Words};
+use super::{BitSet, ShortVectors, Vectors, Words};
 
 #[derive(Clone, Copy)]
 pub(in crate::search::indexed) struct Avx512(Avx2);
@@ -60,11 +60,6 @@ impl Vectors for Avx512 {
     #[inline(always)]
     fn raw_splat(self, word: u32) -> __m512i {
         unsafe { _mm512_set1_epi32(word as i32) }
-    }
-
-    #[inline(always)]
-    fn raw_widen(self, bytes: &[u8; VECTOR]) -> __m512i {
-        unsafe { _mm512_cvtepu8_epi32(cast(*bytes)) }
     }
 
     #[inline(always)]

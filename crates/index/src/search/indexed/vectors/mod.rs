@@ -39,7 +39,6 @@ pub(super) trait Vectors: Copy {
 
     fn shorts(self) -> impl ShortVectors;
     fn raw_splat(self, word: u32) -> Self::Raw;
-    fn raw_widen(self, bytes: &[u8; VECTOR]) -> Self::Raw;
     fn add(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn sub(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn and(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
@@ -65,11 +64,6 @@ pub(super) trait Vectors: Copy {
     #[inline(always)]
     fn splat(self, word: u32) -> Vector<Self> {
         Vector(self, self.raw_splat(word))
-    }
-
-    #[inline(always)]
-    fn widen(self, bytes: &[u8; VECTOR]) -> Vector<Self> {
-        Vector(self, self.raw_widen(bytes))
     }
 }
 
@@ -148,11 +142,6 @@ impl<V: Vectors> Vector<V> {
     #[inline(always)]
     pub fn at_most(self, limit: impl Operand<V>) -> u16 {
         self.0.at_most(self.1, limit.raw(self.0))
-    }
-
-    #[inline(always)]
-    pub fn at_least(self, limit: impl Operand<V>) -> u16 {
-        self.0.at_most(limit.raw(self.0), self.1)
     }
 
     #[inline(always)]

@@ -40,11 +40,6 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn raw_widen(self, bytes: &[u8; VECTOR]) -> Words {
-        each(|place| bytes[place].into())
-    }
-
-    #[inline(always)]
     fn after(self, words: Words, before: Words) -> Words {
         each(|place| if place == 0 { before[VECTOR - 1] } else { words[place - 1] })
     }

@@ -25,16 +25,9 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         one.after(other),
         one.if_negative(other, third),
         one.if_at_most(other, third, 7),
-        vectors.widen(&bytes),
         vectors.load(&compressed),
     ];
-    let sets = [
-        one.at_most(other),
-        one.at_least(other),
-        one.equal(other),
-        one.signed_below(other),
-        one.in_set(&set),
-    ];
+    let sets = [one.at_most(other), one.equal(other), one.signed_below(other), one.in_set(&set)];
     let [left, right]: [Shorts; 2] = cast(one.words());
     let (shorts, least) = (vectors.shorts(), right[0]);
     let (left, right) = (shorts.load(&left), shorts.load(&right));
