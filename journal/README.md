@@ -19,6 +19,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [access.md](access.md) | A lab's policy and budgets, and what a permitted researcher can still learn |
 | [whole-runs.md](whole-runs.md) | Complete results from a mesh in which some lab is always stalled, and how a run is paced |
 | [python-on-rust.md](python-on-rust.md) | One reader and one client for the command and Python |
+| [page-on-rust.md](page-on-rust.md) | The web page runs the readers and the run client as WebAssembly |
 | [web-page.md](web-page.md) | A page that speaks of the whole run, and saves the commands' tables |
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |

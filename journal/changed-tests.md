@@ -398,3 +398,19 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 | `every_bin_lies_in_its_list_and_no_list_has_256` | `every_position_lies_in_its_list_and_no_list_has_512` | A posting has nine bits of its position, where it had eight of its bin | Not yet checked |
 | `all_versions_agree` | The same name | It leaves out the operations that are gone, and has the new ones | Not yet checked |
 | `spectra_come_back_as_they_went_in`, `damage_never_changes_what_a_spectrum_is_said_to_be` | The same names | They define their own aligned line, since the format's is gone | Not yet checked |
+
+## The page on WebAssembly
+
+These are not yet checked. All keep their names, and are in `python/tests`.
+
+| Test | Change | Why |
+|---|---|---|
+| All in `test_web_page.py` that use `entries_on` | They call `readFile` | The page's own readers are gone |
+| `…refuses_the_entries_that_the_command_line_refuses…`, `…reads_the_odd_files…` | They demand the command's very words | They compared ids, or a list of phrases |
+| `…reads_every_mzml_of_a_concatenated_file` | The same texts go through the real file field, and each refusal must have the command's words. They are no longer fed in pieces of five sizes | Text after a document is "malformed" for the command, and was "cut off" for the page |
+| `…reads_mzml_alike_wherever_its_pieces_end` | The worker's pieces are made that small | It called a deleted module |
+| `…unpacks_what_the_zstd_library_packs…` | The frames are arrays of an mzML, so three kinds of valid numbers replace five kinds of bytes. The cuts, the checksum, two frames and the excess stay | It tested our own zstd, which is now libzstd |
+| All that alter answers, in `test_web_runs.py`, `test_web_page.py` and `test_coverage.py` | They alter `/v1/search`, and not `/v1/identify` | The page makes the decoys and the verdicts, as the command does |
+| `…all_miss_the_deadline…`, `…without_a_match_is_listed_with_its_best_score` | They stage hits that lead to the verdict, and no longer the verdict. The second also demands the label | The same |
+| `…cannot_be_read_is_named…` | The command's words. A cut mzXML and a blib replace the whole mzXML | The page now reads mzXML |
+| `test_coverage_speaks_of_the_whole_run…` | The lab is blocked once, around both later batches. The assertions are the same | Each batch blocked and unblocked it, and batches now overlap, so one unblocked it for the other |

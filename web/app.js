@@ -4,11 +4,12 @@ import { learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
-import { entriesOfFile, spectrumOfPeaks } from "./files.js";
+import { fileOfPasted, readFile } from "./files.js";
 import { aboutMesh } from "./gateway.js";
 import { offerLookups } from "./lookup-form.js";
 import { showResult, showVerdict } from "./result.js";
 import { Run } from "./run.js";
+import { forgetSavedRun, unfinishedRun } from "./saved-run.js";
 import { SpectrumList } from "./spectrum-list.js";
 import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 
@@ -41,7 +42,7 @@ async function attend(work) {
     await work(signal);
   } catch (error) {
     if (signal.aborted) return;
-    say("error", error.message);
+    say("error", error.message.replace("--deadline-ms", "deadline in the settings"));
     lacksToken = error.status === 401 || error.status === 403;
     if (lacksToken) byId("token").focus();
     else byId("error").scrollIntoView({ block: "nearest" });
@@ -53,39 +54,42 @@ function forget() {
   run = null;
   list.show([]);
   say("notice", "");
+  byId("notice").classList.remove("warning");
   byId("result").hidden = byId("spectra-card").hidden = true;
   byId("list-controls").reset();
 }
 
-/** As the command does, it reads to the end first, and searches nothing of a file that is cut off. */
+/** It reads to the end first, and searches nothing of a file that is cut off. */
 async function open(file, signal, notes = []) {
   const spectra = [];
   const problems = [];
+  let digest;
   forget();
   try {
-    if (file.size === 0) throw new Error("It is empty.");
-    for await (const { spectrum, problem } of entriesOfFile(file)) {
-      if (signal.aborted) return;
-      if (spectra.length % 500 === 0) say("notice", `Reading ${file.name}… ${counted(spectra.length, "spectrum", "spectra")} so far.`);
-      if (spectrum) spectra.push(spectrum);
-      else problems.push(problem);
-    }
+    digest = await readFile(file, (entries) => {
+      for (const { spectrum, problem } of entries) {
+        if (spectrum) spectra.push(spectrum);
+        else problems.push(problem);
+      }
+      say("notice", `Reading ${file.name}… ${counted(spectra.length, "spectrum", "spectra")} so far.`);
+    }, signal);
   } catch (error) {
     if (signal.aborted) return;
     say("notice", "");
     const isFasta = /\.(fa|faa|fasta)(\.gz)?$/i.test(file.name);
-    const advice = isFasta ? " For a FASTA file, open “Look up a peptide or proteins”." :
-      /cut off|damaged|Malformed/.test(error.message) ? " Copy or convert it again." : "";
-    throw new Error(`${file.name} cannot be read, and nothing was searched. ${error.message}${advice}`, { cause: error });
+    const advice = isFasta ? "\nFor a FASTA file, open “Look up a peptide or proteins”." :
+      /cut off|damaged/.test(error.message) ? "\nCopy or convert it again." : "";
+    throw new Error(`${file.name} cannot be read, and nothing was searched.\n${error.message}${advice}`, { cause: error });
   }
   if (signal.aborted) return;
   if (problems.length > 0) {
     notes.push(`${counted(problems.length, "entry was", "entries were")} left out:`, ...problems.slice(0, 5));
+    if (/"[^"]*\d,\d/.test(problems[0])) notes.push("Write numbers with decimal points.");
   }
-  say("notice", notes.join("\n"));
+  say("notice", spectra.length > 0 ? notes.join("\n") : "");
   byId("notice").classList.toggle("warning", problems.length > 0);
-  if (spectra.length === 0) throw new Error(`${file.name} has no MS2 spectrum that can be searched.`);
-  await start({ name: file.name, spectra, leftOut: problems.length }, signal);
+  if (spectra.length === 0) throw new Error([`${file.name} has no MS2 spectrum that can be searched.`, ...notes].join("\n"));
+  await start({ name: file.name, digest, spectra, leftOut: problems.length }, signal);
 }
 
 function chosenOptions() {
@@ -145,6 +149,7 @@ function showRun() {
     `${grouped(results.length - coverage.unanswered)} of ${grouped(source.spectra.length)} searched` +
     (coverage.isComplete ? "" : ", with partial coverage") +
     (coverage.isUneven ? ", not all against the same deposits" : "") +
+    (run.restored > 0 ? `, ${grouped(run.restored)} of them earlier` : "") +
     (source.leftOut > 0 ? `, ${grouped(source.leftOut)} left out` : "");
   byId("progress").classList.toggle("warning", isStopped || !coverage.isComplete || source.leftOut > 0);
   byId("stop").hidden = !isWorking;
@@ -200,11 +205,14 @@ function remember(form) {
 }
 
 function searchAgain() {
-  if (run) attend((signal) => start(run.source, signal));
+  if (!run) return;
+  forgetSavedRun();
+  attend((signal) => start(run.source, signal));
 }
 
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
+if (unfinishedRun()) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);
 remember(byId("options"));
 remember(byId("paste-form"));
 // The filter stands outside its form, so its events do not reach that.
@@ -235,11 +243,9 @@ byId("example").onclick = () => attend(openExample);
 about.then(({ generated_data }) => (byId("generated").hidden = !generated_data));
 byId("paste-form").onsubmit = (event) => {
   event.preventDefault();
-  const { peaks, precursor, charge } = Object.fromEntries(new FormData(event.target));
   attend((signal) => {
-    if (peaks.includes("BEGIN IONS")) return open(new File([peaks], "pasted.mgf"), signal);
     forget();
-    return start({ name: "pasted", spectra: [spectrumOfPeaks(peaks, precursor, charge)], leftOut: 0 }, signal);
+    return open(fileOfPasted(Object.fromEntries(new FormData(event.target))), signal);
   });
 };
 

@@ -43,9 +43,6 @@ async function call(path, token, timeoutMs, request = {}) {
   }
 }
 
-/** Other settings would hide a match's rivals. */
-const canBeJudged = ({ k, distinct, min_score }) => k === 10 && distinct === "peptide" && min_score === 0;
-
 /** Waits its turn when the gateway is busy or out of reach. */
 async function patiently(ask, signal) {
   for (let attempt = 1; ; attempt++) {
@@ -75,11 +72,6 @@ async function inTime(path, token, body, signal) {
     }
   }
   throw new Error("No lab answered in time: the answers came after the deadline. Raise it in the settings.");
-}
-
-export function search(token, spectra, options, signal) {
-  const path = canBeJudged(options) ? "v1/identify" : "v1/search";
-  return patiently(() => inTime(path, token, { ...options, context: true, spectra }, signal), signal);
 }
 
 /** The labs that hold a peptide. A late answer is dropped. */

@@ -41,7 +41,7 @@ export function ionsOf(residues, precursorCharge) {
 
 /** The peaks as `{mz, intensity, ion}`. Each ion goes to the highest peak within `reach(mz)`. */
 export function annotate({ mz, intensity }, ions, reach) {
-  const peaks = mz.map((value, i) => ({ mz: value, intensity: intensity[i], ion: null }));
+  const peaks = Array.from(mz, (value, i) => ({ mz: value, intensity: intensity[i], ion: null }));
   const byHeight = peaks.filter((peak) => peak.intensity > 0).sort((a, b) => b.intensity - a.intensity);
   for (const ion of ions) {
     const peak = byHeight.find((each) => Math.abs(each.mz - ion.mz) <= reach(each.mz));

@@ -1,8 +1,8 @@
 // The form that looks up a peptide or some proteins, with no spectrum. It leaves a search alone.
 
 import { grouped, html } from "./dom.js";
+import { gunzip } from "./files.js";
 import { lookUp } from "./gateway.js";
-import { gunzip } from "./gzip.js";
 import { describe } from "./lookup.js";
 import { lookUpProteins } from "./protein-lookup.js";
 import { describeProteins } from "./protein-map.js";
@@ -71,7 +71,9 @@ async function answerTo(form, how, title, progress) {
 async function textOf(file) {
   const [first, second] = new Uint8Array(await file.slice(0, 2).arrayBuffer());
   if (first !== 0x1f || second !== 0x8b) return file.text();
-  const pieces = [];
-  for await (const piece of gunzip(file)) pieces.push(piece);
-  return new Blob(pieces).text();
+  try {
+    return await (await gunzip(file)).text();
+  } catch (error) {
+    throw new Error(`${file.name} is cut off or damaged (${error}).`, { cause: error });
+  }
 }

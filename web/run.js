@@ -1,25 +1,28 @@
 // The search of a whole file, in batches. It can stop at any batch, and go on from there.
 
-import { qValuesOf, search } from "./gateway.js";
+import { qValuesOf } from "./gateway.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
+import { forgetSavedRun, SavedRun } from "./saved-run.js";
+import { searchBatches } from "./searching.js";
 
 /** @import { Answer, Options, Result, Source } from "./types.js" */
+/** @typedef {{first: number, answer: Answer}} Batch */
+/** @typedef {{options: Options, token: string, signal: AbortSignal, onProgress: () => void}} How */
 
-const MOST_BATCH_SPECTRA = 100;
-/** The upload counts against the deadline. So many peaks take 0.4 s at 5 Mbit/s. */
-const FIRST_BATCH_PEAKS = 10_000;
-const MOST_BATCH_PEAKS = 300_000;
+/** With their decoys, so many fill a request. */
+const BATCH_SPECTRA = 100;
 
 export class Run {
   /** @type {Result[]} For the file's first so many spectra. */
   results = [];
-  /** @type {{first: number, answer: Answer}[]} */
+  /** @type {Batch[]} */
   batches = [];
   coverage = new RunCoverage();
   /** Every spectrum has been searched, and the q-values have been counted. */
   isFinished = false;
   isWorking = false;
-  #batchPeaks = FIRST_BATCH_PEAKS;
+  /** How many of the results are from before a reload. */
+  restored = 0;
 
   /**
    * @param {Source} source
@@ -37,72 +40,84 @@ export class Run {
    * @param {() => void} onProgress
    */
   async goOn(token, signal, onProgress) {
-    const partial = this.isFinished ? this.batches.filter(({ answer }) => answer.status !== "complete") : [];
+    const [how, wasFinished] = [{ options: this.options, token, signal, onProgress }, this.isFinished];
     this.isFinished = false;
-    for (const result of this.results) delete result.qValues;
-    for (const batch of partial) {
-      const answer = await this.#search(batch.first, batch.answer.results.length, token, signal);
-      if (Object.keys(answer.coverage.covered).length >= Object.keys(batch.answer.coverage.covered).length) {
-        batch.answer = answer;
-        this.#keep(batch.first, answer, token);
-        this.coverage = new RunCoverage();
-        for (const each of this.batches) this.coverage.add(each.answer, each.answer.results.length);
-      }
-      onProgress();
-    }
-    while (this.results.length < this.source.spectra.length) {
-      const first = this.results.length;
-      const answer = await this.#search(first, this.#nextBatchSize(), token, signal);
-      this.batches.push({ first, answer });
-      this.#keep(first, answer, token);
-      this.coverage.add(answer, answer.results.length);
-      onProgress();
-      const { covered, missing } = answer.coverage;
-      const isHopeless = Object.keys(covered).length === 0 && Object.values(missing).every((why) => why === "declined");
-      if (isHopeless && this.results.length < this.source.spectra.length) throw unanswered(answer);
-    }
+    for (const result of this.results) result.qValues = undefined;
+    await (wasFinished ? this.#askAgain(how) : this.#searchRest(how));
     const competed = this.results.filter((result) => result.assessment?.winner);
     if (competed.length > 0) {
       const qValues = await qValuesOf(token, competed.map((result) => result.assessment?.winner), signal);
       for (const [i, result] of competed.entries()) result.qValues = qValues[i];
     }
     this.isFinished = true;
+    forgetSavedRun();
     if (this.coverage.unanswered === this.results.length) throw unanswered(this.batches[0].answer);
   }
 
-  #nextBatchSize() {
-    const next = this.source.spectra.slice(this.results.length, this.results.length + MOST_BATCH_SPECTRA);
-    let peaks = 0;
-    for (const [count, { mz }] of next.entries()) {
-      peaks += mz.length;
-      if (count > 0 && peaks > this.#batchPeaks) return count;
+  /** @param {How} how */
+  async #searchRest(how) {
+    const { name, digest, spectra } = this.source;
+    const saved = new SavedRun(name, JSON.stringify([digest, how.options, how.token]));
+    for (;;) {
+      const answer = await saved.answerFrom(this.results.length);
+      how.signal.throwIfAborted();
+      if (!answer) break;
+      this.#append(answer, how);
+      this.restored += answer.results.length;
     }
-    return next.length;
+    const batches = [];
+    for (let first = this.results.length; first < spectra.length; first += BATCH_SPECTRA) batches.push(spectra.slice(first, first + BATCH_SPECTRA));
+    await searchBatches(batches, how, (answer) => {
+      saved.keep(this.results.length, answer);
+      this.#append(answer, how);
+      const isHopeless = labsOf(answer) === 0 && Object.values(answer.coverage.missing).every((why) => why === "declined");
+      if (isHopeless && this.results.length < spectra.length) throw unanswered(answer);
+    });
   }
 
   /**
-   * @param {number} first
-   * @param {number} count
-   * @param {string} token
-   * @param {AbortSignal} signal
-   * @returns {Promise<Answer>}
+   * A batch keeps its earlier answer if that covered more labs.
+   * @param {How} how
    */
-  async #search(first, count, token, signal) {
-    const began = performance.now();
-    /** @type {Answer} */
-    const answer = await search(token, this.source.spectra.slice(first, first + count), this.options, signal);
-    const isQuick = performance.now() - began < this.options.deadline_ms / 3;
-    this.#batchPeaks = Math.min(MOST_BATCH_PEAKS, Math.max(FIRST_BATCH_PEAKS, this.#batchPeaks * (isQuick ? 1.5 : 0.8)));
-    return answer;
+  async #askAgain(how) {
+    const partial = this.batches.filter(({ answer }) => answer.status !== "complete");
+    /** @type {Batch[]} The new answers for the first of `partial`. */
+    let parts = [];
+    await searchBatches(partial.map((batch) => this.source.spectra.slice(batch.first, endOf(batch))), how, (answer) => {
+      const [earlier, last] = [partial[0], parts.at(-1)];
+      const part = { first: last ? endOf(last) : earlier.first, answer };
+      parts.push(part);
+      if (endOf(part) < endOf(earlier)) return;
+      if (parts.every((each) => labsOf(each.answer) >= labsOf(earlier.answer))) {
+        this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
+        for (const each of parts) this.#keep(each, how.token);
+        this.coverage = new RunCoverage();
+        for (const each of this.batches) this.coverage.add(each.answer, each.answer.results.length);
+      }
+      partial.shift();
+      parts = [];
+      how.onProgress();
+    });
+  }
+
+  /**
+   * @param {Answer} answer
+   * @param {How} how
+   */
+  #append(answer, { token, onProgress }) {
+    const batch = { first: this.results.length, answer };
+    this.batches.push(batch);
+    this.#keep(batch, token);
+    this.coverage.add(answer, answer.results.length);
+    onProgress();
   }
 
   /**
    * A result that is searched again stays the same object, so the list keeps its choice.
-   * @param {number} first
-   * @param {Answer} answer
+   * @param {Batch} batch
    * @param {string} token
    */
-  #keep(first, answer, token) {
+  #keep({ first, answer }, token) {
     for (const [i, { hits }] of answer.results.entries()) {
       const [spectrum, assessment] = [this.source.spectra[first + i], answer.assessments?.[i]];
       const result = { spectrum, hits, assessment, answer, options: this.options, token };
@@ -110,6 +125,12 @@ export class Run {
     }
   }
 }
+
+/** @param {Batch} batch */
+const endOf = ({ first, answer }) => first + answer.results.length;
+
+/** @param {Answer} answer */
+const labsOf = (answer) => Object.keys(answer.coverage.covered).length;
 
 /** @param {Answer} answer */
 const unanswered = (answer) => new Error(`No lab answered. ${whyUnanswered(answer)}`);

@@ -1,7 +1,7 @@
 // The shapes that the page's modules share. Only the type checker reads this file.
 
 /**
- * @typedef {{id: string, precursor_mz: number, charge: number | null, mz: number[], intensity: number[]}} Spectrum
+ * @typedef {{id: string, precursor_mz: number, charge: number | null, mz: Float64Array, intensity: Float64Array}} Spectrum
  *
  * @typedef {{score: number, peptide: string, charge: number, precursor_mz: number, matched_peaks: number,
  *   lab: string, deposit: number, index: number, usi?: string}} Hit
@@ -40,7 +40,7 @@
  *
  * @typedef {{accession: string, description: string, length: number, peptides: Peptide[]}} Protein
  *
- * @typedef {{name: string, spectra: Spectrum[], leftOut: number}} Source
+ * @typedef {{name: string, digest: string, spectra: Spectrum[], leftOut: number}} Source
  */
 
 export {};

@@ -106,13 +106,13 @@ def test_the_page_and_its_table_show_partial_and_uneven_coverage(mesh, browser, 
 
     def altered(route):
         answer = route.fetch().json()
-        if len(answer["results"]) == 1:
+        if answer["results"][0]["id"] == "100":
             add_a_deposit(answer)
             lose_the_directory(answer)
         route.fulfill(json=answer)
 
     page = browser.new_page(viewport={"width": 1440, "height": 900})
-    page.route("**/v1/identify", altered)
+    page.route("**/v1/search", altered)
     page.goto(f"{mesh.url}/#token={mesh.token}")
     page.locator("[name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
     page.set_input_files("#file", tmp_path / "run.mgf")

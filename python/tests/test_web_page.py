@@ -114,7 +114,7 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
         answer |= {"status": "partial", "coverage": {"covered": covered, "missing": missing}}
         route.fulfill(body=json.dumps(answer | {"contacts": {"lab-0000": "<b>Ada</b>"}}))
 
-    page.route("**/v1/identify", enlarge)
+    page.route("**/v1/search", enlarge)
     page.set_input_files("#file", queries)
     expect(page.locator("#status")).to_have_text("Partial: 1,980 of 2,000 labs")
     expect(page.locator("#lab-notes span")).to_have_count(20)
@@ -133,15 +133,31 @@ def test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same(page):
     assert [page.evaluate(is_uneven, eras) for eras in (["a", "a"], ["a", "b"])] == [False, True]
 
 
-def entries_on(page, path):
-    read = """async (field) => {
-        const entries = [];
-        for await (const entry of (await import("/web/files.js")).entriesOfFile(field.files[0])) entries.push(entry);
-        return JSON.stringify(entries);
-    }"""
+READ = """async (field) => {
+    const [entries, { readFile }] = [[], await import("/web/files.js")];
+    const failure = await readFile(field.files[0], (some) => entries.push(...some)).then(() => null, (error) => error.message);
+    return JSON.stringify([entries, failure], (_, value) => (value instanceof Float64Array ? [...value] : value));
+}"""
+
+
+def reading_on(page, path):
+    """The entries that the page's reader gives, and why it could not read to the end."""
     page.locator("#file").evaluate("field => field.onchange = null")
+    page.set_input_files("#file", [])
     page.set_input_files("#file", path)
-    return json.loads(page.locator("#file").evaluate(read))
+    return json.loads(page.locator("#file").evaluate(READ))
+
+
+def said_by_inspect(path):
+    said = subprocess.run([BINARY, "inspect", path], capture_output=True, text=True)
+    return (said.stdout + said.stderr).replace(str(path), path.name)
+
+
+def entries_on(page, path):
+    entries, failure = reading_on(page, path)
+    if failure:
+        raise Error(failure)
+    return entries
 
 
 def test_the_page_refuses_the_entries_that_the_command_line_refuses_and_no_others(page, tmp_path):
@@ -157,10 +173,9 @@ def test_the_page_refuses_the_entries_that_the_command_line_refuses_and_no_other
     path.write_text("BEGIN IONS\nTITLE=unclosed\nPEPMASS=500\n" + text + "200.1 5\nEND IONS\n")
 
     problems = json.loads(subprocess.check_output([BINARY, "inspect", path, "--json"]))["problems"]
-    refused = [re.search(r'\((\w+)\):|"(200.1 5)" belongs', problem) for problem in problems]
-    on_page = [entry["problem"].split(":")[0] for entry in entries_on(page, path) if "problem" in entry]
-    assert on_page == [found[1] or found[2] for found in refused]
-    assert "e0" in on_page and "e11" not in on_page
+    on_page = [entry["problem"] for entry in entries_on(page, path) if "problem" in entry]
+    assert on_page == [problem.replace(str(path), path.name) for problem in problems]
+    assert "(e0)" in str(on_page) and "(e11)" not in str(on_page)
 
 
 def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
@@ -168,7 +183,7 @@ def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
         try:
             spectra = [entry.get("spectrum") for entry in entries_on(page, ODD_FOLDER / name)]
         except Error as error:
-            assert re.search("cut off|zero bytes|neither MGF|Malformed XML", error.message)
+            assert error.message in said_by_inspect(ODD_FOLDER / name)
             return "unreadable"
         return [[it[key] for key in ("id", "precursor_mz", "charge", "mz", "intensity")] if it else "problem" for it in spectra]
 
@@ -176,22 +191,13 @@ def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
 
 
 @pytest.mark.parametrize("count", [10, 1000])
-def test_the_page_gives_every_whole_spectrum_before_the_cut_in_a_packed_mzml(page, count):
+def test_the_page_gives_every_whole_spectrum_before_the_cut_in_a_packed_mzml(page, count, tmp_path):
     text = (ODD_FOLDER / "renamed-terms.mzML").read_text()
     first, packer = re.search("<spectrum .*?</spectrum>", text, re.DOTALL), zlib.compressobj(wbits=31)
     packed = packer.compress((text[: first.start()] + first[0] * count).encode()) + packer.flush(zlib.Z_SYNC_FLUSH)
-    read = """async (bytes) => {
-        let count = 0;
-        try {
-            for await (const _ of (await import("/web/files.js")).entriesOfFile(new Blob([Uint8Array.from(bytes)]))) {
-                count++;
-                await new Blob(["The unpacking may run ahead meanwhile."]).text();
-            }
-        } catch (error) {
-            return [count, error.message.includes("cut off")];
-        }
-    }"""
-    assert page.evaluate(read, list(packed)) == [count, True]
+    (tmp_path / "cut.mzML.gz").write_bytes(packed)
+    entries, failure = reading_on(page, tmp_path / "cut.mzML.gz")
+    assert len(entries) == count and "cut off" in failure
 
 
 def test_the_page_reads_past_a_long_index_to_the_checksum(page, tmp_path):
@@ -211,62 +217,63 @@ def test_the_page_reads_every_mzml_of_a_concatenated_file(page, tmp_path):
     ids = [it[0] for it in ODD_FILES["renamed-terms.mzML"]]
     path.write_bytes(gzip.compress(text) * 2)
     assert len(entries_on(page, path)) == 2 * len(ids)
-    read = """async ([text, size]) => {
-        const { mzmlEntries } = await import("/web/mzml.js");
-        const ids = [];
-        for await (const { id } of mzmlEntries(text.match(new RegExp(`.{1,${size}}`, "gs")))) ids.push(id);
-        return ids;
-    }"""
     plain = text.decode()
     indexed = f"<indexedmzML>{plain[plain.index('<mzML') :]}<indexList></indexList></indexedmzML>"
     for text in [plain, indexed]:
         cuts = [text[:10], text[: text.rindex("<spectrum ")], text[: text.index("</spectrumList>")], text.rstrip()[:-3]]
-        for size in [1, 7, text.index("</mzML>") + 3, len(text) + text.index("<mzML") + 3, 3 * len(text)]:
-            assert page.evaluate(read, [text * 3 + "\n<!-- the end -->\n", size]) == ids * 3
-            for broken in [text + "x", text + "<?xml version='1.0'?>", *cuts, *(text + cut for cut in cuts), *(cut + text for cut in cuts[1:])]:
-                with pytest.raises(Error, match="cut off"):
-                    page.evaluate(read, [broken, size])
+        assert ids_on(page, (text * 3 + "\n<!-- the end -->\n").encode()) == ids * 3
+        for broken in [text + "x", text + "<?xml version='1.0'?>", *cuts, *(text + cut for cut in cuts), *(cut + text for cut in cuts[1:])]:
+            (tmp_path / "run.mzML").write_text(broken)
+            failure = reading_on(page, tmp_path / "run.mzML")[1]
+            assert failure and failure in said_by_inspect(tmp_path / "run.mzML")
+
+
+def as_file(content):
+    return {"name": "run.mzML", "mimeType": "text/xml", "buffer": content}
+
+
+def ids_on(page, content):
+    return [entry["spectrum"]["id"] for entry in entries_on(page, as_file(content))]
 
 
 def test_the_page_reads_mzml_alike_wherever_its_pieces_end(page):
-    read = """async ([bytes, size]) => {
-        const [{ mzmlEntries }, { textElseLatin1 }] = await Promise.all([import("/web/mzml.js"), import("/web/text.js")]);
-        const pieces = bytes.flatMap((_, at) => (at % size ? [] : [Uint8Array.from(bytes.slice(at, at + size))]));
-        const ids = [];
-        for await (const { id } of mzmlEntries(textElseLatin1(pieces))) ids.push(id);
-        return ids;
-    }"""
-    for name in ["comments.mzML", "latin-1.mzML"]:
-        for size in [1, 2, 3, 7]:
-            assert page.evaluate(read, [list((ODD_FOLDER / name).read_bytes()), size]) == [it[0] for it in ODD_FILES[name]]
+    for size in [1, 2, 3, 7]:
+
+        def in_small_pieces(route, _, size=size):
+            response = route.fetch()
+            assert "PIECE_BYTES = 8 << 20" in response.text()
+            route.fulfill(response=response, body=response.text().replace("8 << 20", str(size)))
+            altered.append(size)
+
+        altered = []
+        page.route("**/worker.js", in_small_pieces)
+        for name in ["comments.mzML", "latin-1.mzML"]:
+            assert ids_on(page, (ODD_FOLDER / name).read_bytes()) == [it[0] for it in ODD_FILES[name]]
+        assert altered == [size, size]
 
 
 def test_the_page_unpacks_what_the_zstd_library_packs_and_notices_damage(page):
-    unpack = """async (packed) => {
-        const { unzstd } = await import("/web/zstd.js");
-        try {
-            const bytes = unzstd(Uint8Array.from(atob(packed), (letter) => letter.charCodeAt(0)), 400_000);
-            return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
-        } catch {
-            return null;
-        }
-    }"""
+    def on_page(packed, count):
+        def term(number, value=""):
+            return f'<cvParam accession="MS:{number}" value="{value}"/>'
 
-    def on_page(packed):
-        found = page.evaluate(unpack, base64.b64encode(packed).decode())
-        return None if found is None else base64.b64decode(found)
+        rest = f"{term(1000523)}{term(1003780)}<binary>{base64.b64encode(packed).decode()}</binary>"
+        arrays = "".join(f"<binaryDataArray>{term(kind)}{rest}</binaryDataArray>" for kind in (1000514, 1000515))
+        precursor = f"<precursor><selectedIonList><selectedIon>{term(1000744, 500)}</selectedIon></selectedIonList></precursor>"
+        content = f"{term(1000511, 2)}<precursorList>{precursor}</precursorList><binaryDataArrayList>{arrays}</binaryDataArrayList>"
+        text = f'<mzML><run><spectrumList><spectrum id="a" defaultArrayLength="{count}">{content}</spectrum></spectrumList></run></mzML>'
+        (entry,) = entries_on(page, as_file(text.encode()))
+        return entry["spectrum"]["mz"] if "spectrum" in entry else None
 
     pick, option = random.Random(1), zstd.CompressionParameter
     for count in [1, 5, 40, 700, 40_000]:
-        numbers = struct.pack(f"<{count}d", *sorted(pick.randrange(1 << 20) / 512 for _ in range(count)))
-        shuffled = b"".join(numbers[place::8] for place in range(8))
-        for data in [numbers, shuffled, bytes(8 * count), pick.randbytes(count), bytes(pick.choices(range(5), k=8 * count))]:
+        for mz in [sorted(1 + pick.randrange(1 << 20) / 512 for _ in range(count)), [7.0] * count, [1 + pick.random() for _ in range(count)]]:
             for level in [1, 19]:
-                packed = zstd.compress(data, options={option.compression_level: level, option.checksum_flag: 1})
-                assert on_page(packed) == data
-            assert on_page(packed[:-1]) is None and on_page(packed[:-1] + bytes([packed[-1] ^ 1])) is None
-    assert on_page(zstd.compress(b"one") + zstd.compress(b"two")) == b"onetwo"
-    assert on_page(zstd.compress(bytes(400_001))) is None
+                packed = zstd.compress(struct.pack(f"<{count}d", *mz), options={option.compression_level: level, option.checksum_flag: 1})
+                assert on_page(packed, count) == mz
+            assert on_page(packed[:-1], count) is None and on_page(packed[:-1] + bytes([packed[-1] ^ 1]), count) is None
+    assert on_page(b"".join(zstd.compress(struct.pack("<d", mz)) for mz in (1, 2)), 2) == [1, 2]
+    assert on_page(zstd.compress(bytes(1 << 28)), 1) is None
 
 
 def test_the_page_and_the_package_cut_an_id_where_the_command_line_does(page, mesh, tmp_path):

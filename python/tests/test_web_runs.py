@@ -2,10 +2,9 @@
 
 import csv
 import gzip
-import json
 
 import pytest
-from conftest import ODD_FOLDER, PATIENT, PEPTIDES, mgf_entry, spectrum_of
+from conftest import ODD_FOLDER, PATIENT, PEPTIDES, eventually, mgf_entry, spectrum_of
 from playwright.sync_api import expect
 
 expect.set_options(timeout=60_000)
@@ -56,7 +55,7 @@ def after_batches(page, count, handle):
         seen.append(request)
         return request.continue_() if len(seen) <= count else handle(request)
 
-    page.route("**/v1/identify", route)
+    page.route("**/v1/search", route)
     return seen
 
 
@@ -89,25 +88,78 @@ def test_a_run_that_had_to_stop_says_so_in_its_table_and_can_go_on(page, tmp_pat
     name, rows = saved(page)
     assert name == "run.only-100-of-250.hits.tsv"
     assert [row["id"] for row in rows if row["status"] == "not searched"] == [f'"scan" {n}' for n in range(100, 250)]
-    page.unroute("**/v1/identify")
+    page.unroute("**/v1/search")
     page.click("#go-on")
     expect(page.locator("#status")).to_have_text("Complete: 4 of 4 labs")
     assert {row["status"] for row in saved(page)[1]} == {"complete"}
 
 
-def test_coverage_speaks_of_the_whole_run_and_missing_labs_can_be_asked_again(page, mesh, tmp_path):
-    def block(request):
-        with mesh.guarded("lab-0003", "block"):
-            request.fulfill(response=request.fetch())
+def interrupted(page, run):
+    """Reloads the page when two batches have been answered."""
+    after_batches(page, 2, lambda request: None)
+    page.set_input_files("#file", run)
+    count = "async () => (await Promise.all((await caches.keys()).map(async (it) => (await caches.open(it)).keys()))).flat().length"
+    eventually(lambda: page.evaluate(count) == 2, "two answers are saved")
+    page.reload()
+    page.unroute_all(behavior="ignoreErrors")
+    choose(page, deadline_ms=PATIENT)
+    expect(page.locator("#notice")).to_contain_text("The search of run.mgf was interrupted")
+    return after_batches(page, 0, lambda request: request.continue_())
 
-    after_batches(page, 1, block)
+
+def test_a_run_goes_on_after_a_reload_and_leaves_nothing_behind(page, tmp_path):
+    run = run_of(tmp_path, 350)
+    seen = interrupted(page, run)
+    assert "lab-0000" not in page.evaluate("async () => (await caches.match('answers/0')).text()")
+    page.set_input_files("#file", run)
+    expect(page.locator("#status")).to_have_text("Complete: 4 of 4 labs")
+    expect(page.locator("#progress")).to_have_text("350 of 350 searched, 200 of them earlier")
+    resumed = saved(page)
+    assert len(seen) == 2
+    eventually(lambda: page.evaluate("caches.keys()") == [], "the answers are deleted")
+    page.set_input_files("#file", run)
+    expect(page.locator("#progress")).to_have_text("350 of 350 searched")
+    assert saved(page) == resumed and len(seen) == 6
+
+
+@pytest.mark.parametrize("change", ["a peak", "a setting"])
+def test_saved_answers_serve_no_other_search(page, tmp_path, change):
+    run = run_of(tmp_path, 350)
+    seen = interrupted(page, run)
+    if change == "a peak":
+        run.write_text(run.read_text().replace("\n114.", "\n115.", 1))
+    else:
+        choose(page, precursor=10)
+    page.set_input_files("#file", run)
+    expect(page.locator("#progress")).to_have_text("350 of 350 searched")
+    assert len(seen) == 4
+
+
+def test_batches_that_a_proxy_finds_too_large_are_split(page, tmp_path):
+    def limit(request):
+        return request.fulfill(status=413) if len(request.request.post_data_buffer) > 5000 else request.continue_()
+
+    after_batches(page, 0, limit)
     page.set_input_files("#file", run_of(tmp_path, 250))
+    expect(page.locator("#status")).to_have_text("Complete: 4 of 4 labs")
+    rows = [row for row in saved(page)[1] if row["rank"] in ("", "1")]
+    assert [row["id"] for row in rows] == [f'"scan" {n}' for n in range(250)] and int(rows[-1]["batch"]) > 2
+
+
+def test_coverage_speaks_of_the_whole_run_and_missing_labs_can_be_asked_again(page, mesh, tmp_path):
+    held = []
+    after_batches(page, 1, held.append)
+    page.set_input_files("#file", run_of(tmp_path, 250))
+    eventually(lambda: page.text_content("#status") == "Searching: 100 of 250 spectra" and len(held) == 2, "two batches are held")
+    with mesh.guarded("lab-0003", "block"):
+        for request in held:
+            request.fulfill(response=request.fetch())
     expect(page.locator("#status")).to_have_text("Partial: 3 of 4 labs")
     expect(page.locator("#lab-notes")).to_contain_text("lab-0003 is missing for 150 of 250 spectra.")
     expect(page.locator("#verdict")).not_to_contain_text("searched without")
     page.locator("#spectra button").nth(100).click()
     expect(page.locator("#verdict")).to_contain_text("searched without lab-0003")
-    page.unroute("**/v1/identify")
+    page.unroute("**/v1/search")
     page.click("#go-on")
     expect(page.locator("#status")).to_have_text("Complete: 4 of 4 labs")
     expect(page.locator("#verdict")).not_to_contain_text("searched without")
@@ -125,9 +177,8 @@ def test_labs_that_all_decline_are_not_taken_for_a_search_without_hits(page, mes
 
 def test_labs_that_all_miss_the_deadline_are_not_taken_for_a_search_without_hits(page, queries):
     def too_late(request):
-        count = len(json.loads(request.request.post_data)["spectra"])
-        answer = {"status": "partial", "coverage": {"covered": {}, "missing": {"hill": "deadline"}}}
-        request.fulfill(json=answer | {"results": [{"hits": []}] * count, "assessments": [{"verdict": "no_hit"}] * count})
+        answer = request.fetch().json() | {"status": "partial", "coverage": {"covered": {}, "missing": {"lab-0000": "deadline"}}}
+        request.fulfill(json=answer | {"results": [result | {"hits": []} for result in answer["results"]]})
 
     after_batches(page, 0, too_late)
     page.set_input_files("#file", queries)
@@ -139,13 +190,14 @@ def test_a_spectrum_without_a_match_is_listed_with_its_best_score(page, queries)
     def doubt(request):
         answer = request.fetch().json()
         best = answer["results"][0]["hits"][0]
-        answer["results"][0]["hits"] = [best | {"score": 0.666}, best | {"score": 0.151}]
-        answer["assessments"][0] |= {"verdict": "weak", "target": answer["assessments"][0]["target"] | {"rank": 2}}
+        # The second hit has the evidence, and the third is too close a rival.
+        scores = {"KAFETLENVL": 0.666, "LVNELTEFAK": 0.151, "VLNELTEFAK": 0.15}
+        answer["results"][0]["hits"] = [best | {"peptide": peptide, "score": score} for peptide, score in scores.items()]
         request.fulfill(json=answer)
 
     after_batches(page, 0, doubt)
     page.set_input_files("#file", queries)
-    expect(page.locator("#spectra button").first).to_contain_text("0.666")
+    expect(page.locator("#spectra button").first).to_contain_text("No confident match0.666")
 
 
 def test_a_match_without_an_error_rate_is_only_a_candidate(page, queries):
@@ -157,9 +209,10 @@ def test_a_match_without_an_error_rate_is_only_a_candidate(page, queries):
 
 MZML = (ODD_FOLDER / "renamed-terms.mzML").read_bytes()
 BAD_FILES = {
-    "proteins.fasta": (b">P1\nLVNELTEFAK\n", "neither MGF nor mzML"),
-    "empty.mgf": (b"", "It is empty"),
-    "run.mzXML": (b"<mzXML><msRun></msRun></mzXML>", "It is mzXML"),
+    "proteins.fasta": (b">P1\nLVNELTEFAK\n", "FASTA"),
+    "empty.mgf": (b"", "the file is empty"),
+    "cut.mzXML": (b"<mzXML><msRun>", "cut off"),
+    "library.blib": (b"SQLite format 3\0" + bytes(496), "use `spectramesh search`"),
     "cut.mzML": (MZML[: MZML.index(b"</spectrumList>")], "Copy or convert it again"),
     "cut.mzML.gz": (gzip.compress(MZML)[:-20], "Copy or convert it again"),
     "joined.mzML": (MZML[: MZML.rindex(b"<spectrum ")] + MZML, "cut off"),

@@ -20,6 +20,7 @@ mod error;
 mod failover;
 #[cfg(feature = "native")]
 mod gateways;
+#[cfg(not(target_family = "wasm"))]
 pub mod identification;
 #[cfg(feature = "native")]
 mod lab;
@@ -27,6 +28,7 @@ mod lab;
 pub mod proteins;
 #[cfg(feature = "native")]
 mod renumbering;
+#[cfg(not(target_family = "wasm"))]
 pub mod report;
 #[cfg(feature = "native")]
 mod retired;
@@ -35,6 +37,7 @@ pub mod run;
 #[cfg(feature = "native")]
 mod sequences;
 mod summary;
+#[cfg_attr(target_family = "wasm", allow(dead_code))]
 mod text;
 #[cfg(feature = "native")]
 mod variant_run;

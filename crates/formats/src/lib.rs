@@ -42,6 +42,7 @@ mod reader;
 mod record;
 mod sdrf;
 mod sheet;
+#[cfg_attr(target_family = "wasm", path = "without_sqlite.rs")]
 mod sqlite;
 mod text;
 mod transcoding;

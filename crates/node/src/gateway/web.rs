@@ -8,7 +8,7 @@ use anyhow::Context;
 use api::Problem;
 use axum::extract::{Query, Request, State};
 use axum::http::header;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -26,8 +26,8 @@ macro_rules! built_in {
 
 /// Titles, peptides and contacts come from strangers; should one ever become markup, it still
 /// could neither run nor send the token anywhere.
-const POLICY: &str =
-    "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+const POLICY: &str = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; \
+                      frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
 /// `example` is an MGF file to offer in place of the built-in one.
 pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Router> {
@@ -41,28 +41,24 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "coverage.js",
         "dom.js",
         "download.js",
-        "entropy.js",
+        "engine.js",
         "files.js",
         "gateway.js",
-        "gzip.js",
         "ions.js",
         "lookup-form.js",
         "lookup.js",
-        "mzml.js",
-        "numbers.js",
-        "numpress.js",
         "plot.js",
         "protein-lookup.js",
         "protein-map.js",
         "result.js",
         "run-coverage.js",
         "run.js",
+        "saved-run.js",
+        "searching.js",
         "spectrum-list.js",
         "tables.js",
-        "text.js",
         "verdict.js",
-        "xxhash.js",
-        "zstd.js"
+        "worker.js"
     ];
     let example_is_generated = example.is_none() || generated_data;
     let terms = BTreeMap::from_iter(context::terms().map(|(_, term, name)| (term, name)));
@@ -77,6 +73,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
     let mut router = Router::new()
         .route("/", serve(page.0, page.1.into()))
         .route("/web/example.mgf", serve(built_in_example.0, example.into()))
+        .route("/web/engine.wasm", get(engine))
         .route("/web/about.json", get(async move || Json(about)));
     for (name, content) in files {
         router = router.route(&format!("/web/{name}"), serve(name, content.into()));
@@ -99,6 +96,16 @@ fn serve(name: &str, content: Bytes) -> MethodRouter {
         (header::CACHE_CONTROL, "no-cache"),
     ];
     get(async move || (headers, content))
+}
+
+/// Only browsers ask for it, and they all take gzip.
+async fn engine() -> impl IntoResponse {
+    let headers = [
+        (header::CONTENT_TYPE, "application/wasm"),
+        (header::CONTENT_ENCODING, "gzip"),
+        (header::CACHE_CONTROL, "no-cache"),
+    ];
+    (headers, include_bytes!("../../../../web/engine.wasm.gz").as_slice())
 }
 
 #[derive(Deserialize)]
