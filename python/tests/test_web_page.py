@@ -303,3 +303,12 @@ def test_the_page_reads_real_files_as_pyteomics_does(page, real_queries):
                 assert "problem" in entry, path
             else:
                 assert entry["spectrum"] | {"id": ""} == vars(expected) | {"id": ""}, path
+
+
+def test_a_fasta_of_two_gzip_members_is_looked_up_whole_and_a_cut_one_is_refused(page):
+    packed = gzip.compress(b">first\nLVNELTEFAK\n") + gzip.compress(b">second\nSAMPLEWHYR\n")
+    page.click("#find summary")
+    for content, words in [(packed, "second"), (packed[:-9], "cut off or damaged")]:
+        page.set_input_files("[name=fasta]", {"name": "virus.fasta.gz", "mimeType": "application/gzip", "buffer": content})
+        page.click("#lookup-form button")
+        expect(page.locator("#found")).to_contain_text(words)
