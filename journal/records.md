@@ -121,3 +121,7 @@ or about 6%, but those peaks must then be found from the record. Unchecked acces
 The property test against brute force ran 700 labs once. `likely_labs.rs` compares slices of a full lab, and the real spectra, under every standard search, and `edges.rs` has peaks at the
 edge of each tolerance and chains of peaks that compete. Both were written first, and pass on the old format too. 
 The new target `sheet_search`, which compares every kernel with the plain scan, was fuzzed for only 8,000 inputs, and `index_files` for 218,000. Neither found anything.
+
+`bench lab` opened a lab of a million that 0.2.0 had written, built its index again, and gave 126,000 right answers. For 20 million, with the thresholds of one lab and on the busy Zen 5,
+it gave 65,750. In that run an hour of deposits cost searches 1.02 times one layer, and 1.05 at worst, for 1.9% of a core. Filters that keep 1,000, 200, 67, 20 and 2 of 2,000 deposits took
+1.57, 1.68, 1.89, 1.27 and 1.41 times as long as no filter.
