@@ -17,6 +17,8 @@ pub struct Tuning {
     /// only the simulation lowers it, so that its small meshes have waves of several labs.
     #[serde(skip)]
     pub labs_per_first_wave_lab: usize,
+    /// Whether far labs may start from guessed thresholds, and not wait for the first wave.
+    pub guess_thresholds: bool,
     /// A child that is this much overdue is hedged.
     pub hedge_after_ms: u64,
     /// A child that is this much overdue is put on probation, and no batch waits for it.
@@ -33,6 +35,7 @@ impl Default for Tuning {
             wake_interval_ms: 2,
             first_wave: 32,
             labs_per_first_wave_lab: 8,
+            guess_thresholds: true,
             hedge_after_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,

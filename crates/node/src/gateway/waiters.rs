@@ -40,6 +40,11 @@ impl Waiters {
     pub fn measure(&self, metrics: &mut Metrics) {
         let in_flight = self.coordinator.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
+        let guesses = self.coordinator.guess_counts();
+        let help = "Batches that started from guessed thresholds.";
+        metrics.counter("batches_guessed", help, guesses.guessed);
+        let help = "Batches in which a guess was too high, so that spectra were searched again.";
+        metrics.counter("batches_repaired", help, guesses.repaired);
         let help = "The share of their time that requests wait at labs.";
         metrics.gauge("backlog", help, self.backlog());
         let help = "The share of a light researcher's batches that is admitted.";

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
+use super::guess::{Forecast, GuessCounts, Guesser};
 use super::pending_batch::{Outbox, PendingBatch};
 use super::wave::{FirstWave, NEAR};
 use crate::overload::admission::Admission;
@@ -35,6 +36,8 @@ pub struct Coordinator {
     relay: Relay<UpperTier>,
     tuning: Tuning,
     pending_batches: FxHashMap<BatchId, PendingBatch>,
+    guesser: Guesser,
+    forecasts: FxHashMap<BatchId, Forecast>,
     /// An alarm may outlive its pending batch.
     alarms: BTreeSet<(Instant, BatchId)>,
     /// The ordinal at which the next first wave starts.
@@ -57,6 +60,8 @@ impl Coordinator {
             relay: Relay::new(UpperTier::Gateway, tuning.clone()),
             tuning,
             pending_batches,
+            guesser: Guesser::default(),
+            forecasts: FxHashMap::default(),
             alarms,
             turn: 0,
             turn_began: None,
@@ -106,6 +111,7 @@ impl Coordinator {
 
     /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
+        self.forecasts.remove(&id);
         if self.pending_batches.remove(&id).is_some() {
             self.relay.cancel(|_, request| request == id.0, now);
         }
@@ -138,6 +144,10 @@ impl Coordinator {
     /// For a hint of [`View::hint_ahead`](crate::View::hint_ahead), which must not wait for its turn.
     pub fn hint_ahead(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
         self.relay.children.hint_catch_up(catch_up_hint, now);
+    }
+
+    pub fn guess_counts(&self) -> GuessCounts {
+        self.guesser.counts
     }
 
     pub fn spectra_in_flight(&self) -> usize {
@@ -177,8 +187,27 @@ impl Coordinator {
         wave
     }
 
-    fn start(&mut self, id: BatchId, batch: Batch, cut_off: Instant, now: Instant) {
-        let wave = self.choose_wave(&batch, cut_off, now);
+    fn start(&mut self, id: BatchId, mut batch: Batch, cut_off: Instant, now: Instant) {
+        let near = self.choose_wave(&batch, cut_off, now);
+        let wave_share = near.len() as f32 / batch.targets.len().max(1) as f32;
+        let mut share_at_once = wave_share;
+        if self.tuning.guess_thresholds
+            && let Some(mut forecast) = self.guesser.forecast(&batch)
+        {
+            let budget = cut_off.saturating_duration_since(now);
+            if let Some(plan) = self.guesser.plan(&mut forecast, wave_share, budget) {
+                (batch.guesses, share_at_once) = plan;
+            }
+            self.forecasts.insert(id, forecast);
+        }
+        let wave = (!near.is_empty() && share_at_once < 1.0).then(|| {
+            let round_trip = |lab| self.relay.children.round_trip_toward(lab);
+            FirstWave::new(near, now).beside_farthest(
+                &batch,
+                share_at_once - wave_share,
+                round_trip,
+            )
+        });
         self.pending_batches.insert(id, PendingBatch::new(id.0, batch, wave, cut_off, now));
         self.advance(id, now);
     }
@@ -207,7 +236,10 @@ impl Coordinator {
             self.alarms.remove(&(pending_batch.alarm(now), id));
             let batch = pending_batch.batch();
             let (params, work, labs) = (batch.params.clone(), batch.work(), batch.targets.len());
-            let answer = entry.remove().into_answer(verdict, now);
+            let (answer, hindsight) = entry.remove().into_answer(verdict, now);
+            if let Some(forecast) = self.forecasts.remove(&id) {
+                self.guesser.learn(forecast, &answer.hits, hindsight);
+            }
             self.admission.note_served(&params.researcher, work * served_share(&answer, labs), now);
             return self.answers.push((id, answer));
         }

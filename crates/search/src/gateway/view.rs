@@ -60,6 +60,10 @@ pub struct Batch {
     pub left_out: Vec<(u16, Reason)>,
     /// Until then a read may still come, which would excuse the labs that cannot vouch.
     pub read_due: Option<Instant>,
+    /// The researcher has left out no lab and no deposit.
+    pub is_of_all: bool,
+    /// A threshold for each spectrum, or none. They may be too high.
+    pub guesses: Vec<u32>,
 }
 
 impl Batch {
@@ -318,6 +322,8 @@ impl View {
             ruled_out,
             left_out,
             read_due: None,
+            is_of_all: *selection == Selection::default(),
+            guesses: Vec::new(),
         }
     }
 

@@ -24,6 +24,8 @@ const LARGE_WAVE: usize = 8;
 pub(crate) struct FirstWave {
     /// In order.
     ordinals: Vec<u16>,
+    /// The labs that are too far away to wait for it, in order.
+    far: Vec<u16>,
     started: Instant,
 }
 
@@ -52,7 +54,29 @@ impl FirstWave {
     }
 
     pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
-        FirstWave { ordinals, started: now }
+        FirstWave { ordinals, far: Vec::new(), started: now }
+    }
+
+    /// Lets about `share` of the labs go at once, and so all that are as far as the nearest of them.
+    pub fn beside_farthest(
+        self,
+        batch: &Batch,
+        share: f32,
+        round_trip: impl Fn(LabId) -> Option<Duration>,
+    ) -> FirstWave {
+        let trips = batch.targets.iter().map(|target| round_trip(target.lab).unwrap_or_default());
+        let trips = Vec::from_iter(trips);
+        let Some(last) = ((trips.len() as f32 * share) as usize).checked_sub(1) else {
+            return self;
+        };
+        let edge = *trips.clone().select_nth_unstable_by(last, |one, other| other.cmp(one)).1;
+        let all = batch.targets.iter().zip(trips);
+        let far = all.filter(|&(_, trip)| trip >= edge && trip > NEAR).map(|(it, _)| it.ordinal);
+        FirstWave { far: far.collect(), ..self }
+    }
+
+    pub fn holds_back(&self, lab: u16) -> bool {
+        !self.has(lab) && self.far.binary_search(&lab).is_err()
     }
 
     pub fn has(&self, lab: u16) -> bool {

@@ -104,6 +104,11 @@ impl<Link> Children<Link> {
         self.by_id.iter().filter(|(_, child)| child.is_avoided).map(|(&id, _)| id).collect()
     }
 
+    /// That of the child by which `lab` would be asked.
+    pub fn round_trip_toward(&self, lab: LabId) -> Option<Duration> {
+        self.round_trip(self.best(lab, |_| true)?.0)
+    }
+
     /// Whether `lab` is up behind a child that is at most `round_trip` away.
     pub fn is_within(&self, lab: LabId, round_trip: Duration) -> bool {
         let best = self.best(lab, |_| true);

@@ -1,5 +1,6 @@
 //! What a gateway asks, and keeps, when a lab's pin changes while a batch is under way.
 
+mod guessed;
 mod tentative;
 mod vouched;
 

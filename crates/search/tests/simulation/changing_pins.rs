@@ -18,7 +18,7 @@ fn change_labs(mesh: &mut Mesh) {
     }
 }
 
-/// Sends a batch on an old view, and then has every lab vouch, or renews it by a read, or both.
+/// Sends a batch on an old view with wild guesses, and then has every lab vouch, or renews it by a read, or both.
 /// Returns what each lab owes, too.
 fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sent, Vec<Pin>) {
     let bands = (0..4).choose_multiple(&mut mesh.random, 2);
@@ -35,7 +35,9 @@ fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sen
     let owe =
         |lab: &Lab| Pin { retired: lab.recorded().retired * u32::from(is_read), ..lab.recorded() };
     let mut owed = Vec::from_iter(mesh.labs.iter().map(owe));
-    let id = mesh.submit(route(&old, true, false), cut_off);
+    let guess = |_| *[0, 0, 300_000, 707_107, 1_000_000].choose(&mut mesh.random).unwrap();
+    let guesses = queries.iter().map(guess).collect();
+    let id = mesh.submit(Batch { guesses, ..route(&old, true, false) }, cut_off);
     for require_lease in [vouches.then_some(true), is_read.then_some(false)].into_iter().flatten() {
         pass_time(mesh);
         change_labs(mesh);

@@ -1,22 +1,22 @@
 //! One batch at its gateway: whom to ask for what, until the [findings](super::findings) prove an answer.
 
+mod asking;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::findings::{Findings, Round, Spectra, Verdict};
+use super::findings::{Findings, Verdict};
+use super::guess::Hindsight;
 use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
 use crate::tuning::ms;
-use crate::{
-    AnswerRoster, Batch, BatchParams, Count, Hits, Member, Named, Outcome, QuerySubset, Reason,
-    Reply, Request,
-};
+use crate::{AnswerRoster, Batch, Count, Hits, Member, Named, Outcome, Reason, Reply, Request};
 
 /// A lab is asked at most so often for one batch.
 const MOST_TRIES: u8 = 5;
-/// By now all labs but the late ones have answered, and a repair must not wait for those.
-const FIRST_REVIEW: Duration = ms(380);
+/// A repair waits for three quarters of the labs, or for this long, and not for the late ones.
+const FIRST_REVIEW: Duration = ms(520);
 const REVIEW_EVERY: Duration = ms(50);
 
 #[derive(Debug, PartialEq)]
@@ -46,6 +46,9 @@ pub(super) struct PendingBatch {
     batch: Batch,
     pub cut_off: Instant,
     first_wave: Option<FirstWave>,
+    guesses: Vec<u32>,
+    /// The thresholds that the first wave gave.
+    of_wave: Vec<u32>,
     labs: Standings,
     findings: Findings,
     labs_ahead: Vec<(Member, Named)>,
@@ -55,29 +58,33 @@ pub(super) struct PendingBatch {
     has_news: bool,
     /// No hit can have become void, and no threshold be too high, so no review needs to come early.
     is_plain: bool,
+    was_mostly_heard: bool,
     next_review: Instant,
 }
 
 impl PendingBatch {
-    /// `first_wave` holds ordinals, in order. If it is empty, all labs are asked at once.
+    /// Without a `first_wave`, all labs are asked at once.
     pub fn new(
         id: u64,
         batch: Batch,
-        first_wave: Vec<u16>,
+        first_wave: Option<FirstWave>,
         cut_off: Instant,
         now: Instant,
     ) -> Self {
         PendingBatch {
             id,
             cut_off,
-            first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
+            first_wave,
+            guesses: batch.guesses.clone(),
+            of_wave: Vec::new(),
+            was_mostly_heard: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
             labs_ahead: Vec::new(),
             has_due: true,
             has_news: true,
-            is_plain: batch.params.is_read(),
-            next_review: now + FIRST_REVIEW.min(cut_off.saturating_duration_since(now) / 2),
+            is_plain: batch.params.is_read() && batch.guesses.is_empty(),
+            next_review: now + FIRST_REVIEW.min(cut_off.saturating_duration_since(now) * 3 / 5),
             batch,
         }
     }
@@ -178,13 +185,17 @@ impl PendingBatch {
         }
         let (is_open, is_tentative) = (|lab| self.labs[lab].is_open(), self.is_tentative());
         let ended = self.first_wave.take_if(|wave| wave.is_over(is_open, is_tentative, now));
+        if ended.is_some() {
+            self.of_wave = self.best_thresholds();
+        }
         if std::mem::take(&mut self.has_due) || ended.is_some() {
             self.ask_those_due(outbox);
         }
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
-        let mut open = self.labs.iter().filter(|(lab, _)| lab.is_open());
-        let may_be_over = open.nth(self.findings.labs_with_ceilings()).is_none();
-        drop(open);
+        let may_be_over = self.awaits_at_most(self.findings.labs_with_ceilings());
+        if !self.is_plain && !self.was_mostly_heard && self.awaits_at_most(self.labs.len() / 4) {
+            (self.was_mostly_heard, self.next_review) = (true, now);
+        }
         let is_early = self.is_plain || now < self.next_review;
         if is_tentative || !self.has_news || !may_be_over && is_early {
             return None;
@@ -198,6 +209,15 @@ impl PendingBatch {
         self.has_news = false;
         self.repair(&verdict, outbox);
         None
+    }
+
+    fn awaits_at_most(&self, labs: usize) -> bool {
+        self.labs.iter().filter(|(lab, _)| lab.is_open()).nth(labs).is_none()
+    }
+
+    fn best_thresholds(&mut self) -> Vec<u32> {
+        let options = &self.batch.params.options;
+        self.findings.best(options).thresholds(self.batch.packed.len(), options)
     }
 
     /// When the batch has something to do even if no reply comes.
@@ -239,96 +259,6 @@ impl PendingBatch {
             && self.batch.read_due.is_some_and(|due| now < due)
     }
 
-    fn ask_those_due(&mut self, outbox: &mut Outbox) {
-        let is_in_turn = |lab| self.first_wave.as_ref().is_none_or(|wave| wave.has(lab));
-        let due = self.labs.iter().filter(|&(standing, lab)| standing.is_due && is_in_turn(lab));
-        let mut due = Vec::from_iter(due.map(|(_, lab)| lab));
-        due.iter().for_each(|&lab| self.labs[lab].is_due = false);
-        due.retain(|&lab| self.labs[lab].tries < MOST_TRIES && !self.labs[lab].is_current());
-        if due.is_empty() {
-            return;
-        }
-        let params = self.batch.params.clone();
-        let (packed, options) = (&self.batch.packed, &params.options);
-        let thresholds = match self.findings.rounds.is_empty() {
-            true => packed.iter().map(|entry| entry.threshold).collect(),
-            false => self.findings.best(options).thresholds(packed.len(), options),
-        };
-        // After a read the two kinds differ only in their targets, and can share a request.
-        let (exact, others) =
-            due.iter().partition(|&&lab| params.is_read() || self.labs.has_exact_pin(lab));
-        self.ask(Asking::whole(exact, true), &thresholds, outbox);
-        self.ask(Asking::whole(others, false), &thresholds, outbox);
-    }
-
-    /// Asks again for what is unsettled, of the labs that owe no outcome.
-    fn repair(&mut self, verdict: &Verdict, outbox: &mut Outbox) {
-        let [mut some, mut all, mut vouching] =
-            [true, true, false].map(|is_exact| Asking::whole(Vec::new(), is_exact));
-        some.spectra = Spectra::NONE;
-        for &(lab, spectra) in &verdict.unsettled {
-            let standing = &self.labs[lab];
-            if standing.awaited > 0 || standing.is_due || is_hopeless(standing) {
-                continue;
-            }
-            // A lab that vouches may name a later state, for which all spectra must then be searched.
-            let asking = match self.labs.has_exact_pin(lab) {
-                true if spectra != Spectra::ALL => &mut some,
-                true => &mut all,
-                false => &mut vouching,
-            };
-            asking.labs.push(lab);
-            asking.spectra = asking.spectra | spectra;
-        }
-        for asking in [some, all, vouching] {
-            self.ask(Asking { is_repair: true, ..asking }, &verdict.thresholds, outbox);
-        }
-    }
-
-    fn ask(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
-        let Asking { labs, spectra, is_exact, is_repair } = asking;
-        if labs.is_empty() {
-            return;
-        }
-        let mut params = BatchParams::clone(&self.batch.params);
-        params.is_repeat |=
-            labs.iter().any(|&it| self.labs[it].tries > 0 || self.labs[it].first_round > 0);
-        params.is_tentative &= !is_exact;
-        params.require_lease &= !is_exact;
-        let targets = self.batch.routed(&labs).map(|routed| {
-            let target = self.labs.target(routed);
-            let standing = &mut self.labs[target.ordinal];
-            (standing.tries, standing.awaited) = (standing.tries + 1, standing.awaited + 1);
-            (standing.must_vouch, standing.reason) = (target.requires_lease(&params), None);
-            target
-        });
-        let targets = Vec::from_iter(targets);
-        let sent = thresholds.iter().zip(0..=u8::MAX);
-        let sent = Vec::from_iter(sent.map(|(&score, n)| spectra.contains(n).then_some(score)));
-        let numbers = (0..=u8::MAX).take(sent.len()).filter(|&number| spectra.contains(number));
-        *outbox.last_id += 1;
-        self.findings.rounds.push(Round {
-            fanout: *outbox.last_id,
-            pins: self.labs.pins.as_in(&targets),
-            is_tentative: params.is_tentative,
-            requires_lease: params.require_lease,
-            is_repair,
-            numbers: (spectra != Spectra::ALL).then(|| numbers.collect()),
-            thresholds: sent.iter().map(|score| score.unwrap_or(u32::MAX)).collect(),
-            is_heard: vec![false; self.labs.len()],
-        });
-        let request = Request {
-            id: self.id,
-            budget_ms: self.cut_off.saturating_duration_since(outbox.now).as_millis() as u32,
-            is_first_wave: self.first_wave.is_some(),
-            params: Arc::new(params),
-            targets: targets.into(),
-            entries: QuerySubset::all(Arc::new(self.batch.packed.with_thresholds(&sent))),
-            word: Default::default(),
-        };
-        outbox.requests.push((*outbox.last_id, request));
-    }
-
     pub fn batch(&self) -> &Batch {
         &self.batch
     }
@@ -337,34 +267,19 @@ impl PendingBatch {
         self.batch.packed.len()
     }
 
-    pub fn into_answer(self, verdict: Verdict, now: Instant) -> Answer {
+    pub fn into_answer(self, verdict: Verdict, now: Instant) -> (Answer, Hindsight) {
         let reason = |lab| self.labs[lab].reason.filter(|_| !self.awaits_read(lab, now));
-        let missing = verdict.unsettled.iter().map(|&(lab, _)| lab);
-        let missing = missing.map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
+        let unsettled = || verdict.unsettled.iter().map(|&(lab, _)| lab);
+        let missing =
+            unsettled().map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
+        let hindsight = Hindsight {
+            has_lost_labs: unsettled().any(|lab| self.labs[lab].is_current()),
+            is_nearly_whole: unsettled().len() <= 1 + self.labs.len() / 16,
+            of_wave: self.of_wave,
+        };
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
-        Answer {
-            roster: self.labs.into_roster(),
-            missing,
-            hits,
-            counts,
-            labs_ahead: self.labs_ahead,
-        }
-    }
-}
-
-/// Whom one request asks for what.
-struct Asking {
-    /// In order.
-    labs: Vec<u16>,
-    spectra: Spectra,
-    /// The labs search just their pins.
-    is_exact: bool,
-    is_repair: bool,
-}
-
-impl Asking {
-    fn whole(labs: Vec<u16>, is_exact: bool) -> Asking {
-        Asking { labs, spectra: Spectra::ALL, is_exact, is_repair: false }
+        let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);
+        (Answer { roster, missing, hits, counts, labs_ahead }, hindsight)
     }
 }
 

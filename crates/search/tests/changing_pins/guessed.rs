@@ -1,0 +1,79 @@
+//! A batch starts from guessed thresholds, which may be too high.
+
+use super::*;
+
+fn submit_with(guesses: [u32; 2]) -> (Gateway, Request) {
+    let mut gateway = Gateway::new();
+    let first = gateway.submit(Batch { guesses: guesses.into(), ..gateway.batch() });
+    assert_eq!(thresholds(&first), guesses);
+    (gateway, first)
+}
+
+fn thresholds(request: &Request) -> Vec<u32> {
+    request.entries.pack().iter().map(|entry| entry.threshold).collect()
+}
+
+#[test]
+fn a_guess_holds_if_k_hits_reach_it() {
+    let (mut gateway, first) = submit_with([7, 0]);
+    gateway.reply(&first, ALL, &[(0, 9), (1, 8), (2, 7)]);
+    assert!(gateway.is_answered());
+    assert!(gateway.answer().missing.is_empty());
+}
+
+#[test]
+fn only_the_spectrum_whose_guess_was_too_high_is_searched_again() {
+    let (mut gateway, first) = submit_with([0, 7]);
+    gateway.reply(&first, ALL, &[(0, 9)]);
+    let second = gateway.next_request().unwrap();
+    assert_eq!((second.targets.len(), thresholds(&second)), (3, vec![1]));
+    assert!(second.params.is_repeat && second.params.batch == first.params.batch);
+    gateway.reply(&second, ALL, &[(2, 4)]);
+    let answer = gateway.answer();
+    let spectra = Vec::from_iter(answer.hits.iter().map(|(number, _)| number));
+    assert_eq!(
+        (hits(&answer), spectra, answer.missing.len()),
+        (vec![(0, 9), (2, 4)], vec![0, 1], 0)
+    );
+}
+
+#[test]
+fn a_lab_that_misses_the_repair_and_has_no_hit_in_the_answer_is_missing_alone() {
+    let (mut gateway, first) = submit_with([7, 0]);
+    gateway.reply(&first, ALL, &[(1, 9)]);
+    let second = gateway.next_request().unwrap();
+    gateway.reply(&second, &ALL[1..], &[(1, 9), (2, 4)]);
+    let answer = gateway.answer();
+    assert_eq!(hits(&answer), [(1, 9), (2, 4)]);
+    assert_eq!(answer.missing, [(0, Reason::Deadline)].into());
+}
+
+/// Lab 0 has hits for the first spectrum, which have displaced one of lab 1 in their merged reply.
+/// It stalls before the second spectrum is repaired.
+fn lose_a_lab_with_hits() -> (Gateway, Request) {
+    let (mut gateway, first) = submit_with([0, 7]);
+    gateway.reply(&first, &ALL[..2], &[(0, 9), (0, 8), (1, 7)]);
+    assert!(!gateway.is_answered());
+    gateway.reply(&first, &ALL[2..], &[(2, 3)]);
+    let second = gateway.next_request().unwrap();
+    gateway.reply(&second, &[(0, STALLED), (1, COVERED), (2, COVERED)], &[]);
+    let third = gateway.next_request().unwrap();
+    assert_eq!((pins(&third), third.entries.len()), (vec![(1, 10)], 1));
+    (gateway, third)
+}
+
+#[test]
+fn the_hits_of_a_lab_that_misses_the_repair_are_replaced() {
+    let (mut gateway, third) = lose_a_lab_with_hits();
+    gateway.reply(&third, &[(1, COVERED)], &[(1, 7), (1, 6)]);
+    let answer = gateway.answer();
+    assert_eq!(hits(&answer), [(1, 7), (1, 6), (2, 3)]);
+    assert_eq!(answer.missing, [(0, Reason::Stalled)].into());
+}
+
+#[test]
+fn if_time_runs_out_first_the_labs_that_it_may_have_displaced_are_missing_too() {
+    let answer = lose_a_lab_with_hits().0.answer();
+    assert_eq!(hits(&answer), [(2, 3)]);
+    assert_eq!(answer.missing, [(0, Reason::Stalled), (1, Reason::Deadline)].into());
+}
