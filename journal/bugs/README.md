@@ -362,6 +362,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F782 | [An old page of the directory disputed a peer's newer record](F782-old-page-disputes-a-newer-record.md) |
 | F890 | [`as_of` with a gateway's own counts finds healthy labs `behind`](F890-as-of-with-own-counts-is-behind.md) |
 | F930 | [`lab watch` doubled a renamed copy of a run that was deposited by hand](F930-watch-doubles-a-run-deposited-by-hand.md) |
+| F1020 | [`--preset massive-kb` saved a hidden carbamyl as an acetyl](F1020-hidden-carbamyl-read-as-acetyl.md) |
 | F970 | [A node waited for an unconfirmed context that a restore had lost](F970-node-waits-for-a-lost-unconfirmed-context.md) |
 | F960 | [A run fails on a home uplink](F960-run-fails-on-a-home-uplink.md) |
 | F910 | [A lab that outgrew its memory died again and again](F910-full-memory-takes-a-lab-down.md) |

@@ -1,7 +1,7 @@
 //! What the sptxt files of MassIVE-KB leave unsaid.
 
 use super::modification::Modification;
-use super::precursor::is_close_but_for_isotopes;
+use super::precursor::{ISOTOPE_STEP, is_close_but_for_isotopes};
 use super::{Draft, PROTON, Peptide, PeptideError, Site, notation, unimod};
 
 /// The files list one modification for the first residue, so its own hides any of these.
@@ -20,8 +20,18 @@ impl Peptide {
         }
         let is_taken = |site| draft.modifications.iter().any(|it| it.0 == site);
         let hidden = HIDDEN_BY_THE_FIRST.into_iter().filter(|_| is_taken(Site::Residue(0)));
-        let proven = ([LABEL].into_iter().chain(hidden).map(known))
-            .find(|it| !is_taken(Site::NTerminus) && is_close_but_for_isotopes(lacking - it.mass));
+        let tags = [LABEL].into_iter().chain(hidden).map(known);
+        let fitting = tags.filter(|it| is_close_but_for_isotopes(lacking - it.mass));
+        let nearest = |distance: fn(f64) -> f64| {
+            let to = |mass: f64| distance(lacking - mass).abs();
+            fitting.clone().min_by(|a, b| to(a.mass).total_cmp(&to(b.mass)))
+        };
+        // A carbamyl is 0.008 Da from an acetyl with a 13C. So a tag must need the fewest isotope
+        // steps, and leave the least error too.
+        let most_exact = nearest(|it| it - (it / ISOTOPE_STEP).round() * ISOTOPE_STEP);
+        let proven = nearest(|it| it).filter(|it| {
+            !is_taken(Site::NTerminus) && most_exact.is_some_and(|other| other.mass == it.mass)
+        });
         draft.modifications.extend(proven.map(|it| (Site::NTerminus, Modification::Known(it))));
         draft.finish()
     }

@@ -9,7 +9,7 @@ use super::{Draft, FixedModification, PROTON, Peptide, Site, notation, unimod};
 const MAX_DIFFERENCE_DA: f64 = 4.0;
 /// Each choice among so many fixed modifications is tried.
 const MAX_OPTIONAL_FIXED: usize = 6;
-const ISOTOPE_STEP: f64 = 1.003_35;
+pub(super) const ISOTOPE_STEP: f64 = 1.003_35;
 /// How closely a modification must match a difference, in Da, to be named without doubt.
 const CLOSE_DA: f64 = 0.05;
 /// About half of what parts acetyl from trimethyl, or glutamine from lysine.

@@ -90,3 +90,20 @@ fn massive_kbs_entries_get_only_the_labels_that_their_masses_prove() {
     assert!(read("LVNELTEFAK", "1/9,K,TMT", labelled + 0.2, true).contains("Da heavier"));
     assert!(read("LVNELTEFAK", "1/9,K,TMT", labelled, false).contains("--preset massive-kb"));
 }
+
+#[test]
+fn massive_kbs_hidden_carbamyl_is_not_taken_for_an_acetyl_and_an_isotope() {
+    let read = |mz: f64| {
+        let entry = format!(
+            "Name: MVNELTEFAR/2\nComment: Parent={mz} Mods=1/0,M,Oxidation\nNum peaks: 1\n175.119\t10\n"
+        );
+        let rules = PeptideRules { is_massive_kb: true, ..Default::default() };
+        outcomes(entry.as_bytes(), rules).remove(0)
+    };
+    let [acetyl, carbamyl] =
+        ["Acetyl", "Carbamyl"].map(|tag| format!("[{tag}]-M[Oxidation]VNELTEFAR"));
+    assert_eq!(read(mz(&carbamyl)), carbamyl);
+    assert_eq!(read(mz(&acetyl)), acetyl);
+    // That is 7 ppm from the carbamyl, so it proves neither.
+    assert!(read(mz(&acetyl) + 1.003_35 / 2.0).contains("Da heavier"));
+}
