@@ -297,12 +297,12 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| The helper `run` of `client/tests/failover.rs` | `complete_within` is now the two fields `requires_complete` and `time_limit`. No test changed | not yet checked |
-| The fixture `identify` of `test_coverage.py` | It alters the second batch's answer where `Gateways.run` gives it, since a run no longer goes through `Gateways.post`. No test changed | not yet checked |
-| `probes/python_*.py` | They import the installed package, since its source alone lacks the compiled part. One no longer installs `backports.zstd` | not yet checked |
-| `.ci/wheel` | There is no pure wheel to check. It reads a file with the package, where it only imported it | not yet checked |
-| Two calls of `warnings` in `identify/tests/identify.rs` | It takes an iterator in place of a slice. The inputs and the assertions are the same | not yet checked |
-| The proxy of `test_late_answers.py` | It asks the gateway for plain answers, so that it can still stain them, and inflates a request to read its deadline | not yet checked |
+| The helper `run` of `client/tests/failover.rs` | `complete_within` is now the two fields `requires_complete` and `time_limit`. No test changed | Checked by reading. As strict: the same wait is demanded |
+| The fixture `identify` of `test_coverage.py` | It alters the second batch's answer where `Gateways.run` gives it, since a run no longer goes through `Gateways.post`. No test changed | Checked by reading. As strict for the outputs, and it now demands exactly two batches. The run itself no longer sees the altered answer |
+| `probes/python_*.py` | They import the installed package, since its source alone lacks the compiled part. One no longer installs `backports.zstd` | Checked by reading. As strict, provided that the package is installed afresh from the tree |
+| `.ci/wheel` | There is no pure wheel to check. It reads a file with the package, where it only imported it | Checked by reading. Stricter for the wheel that is left |
+| Two calls of `warnings` in `identify/tests/identify.rs` | It takes an iterator in place of a slice. The inputs and the assertions are the same | Checked by reading. As strict |
+| The proxy of `test_late_answers.py` | It asks the gateway for plain answers, so that it can still stain them, and inflates a request to read its deadline | Checked by reading. As strict, though it stages no late answer in gzip |
 
 ## Lone quotes and shared peptides in tables (F882)
 
@@ -324,8 +324,8 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| The upload in `client/tests/failover.rs`, under the same names | `Upload` has two new fields, which are empty there. No assertion changed | Not yet checked |
-| `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now`, under the same name | Its `z.mgf` stands for a new file, but its one peak at 200.10 made it the very entry of scan 1, at 200.1. It is now rightly held, so it has scan 11. No assertion changed | Not yet checked |
+| The upload in `client/tests/failover.rs`, under the same names | `Upload` has two new fields, which are empty there. No assertion changed | Checked by reading. As strict |
+| `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now`, under the same name | Its `z.mgf` stands for a new file, but its one peak at 200.10 made it the very entry of scan 1, at 200.1. It is now rightly held, so it has scan 11. No assertion changed | Checked by reading. As strict. The old scene was wrong: `200.{scan}` gives scans 1 and 10 one number, so `z.mgf` held nothing but an entry of `renamed.mgf`, and holding it is what F930 demands. 200.11 is no other scan's. The outage, the files that it hits, the waits and the exact list of deposits are unchanged |
 
 ## The scan in stages
 
@@ -380,7 +380,7 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 
 ## Public libraries
 
-- `a_run_that_a_budget_cuts_short_goes_on_where_it_stopped` lists two more files, `results.mzid` and `results.ssl`. Two tests of `formats` build their `PeptideRules` with `with_fixed`, with the same values. Not yet checked.
+- `a_run_that_a_budget_cuts_short_goes_on_where_it_stopped` lists two more files, `results.mzid` and `results.ssl`. Two tests of `formats` build their `PeptideRules` with `with_fixed`, with the same values. Checked by reading. As strict: the list of files is still exact, and `with_fixed` leaves the check of masses on.
 - The test of advice no longer expects a dlib to be refused with advice to convert it. An SQLite file of that name which is no library is still refused, and the error still names EncyclopeDIA, so its text is unchanged.
 
 ## Fewer rules for overload

@@ -28,3 +28,8 @@ The preset does not count among a deposit's sources, since it says how to read t
 
 pyteomics and psm_utils read all 283 matches of a real run back, and so does our own `deposit --identifications`. Both took our first file, which the schema of 1.2 refused for lacking `FileFormat`. So a reader's consent proves little.
 The schema wants at least one result, so a run with nothing identified has no such file. We could not run Skyline: the SSL is read back only as a table.
+
+## Tried by somebody who did not write it
+
+The preset saved a hidden carbamyl as an acetyl ([F1020](bugs/F1020-hidden-carbamyl-read-as-acetyl.md)). The three real libraries were saved with as many entries as SQLite counts, and a cut or partly zeroed dlib was refused.
+`results.mzid` met the schema with markup and control characters in titles, and with markup in the file's name. A public lab in a guarded mesh answered a search of 3 m/z.

@@ -46,3 +46,8 @@ Guessing takes 1.4 to 1.9 ms for a spectrum among 930,000 sequences, and 0.2 to 
 The planted entries keep their intensities, and we move their peaks by the same rule by which the search moves them back. Both flatter the method.
 
 With 20,000 random proteins of a human proteome's size, the command took 670 MB, and 14 s in a debug build, nearly all of it in building the index on one thread. That is the next thing to speed up.
+
+## Tried by somebody who did not write it
+
+Two files gave the candidates of one, and so did a run that was interrupted in the second search and resumed. 450 odd spectra and seven odd FASTA files caused no crash. Lower case, a byte order mark, CRLF and stops changed no count.
+A budget that ends in the second search is shown as partial, by the command and in the report. Without `--require-complete` the checkpoint is then deleted, so a second try pays for the first search again.

@@ -119,3 +119,10 @@ Each ran once on four cores of a busy machine, against 8 labs of 200,000 on `glo
 - **Look-ups** go four at a time. **`follow`** still sends one batch at a time, because their order decides which get the budget.
 - **A large deposit** is parsed on a second thread, and indexed on up to half of the cores. Side by side, a million spectra took 8.4 and 9.1 s before, and 6.4 s twice after. The two changes were not measured apart.
   The profile had promised 5 s: the index had about 45%, parsing 22% and the log 15%. A deposit of 5 million was not timed, for want of disk.
+
+## Tried by somebody who did not write it
+
+1,203 real spectra in two files, with faulty and chargeless entries among them, went through a proxy. Four tables were the same to the byte as a plain run's: after 413s, after a resume with other batch sizes,
+after a split between a batch's two answers, and after a withdrawal before the resume. So they were for 100 spectra when a covered or a missing lab was revoked between the two answers.
+A context that was corrected between them left the batch as of its first answer. A run that a budget had cut short finished within 88 spare spectra of budget.
+A deposit of 12 MB with a fault in its last entry but one saved nothing, or all the rest with `--skip-invalid`. One message is poor: a proxy that answers 413 to a single spectrum is said to be a wrong address.

@@ -25,3 +25,6 @@ On a running lab of 0ddfebd2, a deamidated spectrum was refused with `Mod1: Deam
 - One part of the cell names both a shift and an isotope peak, as in `Mod1: Deamidation/First isotopic peak` or `First isotopic peak; Deamidation`. Only `Mod` divides the cell. We made these spellings up, and do not know that FragPipe writes them.
 
 Both are mended: `Delta Mass` is read, and `;` and `/` divide the cell too. See [dialects](../dialects.md), and the test `a_delta_mass_that_is_no_isotope_step_leaves_its_match_out`.
+
+Tried by somebody who did not write it: a made-up closed search of 253 real spectra, 41 of them on a heavy isotope peak, with errors of 2 ppm.
+With no bias, `Delta Mass` left out no match. With a bias of -4 ppm it left out 4, and with -8 ppm 32, each with a warning. Those are nearer to a deamidation than to an isotope step.
