@@ -126,6 +126,22 @@ fn an_index_in_shared_memory_outlasts_its_process_but_not_its_log() {
 }
 
 #[test]
+fn a_library_that_moves_leaves_no_index_behind_in_shared_memory() {
+    let (disk, shared) = (tempdir().unwrap(), tempdir().unwrap());
+    let [old, new] = ["old", "new"].map(|name| disk.path().join(name));
+    let library = Library::open_with_index_in(&old, shared.path()).unwrap();
+    stage(&library, 1, 300).unwrap();
+    library.install(&digest(1), 1).unwrap();
+    drop(library);
+    fs::rename(old, &new).unwrap();
+
+    let _library = Library::open_with_index_in(&new, shared.path()).unwrap();
+    let folders = fs::read_dir(shared.path()).unwrap();
+    let files = folders.map(|folder| fs::read_dir(folder.unwrap().path()).unwrap().count());
+    assert_eq!(Vec::from_iter(files), [0]);
+}
+
+#[test]
 fn a_deposit_without_room_is_not_read_to_its_end_and_leaves_nothing() {
     let folder = tempdir().unwrap();
     let mut library = Library::open(folder.path()).unwrap();
