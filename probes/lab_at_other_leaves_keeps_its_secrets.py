@@ -11,7 +11,7 @@ UNLIKE = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, "mz": [210.1, 
 
 
 def only_named_leaves_see_the_summary():
-    with filled("--labs", 3, "--set", 'lab-0001.allowed_leaves=["far"]', "--set", "lab-0002.allowed_leaves=[]") as mesh:
+    with filled("--labs", 3, "--set", 'lab-0001.allowed_leaves=["region:far"]', "--set", "lab-0002.allowed_leaves=[]") as mesh:
         home = named(mesh, "leaf")
         far = add(mesh, "leaf-far", home[0], tier="leaf", region="far")
         until("the labs have saved it", lambda: all("leaf-far" in (mesh.folder / lab["data_dir"] / "tree.json").read_text() for lab in mesh.nodes("lab")))

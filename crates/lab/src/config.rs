@@ -16,7 +16,7 @@ pub struct LabConfig {
     pub leaves: Vec<String>,
     /// The region whose leaves the lab prefers; by default that of its `leaves`.
     pub region: Option<String>,
-    /// If given, the only leaves and regions, by name, that the lab dials besides its `leaves`.
+    /// If given, the only leaves that the lab dials besides its `leaves`, as `NAME` or `region:NAME`.
     pub allowed_leaves: Option<Vec<String>>,
     /// Stays with its `leaves` while they work, even if others have fewer labs.
     // It keeps a lab's queries off the network where its leaf is on its own machine; that gain was

@@ -58,7 +58,7 @@ pub struct GatewayConfig {
     /// Addresses of regional aggregators. The gateway dials these and all that have registered.
     #[serde(default)]
     pub aggregators: Vec<String>,
-    /// If given, the only regionals and regions, by name, that it dials besides `aggregators`.
+    /// If given, the only regionals that it dials besides `aggregators`, as `NAME` or `region:NAME`.
     pub allowed_aggregators: Option<Vec<String>>,
     /// Threads that parse requests and write answers; by default one for each core, up to 4.
     pub threads: Option<usize>,
@@ -158,7 +158,10 @@ impl NodeConfig {
                 !lab.leaves.is_empty() || lab.allowed_leaves != Some(Vec::new()),
                 "`leaves` must list some if `allowed_leaves` is empty"
             );
-            for name in lab.region.iter().chain(lab.allowed_leaves.iter().flatten()) {
+            let allowed = lab.allowed_leaves.iter().flatten();
+            let allowed =
+                allowed.map(|it| it.strip_prefix(directory::tree::REGION_PREFIX).unwrap_or(it));
+            for name in allowed.chain(lab.region.as_deref()) {
                 directory::check_name(name).with_context(|| {
                     format!("`region` and `allowed_leaves` take names, which {name:?} is not")
                 })?;

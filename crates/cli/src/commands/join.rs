@@ -31,7 +31,7 @@ pub struct Arguments {
     // Sets `LabConfig::withhold_summary`, which says what it gains and why it is off.
     #[arg(long)]
     withhold_summary: bool,
-    /// Dial no leaf but this one, or those of this region, and any that the invitation lists. Repeat
+    /// Dial no leaf but this one, or those of region:NAME, and any that the invitation lists. Repeat
     /// the flag for several.
     #[arg(long, value_name = "NAME")]
     allow_leaf: Option<Vec<String>>,

@@ -18,6 +18,6 @@ mod uplinks;
 pub use known::Tree;
 pub use link::{Parents, Uplink};
 pub use messages::{Chart, Child, DrainState, Orders, Registration, Station, TreeNews, TreeQuery};
-pub use ranking::{Seeker, Wishes};
+pub use ranking::{REGION_PREFIX, Seeker, Wishes};
 pub use registering::register_forever;
 pub use uplinks::keep_linked;

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Station;
 
+/// Marks a region in a list of allowed aggregators. An aggregator names its own region, so that must
+/// never pass for the name on a certificate.
+pub const REGION_PREFIX: &str = "region:";
 /// An aggregator that has been in no chart for so long is gone for good.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 
@@ -172,9 +175,11 @@ impl Wishes {
             Seeker::Gateway => station.is_top_tier,
             Seeker::Nobody => false,
         };
-        let names_it =
-            |all: &Vec<String>| all.contains(&station.name) || all.contains(&station.region);
-        is_of_the_tier && self.allowed.as_ref().is_none_or(names_it)
+        let names_it = |entry: &String| match entry.strip_prefix(REGION_PREFIX) {
+            Some(region) => region == station.region,
+            None => *entry == station.name,
+        };
+        is_of_the_tier && self.allowed.as_ref().is_none_or(|all| all.iter().any(names_it))
     }
 
     /// How many links it keeps in its own region.

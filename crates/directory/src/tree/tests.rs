@@ -178,7 +178,7 @@ fn a_lab_dials_only_what_it_allows_and_shows_its_summary_only_where_its_file_say
     };
     assert_eq!(world.after("a0 a1", Leaf::Dead, 20).len(), 2);
     assert_eq!(chosen(&world), names("a0 a1"));
-    for (allowed, linked) in [("", ""), ("c", "c0 c1"), ("b1", "b1")] {
+    for (allowed, linked) in [("", ""), ("c", ""), ("region:c", "c0 c1"), ("b1", "b1")] {
         world.labs[0].wishes.allowed = Some(names(allowed));
         assert_eq!(world.after("", Leaf::Well, 20), names(linked));
         assert_eq!(chosen(&world), names(&format!("a0 a1 {linked}")));
