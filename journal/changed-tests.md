@@ -329,7 +329,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 ## The scan in stages
 
-- `scores_are_exact_and_ceilings_are_sound` (same name): it calls `Sieve` in place of `upper_bounds`, which is gone. Its rows and assertions are unchanged. Not yet checked.
+- `scores_are_exact_and_ceilings_are_sound` (same name): it calls `Sieve` in place of `upper_bounds`, which is gone. Its rows and assertions are unchanged. Checked by reading: as strict, with the same rows and assertions.
 
 ## The tree that heals (F940, F941)
 
@@ -337,13 +337,14 @@ All keep their names, unless the table says otherwise.
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `status_misses_a_lab_that_every_answer_lacks`, `status_misses_a_gateway_that_lacks_a_region` | Edited addresses no longer hide anything, so the same links are cut in the simulator. The second now also refuses to pass unless answers do lack a lab | Not yet checked |
-| `rejecting_firewall_keeps_withdrawn_hits`, `withdraw_by_digest_does_nothing` | A node would get around the closed relays to leaves and replicas, so those pairs are cut in the simulator as well. The relays stay, and peers are still rejected | Not yet checked |
-| `returning_replica_gives_stale_answers` | The gateway would learn the other replicas, so it is cut from them, and its saved tree is deleted | Not yet checked |
-| `a_setting_that_cannot_work_is_refused_at_the_start` | `aggregators = []` works now. The case has `allowed_aggregators = []` too, which cannot | Not yet checked |
-| `the_second_leaf_is_first_while_the_first_is_gone` | It moved from the lab's `leaf_preference.rs`, which is gone, to `directory/src/tree/tests.rs` | Not yet checked |
-| The directory's test cluster, `catching_up.rs` and `recovering.rs` | They follow `ReplicaConfig`. The cluster's replicas announce no address, so that its relays still cut them | Not yet checked |
-| `every_aggregator_and_replica_moves`, which is new | Its first form failed, since it emptied the disk of a node whose file named no address that still existed. A moved node's own file now names one replica rightly | Not yet checked |
+| `status_misses_a_lab_that_every_answer_lacks`, `status_misses_a_gateway_that_lacks_a_region` | Edited addresses no longer hide anything, so the same links are cut in the simulator. The second now also refuses to pass unless answers do lack a lab | Checked by reading: as strict, and the second is stricter |
+| `rejecting_firewall_keeps_withdrawn_hits`, `withdraw_by_digest_does_nothing` | A node would get around the closed relays to leaves and replicas, so those pairs are cut in the simulator as well. The relays stay, and peers are still rejected | Checked by reading: the verdicts are unchanged, and peers still refuse at once, which is the scene of the bug |
+| `returning_replica_gives_stale_answers` | The gateway would learn the other replicas, so it is cut from them, and its saved tree is deleted | Checked by reading: as strict, since the gateway still reads only the chosen replica |
+| `a_setting_that_cannot_work_is_refused_at_the_start` | `aggregators = []` works now. The case has `allowed_aggregators = []` too, which cannot | Checked by reading: as strict |
+| `the_second_leaf_is_first_while_the_first_is_gone` | It moved from the lab's `leaf_preference.rs`, which is gone, to `directory/src/tree/tests.rs` | Checked by reading: the same three costs. It no longer shows that the link is told of the change |
+| The directory's test cluster, `catching_up.rs` and `recovering.rs` | They follow `ReplicaConfig`. The cluster's replicas announce no address, so that its relays still cut them | Checked by reading: as strict, since only the set-up changed |
+| `every_aggregator_and_replica_moves`, which is new | Its first form failed, since it emptied the disk of a node whose file named no address that still existed. A moved node's own file now names one replica rightly | Checked by reading: the first form demanded what no node can know, and the guide states that limit |
+| `lab_at_other_leaves_keeps_its_secrets`, `a_lab_dials_only_what_it_allows_…` | They write an allowed region as `region:NAME` (F1010). The second also demands that its bare name allows nothing | Not yet checked |
 
 ## The read beside the search
 
@@ -395,9 +396,9 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 
 | Old test | New test | Why | Checked |
 |---|---|---|---|
-| `every_bin_lies_in_its_list_and_no_list_has_256` | `every_position_lies_in_its_list_and_no_list_has_512` | A posting has nine bits of its position, where it had eight of its bin | Not yet checked |
-| `all_versions_agree` | The same name | It leaves out the operations that are gone, and has the new ones | Not yet checked |
-| `spectra_come_back_as_they_went_in`, `damage_never_changes_what_a_spectrum_is_said_to_be` | The same names | They define their own aligned line, since the format's is gone | Not yet checked |
+| `every_bin_lies_in_its_list_and_no_list_has_256` | `every_position_lies_in_its_list_and_no_list_has_512` | A posting has nine bits of its position, where it had eight of its bin | Checked by reading: as strict for the new format, over every position |
+| `all_versions_agree` | The same name | It leaves out the operations that are gone, and has the new ones | Checked by reading: as strict, by the same comparison with the portable version |
+| `spectra_come_back_as_they_went_in`, `damage_never_changes_what_a_spectrum_is_said_to_be` | The same names | They define their own aligned line, since the format's is gone | Checked by reading: as strict, with no assertion changed |
 
 ## The page on WebAssembly
 

@@ -85,3 +85,8 @@ The scan shows that the machine itself was quicker in the last two runs after. T
   everything, so neither met the merge policy. They do now (f229f38), and the method is `merge_all`.
 - **"A machine to ourselves is quiet."** The same code on the same lab took from 10.4 to 20.5 us. Only runs that alternate
   can be compared.
+
+## Tried by somebody who did not write it
+
+Two running labs, of 0.2.0 and of the new format, held 850,000 generated spectra, the real ones of 19 labs, and 50,000 replicates, ties and spectra with crowded or extreme peaks. The second began as a folder of 0.2.0.
+All 82,000 queries gave identical hits: with each value of `SPECTRAMESH_SIMD`, tolerances from 0 to 1 Da, unknown charges, `after`, `as_of`, `where`, recent deposits, a withdrawal and three damaged segments. That build had no guessed thresholds yet.

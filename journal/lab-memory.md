@@ -43,3 +43,8 @@ The refusal is 503, as for a full disk, so `lab watch` keeps the run and tries a
 - Control groups were tested on files that we wrote, and not in a real container.
 - The reserve for searches is fixed. Nothing stops very many costly searches from passing it.
 - Under `ulimit -d 250M` a lab holds less than half of what it holds in a container of that size, because of the allocator's reserve.
+
+## Tried by somebody who did not write it
+
+A node of 200 MB that returned to a larger lab stayed up, said why it lacked deposits, and recovered after withdrawals. An index in shared memory followed a restored and an emptied data folder, but not a moved one (F1011).
+A full `tmpfs` refused deposits with 503 and went on answering. It had no room to erase a withdrawn deposit, and `/healthz` said so. After a restart it was erased.
