@@ -63,7 +63,6 @@ struct Limit {
     last_refusal: Instant,
     /// The load was to blame, and not a fault. A calm is then the quota's own doing.
     is_flood: bool,
-    full_at: f64,
 }
 
 impl Quota {
@@ -74,7 +73,6 @@ impl Quota {
             rate: self.peak,
             level: self.peak,
             debt: 0.0,
-            full_at: self.peak,
             began: now,
             last_late: now,
             last_refusal: now,
@@ -108,15 +106,13 @@ impl Quota {
         };
         if lasting > if limit.is_flood { aim } else { highest_aim.min(aim + RIPPLE) } {
             limit.last_late = now;
-            limit.full_at = self.peak;
         }
-        limit.is_flood &= self.heavy_served < K[0] * limit.full_at + K[3];
         // For a while the leaves may still shed what is let in, and a calm then shows no room.
         let is_unproven = delay <= aim && limit.level > LEEWAY * self.heavy_served;
         let growth = match now - limit.last_late {
             calm if calm > 3 * SPELL => 2.0 * FASTEST,
             _ if is_unproven => 0.0,
-            calm if calm.as_secs_f64() > K[1] => K[2],
+            calm if calm > SPELL => FASTEST,
             _ => (aim - delay).max(-FASTEST),
         };
         limit.level *= (growth * seconds).exp();
@@ -156,10 +152,3 @@ impl Quota {
         self.heavy_served += work * f64::from(is_heavy);
     }
 }
-static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-    std::env::var("K")
-        .unwrap_or("1e9,3.2,0.2,1e9".into())
-        .split(',')
-        .map(|it| it.parse().unwrap())
-        .collect()
-});

@@ -113,42 +113,6 @@ fn a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault() {
     });
 }
 
-/// A heavy researcher begins just as all labs are starved of CPU for 6 s. Returns what is seen from so many
-/// seconds after that.
-fn after_a_fault_that_began_with_the_load(federation: &mut Federation, seconds: u64) -> Record {
-    federation.greedy_rate = 60.0;
-    federation.move_to(&federation.labs.clone(), Machine::new(SMALL.labs, 0.05));
-    federation.offer(0.0, ms(6000));
-    federation.mesh.machines.last_mut().unwrap().set_speed(2.0);
-    federation.observe(0.0, seconds, 4)
-}
-
-#[test]
-fn xx_trace() {
-    for (speed, link) in [(0.01, 0), (0.05, 0), (0.15, 0), (2.0, 750)] {
-        for cost in [Shape::LARGE, Shape::THIN] {
-            let mut federation = Federation::new(Shape { cost, ..SMALL }, seed());
-            federation.mesh.loss = 0.0;
-            federation.offer(LIGHT_RATE, ms(2000));
-            federation.greedy_rate = 60.0;
-            federation.move_to(&federation.labs.clone(), Machine::new(SMALL.labs, speed));
-            set_links(&mut federation, SMALL.labs, us(link));
-            federation.offer(0.0, ms(6000));
-            federation.mesh.machines.last_mut().unwrap().set_speed(2.0);
-            set_links(&mut federation, SMALL.labs, us(0));
-            let queued = still_queued(&mut federation);
-            federation.offer(0.0, queued);
-            let r = federation.observe(0.0, 0, 30);
-            let last =
-                r.0.iter()
-                    .rfind(|it| it.answer.is_none())
-                    .map_or(0.0, |it| (it.sent - r.0[0].sent).as_secs_f64());
-            print!("{last:.1} ");
-        }
-    }
-    println!("XX last refusal");
-}
-
 /// So many labs run for only 40 ms between two stops.
 fn offer_on_a_busy_host(
     federation: &mut Federation,

@@ -87,32 +87,3 @@ fn single_spectra_are_served_beside_a_hundred_runs_that_each_send_little() {
 fn a_batch_now_and_then_is_served_beside_twenty_runs() {
     assert_shared(&[POLITE; 20], 8.0, 100);
 }
-
-#[test]
-fn xx_lone() {
-    for client in [
-        POLITE,
-        Client { in_flight: 16, after_refusal: ms(1000) },
-        EAGER,
-        Client { in_flight: 64, after_refusal: ms(1000) },
-    ] {
-        for cut in [930, 4900] {
-            let (runs, _) = observe(&[client], ms(cut), 0.001, 1);
-            let t = runs.0[0].sent;
-            let by: Vec<f64> = (0..8)
-                .map(|n| {
-                    runs.0
-                        .iter()
-                        .filter(|it| {
-                            (it.sent - t).as_secs() / 5 == n
-                                && it.answer.as_ref().is_some_and(|a| a.1.is_empty())
-                        })
-                        .count() as f64
-                        / 5.0
-                        / CAPACITY
-                })
-                .collect();
-            println!("XX lone {} {cut}: {by:.2?}", client.in_flight);
-        }
-    }
-}
