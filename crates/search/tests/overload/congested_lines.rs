@@ -54,3 +54,16 @@ fn a_region_whose_regionals_are_on_thin_lines_costs_only_itself() {
 fn a_region_whose_leaves_are_on_thin_lines_costs_only_itself() {
     assert_costs_only_itself(|it| &it.leaves, &[0.15, 0.45, 0.9, 1.5]);
 }
+
+/// An open bug. A cut leaves such a line idle for much of the time.
+#[test]
+#[should_panic(expected = "the region is covered")]
+fn the_thinnest_lines_carry_most_of_what_they_can() {
+    let share = 0.15;
+    let mut federation = Federation::new(Shape { labs: 48, ..LARGE_SPREAD }, seed());
+    federation.observe(RATE, 1, 5);
+    let twins = federation.regionals[2 * REGION..][..2].to_vec();
+    narrow(&mut federation, &twins, share / 2.0);
+    let theirs = federation.observe(RATE, 5, 30).covering(|lab| usize::from(lab) % 8 == REGION);
+    assert!(theirs >= 0.75 * share, "the region is covered in {theirs:.3}");
+}

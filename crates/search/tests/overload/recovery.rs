@@ -113,6 +113,31 @@ fn a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault() {
     });
 }
 
+/// The load is whole so many seconds after a fault that began with it, in which the labs served a little.
+fn assert_whole_after_beginning_with_a_fault(seconds: u64) {
+    assert_whole(|federation| {
+        federation.greedy_rate = 60.0;
+        set_links(federation, SMALL.labs, us(750));
+        federation.offer(0.0, ms(6000));
+        set_links(federation, SMALL.labs, Duration::ZERO);
+        let queued = still_queued(federation);
+        federation.offer(0.0, queued);
+        federation.observe(0.0, seconds, 4)
+    });
+}
+
+/// An open bug. Nothing shows that the mesh could ever bear this load, so it passes for a flood.
+#[test]
+#[should_panic(expected = "refused")]
+fn a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it() {
+    assert_whole_after_beginning_with_a_fault(5);
+}
+
+#[test]
+fn a_load_that_passed_for_a_flood_is_whole_twenty_seconds_after_the_fault() {
+    assert_whole_after_beginning_with_a_fault(20);
+}
+
 /// So many labs run for only 40 ms between two stops.
 fn offer_on_a_busy_host(
     federation: &mut Federation,

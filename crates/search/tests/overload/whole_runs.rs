@@ -20,11 +20,24 @@ struct Client {
 }
 
 const POLITE: Client = Client { in_flight: 4, after_refusal: ms(1500) };
+const SPARING: Client = Client { in_flight: 1, after_refusal: ms(1000) };
 const EAGER: Client = Client { in_flight: 32, after_refusal: ms(200) };
 
 /// The runs' batches and the people's, once the runs are under way. The people send so many batches
 /// a second, of so many spectra.
 fn observe(clients: &[Client], cut_off: Duration, rate: f64, size: usize) -> (Record, Record) {
+    // Each run passes for a person during its first three batches.
+    let settle_s = 8 + (3.0 * clients.len() as f64 / CAPACITY) as u32;
+    observe_after(settle_s, clients, cut_off, rate, size)
+}
+
+fn observe_after(
+    settle_s: u32,
+    clients: &[Client],
+    cut_off: Duration,
+    rate: f64,
+    size: usize,
+) -> (Record, Record) {
     let cost = LabCost { frame: us(50), spectrum: us(3), threads: 1 };
     let mut federation = Federation::new(Shape { labs: 48, cost, ..ONE_MACHINE }, seed());
     federation.move_to(&federation.labs.clone(), Machine::new(1, 1.0));
@@ -50,8 +63,7 @@ fn observe(clients: &[Client], cut_off: Duration, rate: f64, size: usize) -> (Re
         }
         batches
     };
-    // Each run passes for a person during its first three batches.
-    play(&mut federation, 8 + (3.0 * clients.len() as f64 / CAPACITY) as u32);
+    play(&mut federation, settle_s);
     let batches = play(&mut federation, SECONDS);
     play(&mut federation, 5);
     federation.record(batches, rate).split()
@@ -80,10 +92,37 @@ fn single_spectra_are_served_beside_runs_that_never_give_way() {
 
 #[test]
 fn single_spectra_are_served_beside_a_hundred_runs_that_each_send_little() {
-    assert_shared(&[Client { in_flight: 1, after_refusal: ms(1000) }; 100], 20.0, 1);
+    assert_shared(&[SPARING; 100], 20.0, 1);
 }
 
 #[test]
 fn a_batch_now_and_then_is_served_beside_twenty_runs() {
     assert_shared(&[POLITE; 20], 8.0, 100);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the people")]
+fn single_spectra_are_served_eight_seconds_after_a_hundred_runs_began() {
+    let (_, people) = observe_after(8, &[SPARING; 100], ms(4900), 20.0, 1);
+    assert!(people.good() >= 0.99, "the people: {people}");
+}
+
+fn assert_uses_the_mesh_alone(client: Client, cut_off: Duration) {
+    let (run, _) = observe(&[client], cut_off, 0.001, 1);
+    let used = run.complete() * run.0.len() as f64 / f64::from(SECONDS) / CAPACITY;
+    println!("{used:.2} of the mesh is used");
+    assert!(used >= 0.8, "only {used:.2} of the mesh is used");
+}
+
+#[test]
+fn a_lone_run_that_has_filled_the_mesh_gets_most_of_it_back() {
+    assert_uses_the_mesh_alone(EAGER, ms(930));
+}
+
+/// An open bug. Its gateway refuses nothing, and a fifth of its batches lack labs.
+#[test]
+#[should_panic(expected = "of the mesh is used")]
+fn a_lone_run_with_a_long_deadline_gets_most_of_the_mesh() {
+    assert_uses_the_mesh_alone(EAGER, ms(4900));
 }
