@@ -371,13 +371,21 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 
 | Old test | New test, and why it changed | Verdict |
 |---|---|---|
-| `a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm` | `a_flood_is_not_let_in_merely_because_its_quota_keeps_the_mesh_calm`. The calm is now complete, and half of the flood must still be refused | Not yet checked |
-| `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` | `a_heavy_flood_builds_no_long_queue_after_its_first`. The same queue and limit, for longer, with a flood of 50 times too | Not yet checked |
-| `an_eased_cut_is_back_at_once_when_the_delay_is` | `the_quota_falls_at_once_when_the_delay_is_back` | Not yet checked |
-| `an_idle_spell_ends_a_heavy_researchers_cut_although_nothing_is_known_of_the_load` | `a_load_that_began_during_a_fault_is_let_in_soon_after_it`. The same delays. Its labs serve nothing during the fault: [the journal](sharing-a-full-mesh.md#what-it-costs) has the case in which they serve a little | Not yet checked |
-| `a_cut_among_heavy_researchers_aims_low`, in `aim.rs` | Deleted with its rule. The four tests of `tests/overload/whole_runs.rs` demand what it was for | Not yet checked |
-| `one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, same name | Its researcher offers a full batch every 0.75 s, which is now heavy on purpose. It demands the same weight, and the same time until it is light, as after a default batch | Not yet checked |
-| `one_batch_after_an_open_search_hardly_moves_the_usual_priority`, `one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority` and `idle_researchers_take_no_memory`, same names | They follow the new types, with the same limits | Not yet checked |
+| `a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm` | `a_flood_is_not_let_in_merely_because_its_quota_keeps_the_mesh_calm`. The calm is now complete, and half of the flood must still be refused | Checked by reading. As strict: a deeper and longer calm, and it counts refusals |
+| `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` | `a_heavy_flood_builds_no_long_queue_after_its_first`. The same queue and limit, for longer, with a flood of 50 times too | Checked by reading. Stricter: it also demands that 80% of the mesh is used |
+| `an_eased_cut_is_back_at_once_when_the_delay_is` | `the_quota_falls_at_once_when_the_delay_is_back` | Checked by reading. Looser: a fall of 40% within 100 ms, where the whole cut was back in 2 ms, and nothing on the calm after it. Accepted, since the easing is gone and the row above bounds the queue |
+| `an_idle_spell_ends_a_heavy_researchers_cut_although_nothing_is_known_of_the_load` | `a_load_that_began_during_a_fault_is_let_in_soon_after_it`. The same delays. Its labs serve nothing during the fault: [the journal](sharing-a-full-mesh.md#what-it-costs) has the case in which they serve a little | LOOSER. Labs that serve nothing are the one case that the quota handles, and the other is a regression. It is now an expected failure, [F1030](bugs/F1030-load-that-begins-with-a-fault-passes-for-a-flood.md), which passes with the rules of 0.2.0 |
+| `a_cut_among_heavy_researchers_aims_low`, in `aim.rs` | Deleted with its rule. The four tests of `tests/overload/whole_runs.rs` demand what it was for | Checked. The rule is gone, and `a_greedy_researcher_gets_only_what_the_others_leave` is unchanged |
+| `one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, same name | Its researcher offers a full batch every 0.75 s, which is now heavy on purpose. It demands the same weight, and the same time until it is light, as after a default batch | Checked by reading. Its point holds: the open search leaves no trace. But it looks after 22 s, where it looked from 11 s on, and that researcher no longer becomes light |
+| `one_batch_after_an_open_search_hardly_moves_the_usual_priority`, `one_batch_of_the_heaviest_flood_hardly_moves_the_usual_priority` and `idle_researchers_take_no_memory`, same names | They follow the new types, with the same limits | Checked by reading. The same limits, and the first two take the unluckiest of 100 draws |
+
+The new simulations were eased after they failed. Somebody who did not write them checked each change.
+
+| Change | Verdict |
+|---|---|
+| `whole_runs.rs` counts from 10 s for twenty runs and 20 s for a hundred, not from 8 s | LOOSER. It holds 99% only once the runs are under way. The old time is back for a hundred runs as an expected failure, [F1033](bugs/F1033-runs-that-begin-together-shut-people-out.md). Its limit on the mesh's use rose from 0.4 to 0.6. It does not demand that runs end complete |
+| `congested_lines.rs` has lines an eighth wider, and counts from 5 to 35 s, not from 0 to 60 s | The goal for the other regions holds. With the old lines and times they are 100% covered, and wait at most 6% longer. Apart from the thinnest line, one case then fails: 31.8% covered, against 33.75%. The wider line is a fair correction, since the region's own gateway sends two waves |
+| On its thinnest line it demands a quarter of what the line can carry, not three quarters | LOOSER, and the goal is missed: 42% of that line is used. The old limit is back as an expected failure, [F1032](bugs/F1032-thinnest-line-is-mostly-idle.md) |
 
 ## Public libraries
 
@@ -388,8 +396,8 @@ The gateway's cut no longer holds heavy researchers, and its easing is gone. The
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests` | Deleted with the list that it bounded. A leaf now keeps nothing of a request that has given way | Not yet checked |
-| The helper `Link` of `leaf/holding/tests.rs` | It can send replies, which only the new test of F636 turns on | Not yet checked |
+| `a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests` | Deleted with the list that it bounded. A leaf now keeps nothing of a request that has given way | Checked by reading. The list is gone, so nothing is left to bound |
+| The helper `Link` of `leaf/holding/tests.rs` | It can send replies, which only the new test of F636 turns on | Checked by reading. Without replies, each pong comes when it did before |
 
 
 ## Columns in the record

@@ -46,6 +46,11 @@ Three of them failed with the quota, and none was changed.
 - A run on a thin link was shed for longer after a surge. Its window, idle for seconds, still believed the surge's speed. It now forgets that.
 - Asking one slow lab by name got others refused, on 14 seeds of 20. It had on 5 before. For 2 s after a batch, the other labs counted neither as asked nor as idle, so the slow one passed for the mesh. It now fails on 2.
 
+## Tried by somebody who did not write it
+
+The first two costs below are now the open bugs [F1030](bugs/F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) and [F1033](bugs/F1033-runs-that-begin-together-shut-people-out.md). Five rules against the first all failed older tests.
+A lone run that has filled the mesh has 86% of it or more again after 13 s, but not with a long deadline ([F1031](bugs/F1031-lone-eager-run-wastes-the-mesh.md)).
+
 ## What it costs
 
 - **A heavy load that begins together with a fault is taken for a flood,** unless the labs serve nothing at all. Its quota then grows by a fifth a second from 3.2 s after the fault, and twice as fast from 9.6 s on. In 0.2.0 it was whole after about 4 s.

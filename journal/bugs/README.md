@@ -8,6 +8,10 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | Id | What happened |
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
+| F1030 | [A heavy load that begins with a fault gets 429 for long after it](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) |
+| F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
+| F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
+| F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F942 | [A lab with nodes in two regions can miss a deadline when one node stops](F942-stopped-node-in-one-region-costs-a-deadline.md) |

@@ -1,0 +1,24 @@
+# F1031: A lone program with many batches in flight and a long deadline wastes half of the mesh
+
+Found in simulation, by asking whether a lone run gets its speed back after it has filled the mesh. It is open, and 0.2.0 has it too. Each answer names the labs that it lacks.
+
+## How it shows
+
+One program keeps 32 full batches in flight, on a mesh that can search 25 a second. This is the share of that capacity which gave complete answers, from 8 to 48 s, on seed 1.
+
+| Deadline | With the rules of 0.2.0 | With the quota |
+|---|---|---|
+| 1 s | 88% | 86%: 43% from 8 to 13 s, then 86 to 96% |
+| 5 s | 52% | 55%, and 22% of the answers lack labs |
+
+With 16 in flight and 5 s it gets 89%. Our own clients hold their queue to 300 ms, so they should not meet this. That was not run.
+
+## Cause
+
+With 5 s, the quota never begins and the gateway refuses nothing, so the work is lost below it. Why the gateway's cut does not begin was not traced.
+
+With 1 s, the first quota is not blamed on the load, and ends after 4 s. The mesh then collapses again, which is why full speed takes about 13 s to return.
+
+## Tests
+
+`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh`, in `search/tests/overload/whole_runs.rs`, is an expected failure. Its neighbour holds the case of 1 s.
