@@ -411,6 +411,10 @@ There were 93 runs: 86 timed probes, and 7 runs with an earlier binary. None cra
 In that probe, 1 of 80 answers at a deadline of 500 ms called the lab `unproven`. It was 30 of 80 before F391 was fixed. The probe was not run again on this build. One run on 0.2.0 passed, which says little at such a rate.
 By reading, both builds give up on a late read after three times its usual length, or once a glance has failed. The simulated network loses segments, so one read may have taken that long. That is a guess.
 
+### Once more, on 8a568ce5
+
+The whole check ran on seeds 9101 to 9103, with 190,390, 174,322 and 264,662 answers. No result was wrong. 22 answers were late (F31), and three had a healthy lab as `behind` (FRE-3, the rest of F890). The timed probes were not run again.
+
 ### The list against the documents
 
 `check/promises.md` still has a row for each promise of `docs/reference/promises.md`. That page has changed in two sentences since 0.2.0, which are NEW-11 and NEW-12. Three things do not quite agree.
