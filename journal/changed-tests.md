@@ -423,3 +423,8 @@ These are not yet checked. All keep their names, and are in `python/tests`.
 | `…all_miss_the_deadline…`, `…without_a_match_is_listed_with_its_best_score` | They stage hits that lead to the verdict, and no longer the verdict. The second also demands the label | The same |
 | `…cannot_be_read_is_named…` | The command's words. A cut mzXML and a blib replace the whole mzXML | The page now reads mzXML |
 | `test_coverage_speaks_of_the_whole_run…` | The lab is blocked once, around both later batches. The assertions are the same | Each batch blocked and unblocked it, and batches now overlap, so one unblocked it for the other |
+
+## A revocation on an aggregator's disk
+
+`the_disk_of_one_aggregator_gives_a_revoked_lab_back` failed once on a busy machine. It killed the mesh as soon as the leaf's file existed. By reading, a node whose first hearing is not settled asks again, and may save the revoked lab's name before a check-in brings its seal. That is by design never given back.
+We did not keep that file, so the cause is inferred. `await_saved` now waits until the file is long enough to hold a seal. The faults and the assertion are unchanged. Not yet checked.

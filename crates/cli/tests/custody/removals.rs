@@ -42,8 +42,15 @@ async fn add_ada(lab: &Lab) {
 
 /// Waits until the node's copy of the revocations is on its disk, and names `text`.
 async fn await_saved(lab: &Lab, node: &str, text: &str) {
+    // A node that has just started first saves what it has only heard of. That has no seal.
+    const BYTES_WITHOUT_A_SEAL: usize = 84;
     eventually(async || match fs::read(lab.data(node).join("revocations")) {
-        Ok(bytes) if String::from_utf8_lossy(&bytes).contains(text) => Ok(()),
+        Ok(bytes)
+            if bytes.len() > BYTES_WITHOUT_A_SEAL
+                && String::from_utf8_lossy(&bytes).contains(text) =>
+        {
+            Ok(())
+        }
         _ => Err(format!("{node} has not saved its revocations")),
     })
     .await;
