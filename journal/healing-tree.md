@@ -80,4 +80,4 @@ With 400 labs of 10,000, `--seed 77 --mean-batch 30 --kill-region 0` and four co
 ## Tried by somebody who did not write it
 
 A mesh folder of 0.2.0 resumed. Draining onto leaves that listen on 0.0.0.0 cost no coverage, even for searches of 4 s. A region passed for an allowed leaf's name (F1010).
-For about 10 s after a lab has moved, its first `policy block` exits with 3 and names the leaves that it has left. The blocked researcher was `declined` in every answer after the command.
+For about 10 s after a lab has moved, its first `policy block` exits with 3 and names the leaves that it has left. The blocked researcher was `declined` in every answer after the command, unless the lab then stopped (F1012).

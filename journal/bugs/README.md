@@ -362,6 +362,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F941 | [After two replicas have moved, no answer is complete](F941-moved-replicas-make-answers-partial.md) |
 | F1010 | [A leaf's region passes for the name of an allowed leaf](F1010-region-passes-for-an-allowed-leaf.md) |
 | F1011 | [A moved data folder leaves its index in shared memory](F1011-moved-lab-leaves-its-index-in-memory.md) |
+| F1012 | [A lab's former leaf shows its bins to a blocked researcher](F1012-former-leaf-shows-bins-after-a-block.md) |
 | F780 | [`10,000` in a table was read as 10](F780-thousands-read-as-decimals.md) |
 | F840 | [A renamed run of 0.2.0 is doubled if its first 64 entries are all left out now](F840-renamed-old-run-is-doubled.md) |
 | F781 | [A forged hint let the retirement of an unpublished number cross a restore](F781-hint-lets-an-unpublished-retirement-through.md) |

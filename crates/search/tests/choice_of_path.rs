@@ -66,6 +66,16 @@ fn only_a_lab_that_is_known_to_block_nobody_is_ruled_out_by_its_bins() {
     }
 }
 
+/// It would rule the lab out by its bins.
+#[test]
+fn a_child_that_lost_a_lab_before_its_block_is_not_asked_for_it() {
+    let unaware = (Route::new(LAB, Route::DOWN), Outcome::Covered);
+    let aware = (blocking(Route::GONE), Outcome::Missing(Reason::Unreachable));
+    for children in [[unaware, aware], [aware, unaware]] {
+        assert_eq!(missing_at_a_gateway(&children), Some(Reason::Unreachable));
+    }
+}
+
 #[test]
 fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
     use Reason::{Behind, Damaged, Overloaded, Stalled, Unproven};

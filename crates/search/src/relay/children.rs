@@ -20,6 +20,7 @@ struct Path {
     child: ChildId,
     cost: u8,
     node: u32,
+    guard: GuardedSearches,
 }
 
 pub(crate) struct Children<Link> {
@@ -122,7 +123,7 @@ impl<Link> Children<Link> {
         }
         for route in &routes {
             let paths = self.paths.entry(route.lab).or_default();
-            paths.push(Path { child: id, cost: route.cost, node: route.node });
+            paths.push(Path { child: id, cost: route.cost, node: route.node, guard: route.guard });
             let guard = self.guards.entry(route.lab).or_insert(route.guard);
             if route.cost < Route::DOWN {
                 *guard = route.guard;
@@ -144,6 +145,9 @@ impl<Link> Children<Link> {
     /// whether the lab is up that way. Among equals, the least loaded.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
         let paths = self.paths.get(&lab)?.iter().filter(|path| allowed(path.child));
+        // A child that lost the lab before it blocked somebody would still rule it out by its bins.
+        let paths = paths
+            .filter(|path| path.cost < Route::DOWN || Some(&path.guard) >= self.guards.get(&lab));
         let rated = paths.filter_map(|&Path { child: id, cost, .. }| {
             let child = &self.by_id[&id];
             let is_avoided = child.is_avoided || child.shunned_until.contains_key(&lab);
@@ -201,7 +205,7 @@ impl<Link> Children<Link> {
     ) -> Option<ChildId> {
         let paths = self.paths.get(&lab)?;
         let is_tried = |node| paths.iter().any(|path| path.node == node && !allowed(path.child));
-        let usable = paths.iter().filter(|&&Path { child: id, cost, node }| {
+        let usable = paths.iter().filter(|&&Path { child: id, cost, node, .. }| {
             let child = &self.by_id[&id];
             // A leaf with slow links may have handed this very node over to its twin.
             let is_futile = child.has_slow_links && is_tried(node);
