@@ -243,6 +243,14 @@ fn labs_of_three() -> impl Iterator<Item = World> {
 fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
     for moment in (0..200).step_by(10) {
         for mut world in labs_of_three() {
+            // The restored directory must not descend from the era of the old record.
+            world.directory.begin_era();
+            world.run_for(ms(5000));
+            // The other two save a file, which they will record at their next start.
+            world.stop_node(0, false);
+            world.directory.is_up = false;
+            world.deposit(1, digest(2));
+            world.run_for(ms(2000));
             (0..3).for_each(|node| world.stop_node(node, false));
             world.change_lab(0, None, LabChange::Record(files::describe(digest(1)))).unwrap();
             world.directory.begin_era();
@@ -252,8 +260,6 @@ fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
             world.directory.restore(EMPTY);
             world.directory.begin_era();
             (1..3).for_each(|node| world.start_node(node));
-            world.run_for(ms(300));
-            world.deposit(1, digest(2));
             for _ in 0..8000 {
                 world.run_for(ms(1));
                 assert_eq!(world.nodes[0].running.as_ref().and_then(|it| it.status.dispute), None);
