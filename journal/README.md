@@ -39,6 +39,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [two-histories.md](two-histories.md) | Whose record keeps a number that was given twice, and when an operator must say |
 | [pin-hash.md](pin-hash.md) | A hash in every pin, and a simulation that runs the code of real gateways |
+| [read-beside-search.md](read-beside-search.md) | The directory is read while the labs search, and one rule says what replies prove |
+| [guessed-thresholds.md](guessed-thresholds.md) | Far labs start from guessed thresholds, which are verified and repaired |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [copies-by-their-spectra.md](copies-by-their-spectra.md) | The lab knows a renamed copy by all the spectra of its run, however the first was deposited |
 | [contexts.md](contexts.md) | Where a deposit's context lives, and why a filter stays exact while a correction spreads |

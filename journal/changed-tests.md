@@ -348,7 +348,7 @@ All keep their names, unless the table says otherwise.
 
 ## The read beside the search
 
-None of these has been checked yet. `Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra.
+None of these has been checked yet. `Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra. The simulation of overload keeps its `LeafLink` in a box.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -362,7 +362,7 @@ None of these has been checked yet. `Request` has a new field, which every test 
 | `a_lab_that_could_not_vouch_is_asked_alone_…`, `it_is_not_asked_again_in_another_era_or_among_other_members` | The same names | They go through the one batch, and not a second search. The late read's retirement now counts for the other lab too |
 | `a_node_names_a_count_that_it_has_yet_to_index`, `a_node_of_three_vouches_only_with_a_round_…`, `a_node_of_an_earlier_era_leaves_a_pin_…`, `a_lab_does_not_leave_out_other_deposits_…`, and the model lab of `cut_off_gateway.rs` | The same names | The node searches the state that it names, where it used to refuse. The same counts are demanded |
 | `a_count_of_the_next_era_is_not_pinned_in_this_one` | The same name | The view no longer keeps counts ahead of its roster, so it asks `route` |
-| `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch, and demands retirements too. `check` no longer excuses a lab that is ahead |
+| `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch and wild guesses, and demands retirements too. `check` no longer excuses a lab that is ahead |
 | `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `probes/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
 | The three tests of F781, F782 and F783 | The same names, in `two_histories.rs` | Staged scenes in place of seeds, which shift with the schedules |
 ## A quota for heavy researchers (F950)
