@@ -427,4 +427,4 @@ These are not yet checked. All keep their names, and are in `python/tests`.
 ## A revocation on an aggregator's disk
 
 `the_disk_of_one_aggregator_gives_a_revoked_lab_back` failed once on a busy machine. It killed the mesh as soon as the leaf's file existed. By reading, a node whose first hearing is not settled asks again, and may save the revoked lab's name before a check-in brings its seal. That is by design never given back.
-We did not keep that file, so the cause is inferred. `await_saved` now waits until the file is long enough to hold a seal. The faults and the assertion are unchanged. Not yet checked.
+We did not keep that file, so the cause is inferred. `await_saved` now waits until the file is long enough to hold a seal. The faults and the assertion are unchanged. Checked by reading: as strict once a sealed revocation is on the disk, and it fails if none ever gets there. It no longer covers a kill before that, and the cause of the failure remains unconfirmed.
