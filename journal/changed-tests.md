@@ -428,3 +428,10 @@ These are not yet checked. All keep their names, and are in `python/tests`.
 
 `the_disk_of_one_aggregator_gives_a_revoked_lab_back` failed once on a busy machine. It killed the mesh as soon as the leaf's file existed. By reading, a node whose first hearing is not settled asks again, and may save the revoked lab's name before a check-in brings its seal. That is by design never given back.
 We did not keep that file, so the cause is inferred. `await_saved` now waits until the file is long enough to hold a seal. The faults and the assertion are unchanged. Checked by reading: as strict once a sealed revocation is on the disk, and it fails if none ever gets there. It no longer covers a kill before that, and the cause of the failure remains unconfirmed.
+
+## Links that know their pins
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| The links of `search/tests/simulation`, under the same names | Each has its own `DownEncoder` and `DownDecoder`, as a real link has, where each frame stood alone | As strict, read by somebody who did not write it. This change touches no scene, seed or check, and a frame that cannot be read still panics. Overtaking frames are tested in `known_pins.rs` |
+| `testbed/src/hostile_lab.rs` | It keeps one `DownDecoder` for its link, or it could not read a named pin | As strict, read by the same person. It forges the same replies |

@@ -15,6 +15,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F942 | [A lab with nodes in two regions can miss a deadline when one node stops](F942-stopped-node-in-one-region-costs-a-deadline.md) |
+| F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F784 | [A large look-up with the default deadline is refused while labs are stalled](F784-large-look-up-is-refused.md) |
