@@ -22,6 +22,7 @@ from types import SimpleNamespace
 sys.dont_write_bytecode = True
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+import contexts
 import curators
 import data
 import inspector
@@ -31,7 +32,7 @@ import verdict
 from episodes import DRAWN
 from history import History
 from mesh import Mesh
-from scenes import STAGED, Scenes
+from scenes import REGIONAL, STAGED, Scenes
 from wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
@@ -97,6 +98,10 @@ def close(mesh, faults, record, shared, options):
     for first in range(0, len(names), 200):
         client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": {}}, time.time())
         client.run({})
+        if mesh.layout["has_contexts"]:
+            scope = {"where": contexts.FILTERS[first // 200 % 2]}
+            client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": scope}, time.time())
+            client.run({})
     for name in mesh.nodes:
         faults.revive(name)
 
@@ -113,6 +118,7 @@ def run(options):
     try:
         os.sched_setaffinity(0, cores[split:] or cores)
         mesh.arrange(options.tls)
+        mesh.layout["has_contexts"] = not options.short
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
@@ -188,9 +194,11 @@ def main():
     parser.add_argument("--mesh-cores", type=int, help="the nodes get this many of the cores, by default half, and the clients the others")
     parser.add_argument("--rate", type=float, help="the mesh's limit in batches a second; by default it is measured")
     parser.add_argument("--share", type=float, action="append", help=f"of the limit, drawn for each episode; by default {SHARES}")
-    parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED}), help="play only these episodes, each at least once")
+    parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED, *REGIONAL}), help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
+    if options.wan == "lan" and set(options.only or ()) & set(REGIONAL):
+        parser.error("a region can be lost only if there are several: add --wan global")
     if options.short:
         options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
     options.seconds = options.seconds or (0 if options.part or options.only else 300)

@@ -1,11 +1,13 @@
 """The rules for searches and look-ups."""
 from bisect import bisect_left, bisect_right
 
+import contexts
 import data
 from history import FRESH, NEVER, RECOVERY, VIEW
 from lab_rules import is_problem
 
 STALL_NOTICE = 1.5  # Half a second is promised, from when a lab is first asked.
+HEALING = 15  # A lab whose region is lost is covered again so soon.
 HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of TLS counts against the deadline.
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended"}
 
@@ -104,7 +106,7 @@ def policy(h, ask):
     body, got = ask["body"], ask["got"]
     is_standard = ask["kind"] == "lookup" or data.OPTIONS[ask["options"]][2]
     permitted = {"trusted", "standard"} if is_standard else {"trusted"}
-    for lab in h.labs if ask["stream"] == "watched" else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
+    for lab in h.labs if ask["stream"] in ("watched", "in_context") else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
         possible = h.permissions(lab, ask["researcher"], ask["began"], got)
         if body["coverage"]["missing"].get(lab) == "declined" and possible <= permitted:
             yield "ACC-4", "a lab declined what it allows", got, f"{lab}, to researcher {ask['researcher']}, who is {possible}"
@@ -118,21 +120,26 @@ def policy(h, ask):
 def exact(h, ask):
     body = ask["body"]
     live = h.oracle.searched(body["coverage"]["covered"], body["coverage"].get("retired", {}), ask["scope"].get("after", {}))
-    if ask["kind"] == "lookup":
+    is_filtered = "where" in ask["scope"]
+    if ask["kind"] == "lookup" and is_filtered:
+        yield from contexts.counts(h, ask, live)
+    elif ask["kind"] == "lookup":
         given, right = [(each["lab"], each["spectra"]) for each in body["labs"]], h.oracle.holders(ask["peptide"], live)
         if given != right:
             yield "EXA-6", "a wrong count", ask["got"], f"{ask['peptide']}: {given}, not {right}"
     elif [result["id"] for result in body["results"]] != [str(which) for which in ask["which"]]:
         yield "EXA-3", "the results are not those of the spectra", ask["got"], ""
     else:
+        bounds = is_filtered and h.contexts.matching(ask)
         for which, result in zip(ask["which"], body["results"]):
-            right = h.oracle.top(which, ask["options"], live)
+            right = h.oracle.top(which, ask["options"], live & h.contexts.chosen(*bounds, result["hits"]) if is_filtered else live)
             given = [(hit["score"], hit["lab"], hit["deposit"], hit["index"], hit["peptide"], hit["charge"], hit["matched_peaks"], hit["precursor_mz"]) for hit in result["hits"]]
             if given != right:
                 rank, pair = next((rank, pair) for rank, pair in enumerate(zip(given + [None], right + [None])) if pair[0] != pair[1])
                 lab = (pair[1] or pair[0])[1]
-                yield "EXA-1", "wrong hits", ask["got"], (f"query {which} ({ask['options']}, {list(ask['scope'])}) rank {rank} is {pair[0]}, not {pair[1]}; "
-                                                         f"{lab} is covered to {body['coverage']['covered'].get(lab)}")
+                yield "CON-1" if is_filtered else "EXA-1", "wrong hits", ask["got"], (
+                    f"query {which} ({ask['options']}, {list(ask['scope'])}) rank {rank} is {pair[0]}, not {pair[1]}; "
+                    f"{lab} is covered to {body['coverage']['covered'].get(lab)}")
                 break
 
 
@@ -145,7 +152,8 @@ def owed(h, ask, tally):
     near = h.faults(sent - RECOVERY, got) if missing else []
     if not missing or deadline < 1 or any(gateway in fault["nodes"] and fault["kind"] != "blind" for fault in near):
         return
-    hit = {node for fault in near for node in fault["nodes"]}
+    lost_regions = [fault for fault in near if "strands" in fault]
+    hit = {node for fault in near if fault not in lost_regions for node in fault["nodes"]}
     aggregators = [node for node in hit if h.roles[node] == "aggregator"]
     is_ordinary = ask["kind"] != "lookup" and ask["options"] not in data.COSTLY
     if len(aggregators) > 1:
@@ -153,7 +161,11 @@ def owed(h, ask, tally):
     is_restored = any(fault["kind"] == "restore" and fault["firm"][1] < got for fault in near)
     is_view_old = gateway in hit or h.in_outage(sent - RECOVERY, got)
     for lab, reason in missing.items():
-        if h.labs[lab] <= hit and reason not in ("deadline", "overloaded") and (sick := h.only_disks(lab, sent, got)):
+        if any(lab in fault["strands"] and sent < fault["start"] + HEALING for fault in lost_regions):
+            tally["labs missing while the tree heals"] += 1
+        elif "where" in ask["scope"] and reason in ("behind", "unproven") and len(h.labs[lab] & hit) >= min(2, len(h.labs[lab])):
+            tally["labs unsure of their contexts"] += 1  # It has just started, or it is one of three and can ask no peer.
+        elif h.labs[lab] <= hit and reason not in ("deadline", "overloaded") and (sick := h.only_disks(lab, sent, got)):
             yield "SAV-2", f"a running lab with a {sick[0]['kind']} fault was {reason}", got, f"{lab} (of {len(h.labs[lab])} nodes), {sent - sick[0]['start']:.1f} s into it"
         elif h.labs[lab] <= hit:
             pause = next((fault for fault in near if fault["kind"] == "pause" and h.labs[lab] <= set(fault["nodes"])
@@ -173,7 +185,7 @@ def owed(h, ask, tally):
             if reason in ("deadline", "overloaded") and not is_early and not (is_ordinary and h.is_light(sent, got)):
                 tally["healthy labs missing for want of CPU"] += 1
                 continue
-            promise = "FRE-3" if is_view_old else "LIV-3" if h.labs[lab] & hit else "LIV-2" if aggregators else "LIV-1"
+            promise = "LIV-12" if lost_regions else "FRE-3" if is_view_old else "LIV-3" if h.labs[lab] & hit else "LIV-2" if aggregators else "LIV-1"
             last = max((fault["end"] for fault in h.faults(sent - 60, got) if h.labs[lab] & set(fault["nodes"])), default=sent - 60)
             yield promise, f"a healthy lab was {reason}" + " with half of the time left" * is_early, got, f"{lab} (of {len(h.labs[lab])} nodes), " + (
                 f"{sent - last:.1f} s after its last fault" if last < sent else f"while only {sorted(h.labs[lab] & hit)} had faults") + f"; the batch took {got - sent:.2f} s"
@@ -182,6 +194,6 @@ def owed(h, ask, tally):
 def check_search(h, ask, tally):
     yield from on_time(h, ask)
     if ask["status"] == 200 and ask["kind"] != "bad":
-        for check in (coverage, policy, exact):
+        for check in (coverage, policy, exact, contexts.shown):
             yield from check(h, ask)
         yield from owed(h, ask, tally)

@@ -3,6 +3,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
+from contexts import Contexts
 from oracle import Oracle
 from wire import events
 
@@ -33,6 +34,7 @@ class History:
                 self.events[event["event"]].append(event)
         self.index()
         self.oracle = Oracle(self.names)
+        self.contexts = Contexts(self) if self.layout.get("has_contexts") else None
 
     def of(self, kind):
         return self.events.get(kind, [])

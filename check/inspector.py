@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import data
+from contexts import TAG
 from wire import Record, call
 
 MARKER_END, MARKER_LETTERS = ("R" + data.UNWEIGHED).encode(), 16
@@ -22,13 +23,16 @@ def inspect(layout, shared, folder, disks):
     record = Record(folder, "log-inspector")
     for node in itertools.takewhile(lambda _: not shared.stop.value, itertools.cycle(disks)):
         is_well = lambda: call(layout["urls"][node], "GET", "/healthz", timeout=1.5)["status"] == 200
-        began, files, markers = time.time(), set(), set()
+        began, files, markers, contexts = time.time(), set(), set(), set()
         if is_well():
             with suppress(OSError):  # The disk is being replaced.
                 files = {path.stem for path in Path(disks[node], "log").iterdir()}
+                for path in Path(disks[node]).iterdir():
+                    with suppress(OSError):
+                        contexts.update(tag.decode() for tag in TAG.findall(path.read_bytes()))
                 for path in Path(disks[node], "index").rglob("*"):
                     with suppress(OSError):
                         markers.update(markers_in(path.read_bytes()))
             if is_well():
-                record.note("inspection", node=node, began=began, files=files, markers=markers)
+                record.note("inspection", node=node, began=began, files=files, markers=markers, contexts=contexts)
         time.sleep(0.5)

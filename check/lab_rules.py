@@ -54,11 +54,13 @@ def may_be_overtaken(h, change):
 
 def replies(h):
     number_of = {name: number for (_, number), name in h.names.items()}
-    for each in h.of("deposit") + h.of("withdrawal") + h.of("policy") + h.of("listing"):
+    for each in h.of("deposit") + h.of("withdrawal") + h.of("policy") + h.of("listing") + h.of("correction"):
         kind, status, lab, at = each["event"], each["status"], each["lab"], each["got"]
-        allowed = {"deposit": [200, 201], "withdrawal": [200, 204], "policy": [200, 202], "listing": [200]}[kind]
+        allowed = {"deposit": [200, 201], "withdrawal": [200, 204], "policy": [200, 202], "listing": [200], "correction": [200]}[kind]
         if kind == "deposit":
             allowed = [400] if data.flaw(each["name"]) == "refuse" else allowed + [409] * (h.removal_sent[lab].get(number_of.get(each["name"]), NEVER) < at)
+        if kind == "correction":
+            allowed += [409] * (h.removal_sent[lab].get(each["number"], NEVER) < at)
         if kind == "policy":
             allowed += [412] * may_be_overtaken(h, each)
         allowed = [412] if each.get("why") == "wrong digest" else allowed

@@ -67,6 +67,8 @@ def erasing(h):
         if h.in_outage(since, look["at"]) or any(node in fault["nodes"] and fault["kind"] != "failing_unlink" for fault in h.faults(since, look["at"])):
             continue
         due = [each for lab, nodes in h.labs.items() if node in nodes for each in withdrawn[lab] if each["got"] < look["began"] - ERASING]
+        if kept := [each["number"] for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in look.get("contexts", ())]:
+            yield "CON-4", "a healthy node keeps a withdrawn deposit's context", look["at"], f"{node} holds those of {kept[:9]}"
         for where, kept in (("log", [each for each in due if each["digest"] in look["files"]]),
                             ("index", [each for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in look["markers"]])):
             if kept:
