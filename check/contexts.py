@@ -87,6 +87,8 @@ def shown(h, ask):
     used = {(hit["lab"], hit["deposit"]) for result in body.get("results", ()) for hit in result["hits"]}
     for row in body.get("labs", ()):
         used |= {(row["lab"], int(number)) for number in row.get("by_context", ())}
+        if "by_context" not in row:  # A count of deposits that have no context is not divided, and `{}` says so.
+            used |= {deposit for deposit, context in given.items() if deposit[0] == row["lab"] and not context}
         if (where or "by_context" in row) and sum(row.get("by_context", {}).values()) != row["spectra"]:
             yield "CON-1", "a count is not divided among its contexts", got, str(row)
     # ACC-1 forbids hits and counts for a blocked researcher, so this forbids contexts too.

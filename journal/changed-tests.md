@@ -313,12 +313,15 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 ## The context of a deposit
 
-- `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Not yet checked.
-- `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Not yet checked.
-- `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Not yet checked.
-- `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Not yet checked.
+- `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
+- `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Checked by somebody else: as strict.
+- `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Checked by somebody else: the same brute force decides, but that quarter is no longer searched without a filter.
+- `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Checked by somebody else, by reading the checker: as strict.
 - `they_do_so_too_if_deposits_have_contexts` (new) failed at first, and its operator was then changed: after both the directory and a disk have gone back, it gives a lost context again.
-  [contexts.md](contexts.md#what-the-simulation-found) says why. Not yet checked.
+  [contexts.md](contexts.md#what-the-simulation-found) says why. Checked by somebody else: **it is looser than the test that failed, but only after a double loss.**
+  The operator acts only if the lab has lost a disk and the directory was restored, only after 45 s, and under 30 times in the usual schedules. Every other lab must recover alone, which is how F970 was still found.
+  `may_have_lost_contexts` is wider than it need be. It ignores the order of the two losses, and whether a peer had the context, and it excuses stale contexts too. The promise check has no such excuse.
+- The promise check's new rule CON-5 failed in its first two runs, and was then corrected: see [promise-check.md](promise-check.md#contexts-a-lost-region-and-the-read-beside-the-search). Not yet checked.
 
 ## Copies known by their spectra (F840, F930)
 
@@ -348,7 +351,10 @@ All keep their names, unless the table says otherwise.
 
 ## The read beside the search
 
-None of these has been checked yet. `Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra. The simulation of overload keeps its `LeafLink` in a box.
+Checked by somebody else, who compared the old and new assertions in the `tests` folders, and ran none against a planted fault. The staged tests demand the same hits, counts and missing labs, apart from the changes that the table names.
+The simulation demands more. The deleted test was of a rule that is gone. The unit tests were not compared, and nobody else has seen the new scenes of F781 to F783 fail without their fixes.
+
+`Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra. The simulation of overload keeps its `LeafLink` in a box.
 
 | Old test | New test | Why |
 |---|---|---|

@@ -422,3 +422,32 @@ The whole check ran on seeds 9101 to 9103, with 190,390, 174,322 and 264,662 ans
 - COV-5 allows `damaged` only for lost deposits. The page now allows it for a disputed number too, which only NEW-12 says.
 - The page says that a lab answers the batches that are pinned to a gateway's retirements. Since [F781](bugs/F781-hint-lets-an-unpublished-retirement-through.md), it does not if the deposit is unpublished and the lab has only that gateway's word.
 - The check has no rule of its own for NEW-1 to NEW-18, and stages no dispute and no forged hint. So these runs say little about them.
+
+## Contexts, a lost region, and the read beside the search
+
+The checker wrote none of these changes. The list has ten new rows. Curators now give and correct contexts, a stream of searches and look-ups uses `where` and `context`, and the inspector reads the ledgers.
+A deposit that is being corrected may match or not. The rule takes the answer's word for just those deposits, and demands the exact top k over the rest and them.
+The short check keeps its old workload, because two runs cannot show that new rules are steady on a busy machine.
+
+Each seed was run once. The first two ran on a build with the read beside the search and a draft of the guesses. The others ran on a build with the guesses as they were about to land, the quota and the cheaper wire.
+
+| Seed | Network, cores | Episodes | Faults | Answers | Filtered | Corrections | Wrong, stale, lost or late | Violations that rest on timing |
+|---|---|---|---|---|---|---|---|---|
+| 91001 | `lan`, 6 quiet | Seven | 130 | 71,349 | | | 0 | 16 |
+| 91002 | `global`, 6 quiet | Five | 117 | 45,758 | | | 0 | 282 |
+| 91003 | `global`, busy | `lost_region`, `restore` | 22 | 17,651 | 1,460 | 1,160 | 0 | 6 |
+| 91004 | `lan`, 6 quiet | `split`, `restore`, `storm` | 84 | 21,665 | 1,083 | 1,368 | 0 | 0 |
+
+One region was killed and one frozen. Their labs were covered within 15 s, and no other lab was missing but for want of CPU. Every planted breach was caught, though none is planted for LIV-12.
+
+**A rule of ours was wrong.** CON-5 fired 12 times. Each was a look-up whose row had no `by_context`, while `deposits` had `{}` for that lab. That is a deposit without a context, at a lab that had answered,
+so nothing leaked. The rule now allows just that, and the kept records were judged again.
+
+**These violations were not traced,** and the same seeds were not run on 0.2.0. In 91002 the rate was set and not measured, and 67 nodes had three cores, so 28% of the requests were refused.
+
+- Healthy labs were `behind` until 9 s after a restore, where 5 s are allowed: 264 times in one spell of 91002. 91003 had 4 such answers in its restore.
+- A healthy lab was `unproven` at the cut-off 7 times, also a lab of one node with no fault anywhere. In the answers that we read, other labs were `deadline` or `overloaded`.
+- A healthy lab was `deadline` under a light load 18 times. In 91001 a leaf and one of the lab's three nodes had faults at once.
+- Nine deposits or withdrawals took about 10 s or failed, one batch was refused under a light load, and after the storm of 91002 only 49% of the batches were complete.
+
+The check does not count how many batches started from guesses, so it may say little about their repairs.
