@@ -10,7 +10,7 @@ At full size the labs take 94% of the CPU, at 11 us a query, and full batches on
 Ratios are times against 0.2.0's [sheets](sheets.md), with frames of 3,200 and the thresholds of 16 labs. Both kernels ran in one process, took turns frame by frame, and had
 every hit compared. Unless a figure says otherwise, the lab was every fifth range of 2 m/z of a lab of 20 million, which is as dense as the whole. The Zen 5 was shared
 with builds, and its times changed twofold. Its ratios are good to about 0.04, and those of the Zen 3 to about 0.03. Counts have no noise.
-The steps are on the branch `kernel-steps`, and the program that races the kernels is on `kernel-race`.
+The steps are the commits up to 87dbd9c2, and the program that races the kernels is in f42631be.
 
 ## The roofline
 
@@ -50,7 +50,7 @@ that passes is matched against the query afresh. It checks nothing that it reads
 | AVX2, with no threshold | 1.12 | 1.45 | |
 
 It is the quickest that we know for AVX-512, and it loses where it counts most. Without byte permutations, matching 130 columns for each of 26 groups costs more than all that it saves. We did not
-build it as a second format. Its code is on the branch `kernel-prototype`.
+build it as a second format. Its code is in 6389471f.
 
 **Columns in the record** is what we built. Postings still do the matching, so a group that passes costs only its dozen pairs.
 

@@ -43,7 +43,7 @@ async fn add_ada(lab: &Lab) {
 /// Waits until the node's copy of the revocations is on its disk, and names `text`.
 async fn await_saved(lab: &Lab, node: &str, text: &str) {
     // A node that has just started first saves what it has only heard of. That has no seal.
-    const BYTES_WITHOUT_A_SEAL: usize = 84;
+    const BYTES_WITHOUT_A_SEAL: usize = 100;
     eventually(async || match fs::read(lab.data(node).join("revocations")) {
         Ok(bytes)
             if bytes.len() > BYTES_WITHOUT_A_SEAL
