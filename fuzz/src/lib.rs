@@ -10,6 +10,7 @@ extern crate formats as spectramesh_formats;
 mod index_files;
 mod lab_files;
 mod search_frames;
+mod sheet_search;
 mod texts;
 
 use std::time::Duration;
@@ -58,6 +59,7 @@ pub const TARGETS: &[Target] = &[
     target("directory_files", lab_files::directory, directory::fuzzing::file_seeds),
     target("deposit_file", library::fuzzing::deposit_file, lab_files::deposit_seeds),
     target("index_files", index_files::check, index_files::seeds),
+    target("sheet_search", sheet_search::check, sheet_search::seeds),
     target("lab_files", lab_files::accounts, lab_files::account_seeds),
     target("settings", texts::settings, texts::settings_seeds),
     target("search_request", texts::search_request, texts::search_request_seeds),
