@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use spectra::{MAX_PEAKS, Peaks};
 
-use super::bins::{BIN_STEP, LAST_POSITION, first_bin_of};
-use super::column::PeakColumn;
+use super::axis::{LAST_POSITION, first_position_of};
 use super::label::VerifiedLabel;
-use super::layout::COARSE_ROW;
-use super::posting::{GROUP_MODULUS, Length, Line, Posting};
+use super::layout::{COARSE_ROW, LISTS_PER_BASE};
+use super::posting::{Length, Posting, SLOTS};
+use super::record::{Column, Record};
 use super::{Damaged, Prepared, Sheet, ones};
 use crate::prefetch;
 
@@ -33,9 +33,9 @@ struct DecodedPeaks {
 
 impl DecodedPeaks {
     #[inline]
-    fn add(&mut self, bin: u32, (offset, weight): (u32, u8)) -> Result<(), Damaged> {
-        let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset) & LAST_POSITION;
-        *self.peaks.get_mut(self.count).ok_or(Damaged)? = position << 8 | u32::from(weight);
+    fn add(&mut self, position: u32, weight: u8) -> Result<(), Damaged> {
+        let peak = (position & LAST_POSITION) << 8 | u32::from(weight);
+        *self.peaks.get_mut(self.count).ok_or(Damaged)? = peak;
         self.count += 1;
         Ok(())
     }
@@ -52,8 +52,11 @@ impl<'a> Block<'a> {
             let lengths = (0..label.lanes()).map(|lane| Length::of(label.squared_norm(lane)));
             gathered.extend(lengths.map(|length| DecodedPeaks { length, count: 0, peaks: [0; _] }));
         }
-        self.gather_dense(&first_lanes, &mut gathered)?;
-        self.gather_lists(&first_lanes, &mut gathered)?;
+        let heads = &self.sheet.heads()[self.groups.clone()];
+        let records = heads.iter().map(|head| self.sheet.record(head));
+        let records: Vec<_> = records.zip(first_lanes).collect();
+        self.gather_dense(&records, &mut gathered)?;
+        self.gather_lists(&records, &mut gathered)?;
 
         let mut gathered = gathered.iter_mut();
         for label in labels {
@@ -93,20 +96,16 @@ impl<'a> Block<'a> {
         self.groups.clone().map(|group| self.sheet.label(group)?.verify())
     }
 
-    /// `gathered` is in order of group and lane, and `first_lanes` says where each group starts.
+    /// `gathered` is in order of group and lane, and each record comes with its first place in it.
     fn gather_dense(
         &self,
-        first_lanes: &[usize],
+        records: &[(Record<'_>, usize)],
         gathered: &mut [DecodedPeaks],
     ) -> Result<(), Damaged> {
-        for (head, &first) in self.sheet.heads()[self.groups.clone()].iter().zip(first_lanes) {
-            let lanes = gathered.get_mut(first..first + head.lanes()).ok_or(Damaged)?;
-            for dense_bin in ones(head.dense_bins) {
-                for (lane, one) in lanes.iter_mut().enumerate() {
-                    if let peak @ (_, 1..) = self.sheet.dense_peak(head, dense_bin, lane) {
-                        one.add(self.sheet.entry().dense_bins[dense_bin], peak)?;
-                    }
-                }
+        for (record, first_lane) in records {
+            for ion in ones(record.head.dense_ions) {
+                let column = record.dense_column(ion, self.sheet.entry().dense_ions[ion]);
+                gather_column(record, column, &mut gathered[*first_lane..])?;
             }
         }
         Ok(())
@@ -114,42 +113,47 @@ impl<'a> Block<'a> {
 
     fn gather_lists(
         &self,
-        first_lanes: &[usize],
+        records: &[(Record<'_>, usize)],
         gathered: &mut [DecodedPeaks],
     ) -> Result<(), Damaged> {
         let (sheet, lists) = (self.sheet, u32::from(self.sheet.entry().lists));
-        let (directory, all_lines) = (sheet.directory(), sheet.lines());
+        let (directory, bases, postings) =
+            (sheet.directory(), sheet.bases(), sheet.lines().as_flattened());
         let rows = sheet.entry().rows_around(&self.groups);
-        let lines_of = |list: u32| {
-            let [first, last] = rows.map(|row| directory[row.entry_of(list.min(lists - 1))]);
-            all_lines.get(Sheet::lines_between(first, last)).ok_or(Damaged)
+        let postings_of = |list: u32| {
+            let list = list.min(lists - 1);
+            let base = bases[list as usize / LISTS_PER_BASE] as usize;
+            let [start, end] = rows.map(|row| base + usize::from(directory[row.entry_of(list)]));
+            postings.get(start..end).ok_or(Damaged)
         };
         for list in 0..lists {
-            lines_of(list + LISTS_AHEAD)?.iter().for_each(prefetch::start);
-            for line in lines_of(list + LISTS_AHEAD / 2)? {
-                prefetch::whole(sheet.read::<128>(line.first_column() as usize));
-            }
-            let first_bin = first_bin_of(list);
-            for line in lines_of(list)? {
-                for (&word, slot) in line.0[..Line::POSTINGS].iter().zip(0..) {
-                    let posting = Posting(word);
-                    let nth =
-                        posting.group().wrapping_sub(self.groups.start as u32) % GROUP_MODULUS;
-                    let Some(&first_lane) = first_lanes.get(nth as usize) else { continue };
-                    let (bin, lanes) = (posting.bin_from(first_bin), &mut gathered[first_lane..]);
-                    if posting.is_column() {
-                        let start = line.first_column().wrapping_add(posting.place());
-                        for (lane, peak) in PeakColumn(sheet.read(start as usize)).peaks() {
-                            lanes.get_mut(lane).ok_or(Damaged)?.add(bin, peak)?;
-                        }
-                    } else if posting != Posting::blank(first_bin) {
-                        let one = lanes.get_mut(posting.lane()).ok_or(Damaged)?;
-                        let weight = one.length.weight(posting.value());
-                        one.add(bin, (line.offset_of_single(slot), weight))?;
-                    }
+            prefetch::whole(postings_of(list + LISTS_AHEAD)?);
+            let first_position = first_position_of(list);
+            for posting in postings_of(list)?.iter().copied().map(Posting) {
+                let nth = posting.slot().wrapping_sub(self.groups.start) % SLOTS;
+                let Some((record, first_lane)) = records.get(nth) else { continue };
+                let position = posting.position_from(first_position);
+                let lanes = &mut gathered[*first_lane..];
+                if posting.is_column() {
+                    gather_column(record, record.column(posting.number(), position), lanes)?;
+                } else {
+                    let one = lanes.get_mut(posting.lane()).ok_or(Damaged)?;
+                    one.add(position, one.length.weight(posting.value()))?;
                 }
             }
         }
         Ok(())
     }
+}
+
+#[inline]
+fn gather_column(
+    record: &Record<'_>,
+    column: Column,
+    lanes: &mut [DecodedPeaks],
+) -> Result<(), Damaged> {
+    ones(record.lanes_in(column).into()).try_for_each(|lane| {
+        let (position, weight) = record.peak(column, lane);
+        lanes.get_mut(lane).ok_or(Damaged)?.add(position, weight)
+    })
 }

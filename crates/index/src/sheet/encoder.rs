@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::dense::DenseBins;
+use super::dense::DenseIons;
 use super::label::{KEY_SPAN, Member};
 use super::layout::SheetEntry;
 use super::writer::SheetWriter;
@@ -87,7 +87,7 @@ impl Encoder {
         }
         peptides.sort_by_cached_key(|(_, replicates)| replicates[replicates.len() / 2].key);
         let firsts = peptides.iter().flat_map(|(_, replicates)| replicates.iter().step_by(LANES));
-        self.writer.next_dense_bins = DenseBins::of(firsts.map(|member| member.peaks));
+        self.writer.next_dense_ions = DenseIons::of(firsts.map(|member| member.peaks));
         for (peptide, mut replicates) in peptides {
             grouping::arrange(&mut replicates);
             for (nth, members) in replicates.chunks(LANES).enumerate() {

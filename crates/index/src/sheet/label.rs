@@ -43,9 +43,10 @@ pub(super) struct Member<'a> {
     pub peaks: &'a [u32],
 }
 
-/// A label's header and its words of facts, which run on past the group's last lane.
+/// A label's header and its words of facts, which run on past the group's last lane. Each is a
+/// lane's squared norm, and below that the distance of its key from the lowest.
 #[derive(Clone, Copy)]
-pub(crate) struct LabelFront<'a> {
+struct LabelFront<'a> {
     header: &'a Header,
     facts: &'a [[u8; 4]; LANES],
 }
@@ -54,7 +55,7 @@ pub(crate) struct LabelFront<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct GroupLabel<'a> {
     group: usize,
-    pub front: LabelFront<'a>,
+    front: LabelFront<'a>,
     pub peptide: &'a [u8],
     /// Both run to the end of the sheet: one from the label's start, and one from the identities.
     bytes: &'a [u8],
@@ -66,10 +67,7 @@ pub(crate) struct GroupLabel<'a> {
 pub(crate) struct VerifiedLabel<'a>(GroupLabel<'a>);
 
 impl<'a> LabelFront<'a> {
-    pub const BYTES: usize = size_of::<Header>() + 4 * LANES;
-    /// A word of facts is a lane's squared norm, and in this many bits below it, the distance of
-    /// its key from the lowest.
-    pub const KEY_BITS: u32 = KEY_BITS;
+    const BYTES: usize = size_of::<Header>() + 4 * LANES;
 
     #[inline(always)]
     pub(super) fn new(bytes: &'a [u8; LabelFront::BYTES]) -> LabelFront<'a> {
@@ -81,24 +79,6 @@ impl<'a> LabelFront<'a> {
     #[inline(always)]
     pub fn lanes(&self) -> usize {
         usize::from(self.header.lanes).min(LANES)
-    }
-
-    /// The label's length, without precursors and USIs.
-    #[inline(always)]
-    pub fn least_bytes(&self) -> usize {
-        let identity_bytes = usize::from((self.header.shape & 7) + (self.header.shape >> 3 & 7));
-        let per_lane = size_of::<u32>() + identity_bytes;
-        size_of::<Header>() + self.lanes() * per_lane + usize::from(self.header.peptide_bytes)
-    }
-
-    #[inline(always)]
-    pub fn lowest_key(&self) -> u32 {
-        self.header.lowest_key
-    }
-
-    #[inline(always)]
-    pub fn facts(&self) -> [u32; LANES] {
-        bytemuck::cast(*self.facts)
     }
 
     #[inline(always)]
@@ -117,6 +97,18 @@ impl<'a> GroupLabel<'a> {
         let (peptide, rest) =
             rest.split_at_checked(front.header.peptide_bytes.into()).ok_or(Damaged)?;
         Ok(GroupLabel { group, front, peptide, bytes, rest })
+    }
+
+    /// The length of a usual label of so many lanes, without precursors and USIs.
+    #[inline(always)]
+    pub fn usual_bytes(lanes: usize) -> usize {
+        size_of::<Header>() + 8 * lanes + 24
+    }
+
+    /// A lane's key and squared norm.
+    #[inline(always)]
+    pub fn key_and_norm(&self, lane: usize) -> (u32, u32) {
+        self.front.key_and_norm(lane)
     }
 
     /// A lane's deposit and index.

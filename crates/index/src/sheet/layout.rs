@@ -1,38 +1,38 @@
 //! A sheet's layout, and the way to read it in place.
 //!
 //! ```text
-//! key limits | first groups | heads | dense rows | directory | lines | columns | records
+//! key limits | first groups | bases | heads | dense rows | directory | postings | records
 //! ```
-//! The sheet and each of its first seven sections start on a cache line.
+//! The sheet and each of its sections start on a cache line.
 //!
-//! The directory has a *row* for every 64 groups, and a last one for the end. For each list, a row
-//! names the line that holds the list's next posting: it has twice the line's number, plus one if
-//! that line has earlier postings too. The lists of heavy fragments are short, and have rows of
-//! their own for every 256 groups.
+//! The postings are in order of list, and then of group. The directory has a *row* for every 64
+//! groups, and a last one for the end. For each list, a row has the place of the list's next posting,
+//! counted from a *base* that 32 lists share. The short lists have a row only for every 256 groups.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 
-use super::bins::LISTS;
-use super::dense::DENSE_BINS;
-use super::posting::Line;
-use super::{Damaged, GroupHeader, GroupLabel, LabelFront};
+use super::axis::{LISTS, LONG_LISTS};
+use super::dense::{DENSE_IONS, DenseRow};
+use super::{Damaged, GroupHeader, GroupLabel};
 
 pub(super) const ALIGNMENT: usize = 64;
 /// Every sheet ends in this many spare bytes, so that any read of a fixed size fits.
 pub(super) const PADDING: usize = 128;
 pub(super) const MAX_GROUPS: usize = 8192;
-/// The directory's entries have 15 bits for a line's number.
-pub(super) const MAX_LINES: usize = (1 << 15) - 1;
+/// The postings in one cache line.
+pub(crate) const LINE_POSTINGS: usize = 16;
+/// A search has 16 bits for a line's number.
+pub(super) const MAX_LINES: usize = u16::MAX as usize;
+pub(crate) const LISTS_PER_BASE: usize = 32;
+pub(super) const BASES: usize = LISTS as usize / LISTS_PER_BASE;
 
 /// A window is rounded outwards to chunks of this many groups.
 pub(crate) const CHUNK: usize = 16;
 /// The groups in one cache line of a dense row. A set of them is a `u64`.
 pub(crate) const TILE: usize = 64;
 
-/// The lists that have a row for every [`FINE_ROW`] groups. They reach 1,173 m/z.
-pub(crate) const FINE_LISTS: u32 = 1024;
 pub(super) const FINE_ROW: usize = 64;
 pub(super) const COARSE_ROW: usize = 256;
 
@@ -60,21 +60,24 @@ pub(crate) struct SheetEntry {
     pub lists: u16,
     pub(super) lines: u16,
     pub charge: u8,
-    pub dense_bin_count: u8,
-    pub last_dense_bin: u32,
-    /// The commonest first.
-    pub dense_bins: [u32; DENSE_BINS],
+    pub dense_ion_count: u8,
+    pub(super) spare: u32,
+    /// A bit for each list that has a dense ion, modulo 1,024.
+    pub dense_lists: [u64; 16],
+    /// Their positions, the commonest first.
+    pub dense_ions: [u32; DENSE_IONS],
 }
 
 /// Where in a sheet its sections start.
 #[derive(Clone, Copy)]
 pub(super) struct Sections {
     pub first_groups: u32,
+    pub bases: u32,
     pub heads: u32,
     pub dense_rows: u32,
     pub directory: u32,
     pub lines: u32,
-    pub columns: u32,
+    pub records: u32,
 }
 
 impl SheetEntry {
@@ -87,11 +90,12 @@ impl SheetEntry {
         };
         Sections {
             first_groups: after(groups.div_ceil(CHUNK) * size_of::<KeyLimits>()),
-            heads: after(tiles * size_of::<u64>()),
+            bases: after(tiles * size_of::<u64>()),
+            heads: after(BASES * size_of::<u32>()),
             dense_rows: after(groups * size_of::<GroupHeader>()),
-            directory: after(usize::from(self.dense_bin_count) * tiles * TILE),
+            directory: after(tiles * size_of::<[DenseRow; DENSE_IONS]>()),
             lines: after(self.directory_entries() * size_of::<u16>()),
-            columns: after(usize::from(self.lines) * size_of::<Line>()),
+            records: after(usize::from(self.lines) * size_of::<[u32; LINE_POSTINGS]>()),
         }
     }
 
@@ -101,9 +105,9 @@ impl SheetEntry {
             && self.offset.saturating_add(self.bytes.into()) <= body_bytes as u64
             && (1..=MAX_GROUPS).contains(&self.groups.into())
             && (1..=LISTS).contains(&self.lists.into())
-            && usize::from(self.dense_bin_count) <= DENSE_BINS
+            && usize::from(self.dense_ion_count) <= DENSE_IONS
             && self.first_key <= self.last_key
-            && self.sections().columns as usize + PADDING <= self.bytes as usize
+            && self.sections().records as usize + PADDING <= self.bytes as usize
     }
 
     #[inline(always)]
@@ -129,7 +133,7 @@ impl SheetEntry {
 
     #[inline(always)]
     pub(super) fn row(&self, fine: usize, coarse: usize) -> Row {
-        let fine_lists = u32::from(self.lists).min(FINE_LISTS);
+        let fine_lists = u32::from(self.lists).min(LONG_LISTS);
         let coarse_lists = u32::from(self.lists) - fine_lists;
         // Less one row, since the coarse lists are numbered on from the fine ones.
         let before_coarse = usize::from(self.groups).div_ceil(FINE_ROW) as u32 * fine_lists;
@@ -152,7 +156,7 @@ pub(crate) struct Row {
 impl Row {
     #[inline(always)]
     pub fn entry_of(self, list: u32) -> usize {
-        (list + if list < FINE_LISTS { self.fine } else { self.coarse }) as usize
+        (list + if list < LONG_LISTS { self.fine } else { self.coarse }) as usize
     }
 }
 
@@ -197,11 +201,15 @@ impl<'a> Sheet<'a> {
         self.section(self.shape.sections.heads, self.entry().groups.into())
     }
 
-    /// For each dense bin, and in it each tile, a bound on every group's shares.
+    /// For each tile, and in it each dense ion, a bound on every group's shares.
     #[inline(always)]
-    pub fn dense_rows(self) -> &'a [[u8; TILE]] {
-        let tiles = usize::from(self.entry().dense_bin_count) * self.entry().tiles();
-        self.section(self.shape.sections.dense_rows, tiles)
+    pub fn dense_rows(self) -> &'a [[DenseRow; DENSE_IONS]] {
+        self.section(self.shape.sections.dense_rows, self.entry().tiles())
+    }
+
+    #[inline(always)]
+    pub fn bases(self) -> &'a [u32; BASES] {
+        &self.section(self.shape.sections.bases, 1)[0]
     }
 
     /// Its first entry is 0.
@@ -211,14 +219,9 @@ impl<'a> Sheet<'a> {
         self.section(directory, (lines - directory) as usize / size_of::<u16>())
     }
 
-    /// The lines between two entries of the directory.
+    /// The postings. The last line is filled up with zeros.
     #[inline(always)]
-    pub fn lines_between(first: u16, last: u16) -> Range<usize> {
-        usize::from(first) / 2..usize::from(last).div_ceil(2)
-    }
-
-    #[inline(always)]
-    pub fn lines(self) -> &'a [Line] {
+    pub fn lines(self) -> &'a [[u32; LINE_POSTINGS]] {
         self.section(self.shape.sections.lines, self.entry().lines.into())
     }
 
@@ -233,13 +236,8 @@ impl<'a> Sheet<'a> {
     }
 
     #[inline(always)]
-    pub fn label_front(self, head: &GroupHeader) -> LabelFront<'a> {
-        LabelFront::new(self.read(head.label()))
-    }
-
-    #[inline(always)]
     pub fn label(self, group: usize) -> Result<GroupLabel<'a>, Damaged> {
-        let start = self.heads().get(group).ok_or(Damaged)?.label();
+        let start = self.record(self.heads().get(group).ok_or(Damaged)?).label();
         GroupLabel::parse(group, self.bytes.get(start..).ok_or(Damaged)?)
     }
 

@@ -3,10 +3,13 @@
 //! A *group* is up to 16 like replicates of one peptide, each in a *lane*. A *sheet* is a few
 //! thousand groups of one charge, in order of precursor. It keeps a peak in one of two ways:
 //!
-//! - A few [bins] are so common that nearly every query reaches some. Each of these [dense] bins
-//!   has a row with a byte for every group, and the peaks lie in their group's [record].
-//! - Every other peak belongs to a [posting], in a list for its nominal mass. A list is sorted by
-//!   group, and a directory cuts it to any range of groups.
+//! - Peaks that several lanes have at one position form a *column* of the group's [record], with a
+//!   byte for each lane.
+//! - A weak peak that few lanes have is a *single*, and lies in its [posting].
+//!
+//! A search finds them by position. A few [dense] ions are so common that each has a row with a byte
+//! for every group. Every other column, and every single, has a posting in the list for its part of the
+//! m/z [axis]. A list is sorted by group, and a directory cuts it to any range of groups.
 //!
 //! The lanes of a group share most of their peaks, so one sum over rows and postings bounds the
 //! scores of the whole group.
@@ -14,8 +17,8 @@
 //! Nothing here trusts a sheet's bytes. Damaged peaks can give a wrong score but no panic, and
 //! what a hit says about its spectrum has a checksum of its own: see [`GroupLabel`].
 
-pub(crate) mod bins;
-pub(crate) mod column;
+pub(crate) mod axis;
+mod columns;
 mod decode;
 pub(crate) mod dense;
 mod encoder;
@@ -24,7 +27,7 @@ mod label;
 mod layout;
 mod list_writer;
 pub(crate) mod posting;
-mod record;
+pub(crate) mod record;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -34,8 +37,8 @@ use spectra::Peaks;
 
 pub(crate) use decode::{BLOCK, Block};
 pub(crate) use encoder::Encoder;
-pub(crate) use label::{GroupLabel, LabelFront};
-pub(crate) use layout::{CHUNK, FINE_LISTS, KeyLimits, Sheet, TILE};
+pub(crate) use label::GroupLabel;
+pub(crate) use layout::{CHUNK, KeyLimits, LINE_POSTINGS, LISTS_PER_BASE, Sheet, TILE};
 pub(crate) use record::GroupHeader;
 pub(crate) use table::Table;
 
@@ -73,4 +76,8 @@ pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
         bits &= bits - 1;
         Some(place)
     })
+}
+
+pub(crate) fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }

@@ -1,64 +1,54 @@
-//! A posting says that a group has peaks in one bin.
+//! A posting says that a group has peaks at one position.
 //!
 //! ```text
-//! bits:      8      5       3         11      1    4
-//! a single:  bin  | value           | group | 0  | lane
-//! a column:  bin  | level | place.. | group | 1  | ..place
+//! bits:      9          12                   1   10
+//! a single:  position | value: 8 | lane: 4   | 0 | slot
+//! a column:  position | level: 5 | number: 7 | 1 | slot
 //! ```
-//! A peak that only one lane has is a *single*. Its value is its share, from which its weight can
-//! be worked out. Peaks that several lanes have form a [`PeakColumn`](super::column::PeakColumn), to which
-//! the place points. The level then bounds all their shares.
+//! A weak peak that few lanes have is a *single*. Its value is its share, from which its weight can
+//! be worked out. Other peaks form a column of the group's [record](super::record), and the level
+//! then bounds all their shares.
 //!
-//! Bin and group keep only their low bits. Each lies at the top of one half of the word, where a
-//! subtraction that wraps can test it against a range.
-
-use bytemuck::{Pod, Zeroable};
+//! The position keeps only its low bits, which tell it from all others of its list. They lie at the
+//! top of the word, where a subtraction that wraps can test them against a range. The *slot* is the
+//! low bits of the group's number.
 
 use super::{LANES, WHOLE_SHARE};
 
-/// A posting has its group modulo this.
-pub(crate) const GROUP_MODULUS: u32 = 1 << 11;
-/// A single lies in the middle four positions of its bin.
-pub(super) const MIN_SINGLE_OFFSET: u32 = 2;
+pub(crate) const SLOTS: usize = 1 << 10;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) struct Posting(pub u32);
 
 impl Posting {
-    pub const BIN_SHIFT: u32 = 24;
-    pub const VALUE_SHIFT: u32 = 16;
-    pub const GROUP_SHIFT: u32 = 5;
-    pub const IS_COLUMN: u32 = 16;
-    pub const LANE: u32 = LANES as u32 - 1;
-    /// A column starts an even number of bytes after its line's first, and at most so many.
-    pub(super) const MAX_PLACE: usize = 254;
+    pub const POSITION_SHIFT: u32 = 23;
+    pub const VALUE_SHIFT: u32 = 15;
+    /// That of a single's lane, and of a column's number.
+    pub const NUMBER_SHIFT: u32 = 11;
+    pub const IS_COLUMN: u32 = SLOTS as u32;
+    pub const SLOT: u32 = SLOTS as u32 - 1;
+    /// The most columns of one group that postings can name.
+    pub const COLUMNS: usize = 128;
 
-    pub(super) fn single(bin: u32, group: u32, lane: usize, value: u8) -> Posting {
-        Posting::new(bin, value.into(), group, lane as u32)
+    pub(super) fn single(position: u32, group: usize, lane: usize, value: u8) -> Posting {
+        Posting::new(position, group, u32::from(value) * LANES as u32 + lane as u32, 0)
     }
 
     /// `share` is the highest among the column's peaks.
-    pub(super) fn column(bin: u32, group: u32, share: u32, place: usize) -> Posting {
-        let half = place as u32 / 2;
-        let value = level_of(share) << 3 | half >> 4;
-        Posting::new(bin, value, group, Posting::IS_COLUMN | half & 15)
+    pub(super) fn column(position: u32, group: usize, number: usize, share: u32) -> Posting {
+        let content = level_of(share) * Posting::COLUMNS as u32 + number as u32;
+        Posting::new(position, group, content, Posting::IS_COLUMN)
     }
 
-    /// Fills a slot of the list that starts at `first_bin`. No search of that list wants its bin.
-    pub(super) fn blank(first_bin: u32) -> Posting {
-        Posting::new(first_bin.wrapping_sub(1), 0, 0, 0)
+    fn new(position: u32, group: usize, content: u32, kind: u32) -> Posting {
+        let low_bits = content << Posting::NUMBER_SHIFT | kind | (group % SLOTS) as u32;
+        Posting(position << Posting::POSITION_SHIFT | low_bits)
     }
 
+    /// Its position, which must be among the 512 from `first` on.
     #[inline(always)]
-    pub fn new(bin: u32, value: u32, group: u32, low_bits: u32) -> Posting {
-        let group = (group % GROUP_MODULUS) << Posting::GROUP_SHIFT;
-        Posting(bin << Posting::BIN_SHIFT | value << Posting::VALUE_SHIFT | group | low_bits)
-    }
-
-    /// Its bin, which must be among the 256 from `first_bin` on.
-    #[inline(always)]
-    pub fn bin_from(self, first_bin: u32) -> u32 {
-        first_bin + ((self.0 >> Posting::BIN_SHIFT).wrapping_sub(first_bin) & 255)
+    pub fn position_from(self, first: u32) -> u32 {
+        first + (self.0.wrapping_sub(first << Posting::POSITION_SHIFT) >> Posting::POSITION_SHIFT)
     }
 
     #[inline(always)]
@@ -66,10 +56,9 @@ impl Posting {
         self.0 >> Posting::VALUE_SHIFT & 255
     }
 
-    /// Modulo [`GROUP_MODULUS`].
     #[inline(always)]
-    pub fn group(self) -> u32 {
-        (self.0 >> Posting::GROUP_SHIFT) % GROUP_MODULUS
+    pub fn slot(self) -> usize {
+        self.0 as usize % SLOTS
     }
 
     #[inline(always)]
@@ -79,13 +68,13 @@ impl Posting {
 
     #[inline(always)]
     pub fn lane(self) -> usize {
-        (self.0 & Posting::LANE) as usize
+        (self.0 >> Posting::NUMBER_SHIFT) as usize % LANES
     }
 
-    /// The bytes from its line's first column to its own.
+    /// A column's place among those of its group that have postings.
     #[inline(always)]
-    pub fn place(self) -> u32 {
-        self.0 >> 11 & 0xe0 | self.0 << 1 & 0x1e
+    pub fn number(self) -> usize {
+        (self.0 >> Posting::NUMBER_SHIFT) as usize % Posting::COLUMNS
     }
 }
 
@@ -127,30 +116,6 @@ impl Length {
     #[inline(always)]
     pub fn weight(self, value: u32) -> u8 {
         (value * self.0.min(WHOLE_SHARE) / WHOLE_SHARE) as u8
-    }
-}
-
-/// One cache line of one list: 14 postings, the offsets of its singles in two bits each, and where
-/// in the sheet its first column starts. No two of its singles are the same word.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub(crate) struct Line(pub [u32; 16]);
-
-impl Line {
-    pub const POSTINGS: usize = 14;
-    pub(super) const OFFSETS: usize = 14;
-    pub(super) const FIRST_COLUMN: usize = 15;
-    /// The groups of a line lie less than this far apart.
-    pub const GROUP_SPAN: u32 = 768;
-
-    #[inline(always)]
-    pub fn first_column(&self) -> u32 {
-        self.0[Line::FIRST_COLUMN]
-    }
-
-    #[inline(always)]
-    pub fn offset_of_single(&self, slot: u32) -> u32 {
-        (self.0[Line::OFFSETS].wrapping_shr(2 * slot) & 3) + MIN_SINGLE_OFFSET
     }
 }
 

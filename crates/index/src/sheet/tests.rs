@@ -1,11 +1,14 @@
 //! What goes into sheets comes out again, and no bytes make reading them panic.
 
-use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use rand::prelude::*;
 use spectra::Peaks;
 
-use super::posting::Line;
 use super::{Damaged, Encoder, Prepared, Table};
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Line([u8; 64]);
 
 #[derive(Clone, Debug, PartialEq)]
 struct Owned {

@@ -3,32 +3,24 @@
 //! The score takes pairs greedily, each peak at most once. But most query peaks have their library
 //! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
 
-use super::pairs::{Pairs, Tag, room_for, vector_at};
+use super::pairs::{Pairs, Tag};
 use super::plan::Plan;
-use super::query_bins::{PADDED_PEAKS, QueryBins};
+use super::query_runs::{PADDED_PEAKS, QueryRuns};
 use super::shortlist::Shortlist;
-use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
-use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
-use crate::sheet::column::PeakColumn;
-use crate::sheet::posting::{Length, Posting};
-use crate::sheet::{Sheet, ones};
+use super::vectors::{VECTOR, Vectors, parts_of};
+use crate::sheet::axis::LAST_POSITION;
+use crate::sheet::posting::{Length, Posting, SLOTS};
+use crate::sheet::{LANES, Sheet, ones};
 
 /// Holds one group at a time.
 pub(super) struct GroupScorer {
-    /// The places among the shortlist's pairs of its columns, and of one lane's singles.
-    columns: Places,
-    singles: Places,
+    /// The pairs of its columns, and of one lane's singles.
+    columns: Pairs,
+    singles: Pairs,
     /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
     /// of order, can make them more than fit.
     contested: [Peak; PADDED_PEAKS],
     rivals: Vec<u64>,
-}
-
-#[derive(Default)]
-struct Places {
-    /// It only grows.
-    all: Vec<u32>,
-    count: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,7 +48,7 @@ impl Default for GroupScorer {
 impl GroupScorer {
     #[inline(always)]
     pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, group: usize) {
-        self.columns.find(vectors, &shortlist.columns, group, None);
+        select(vectors, &shortlist.columns, Posting::SLOT, group % SLOTS, &mut self.columns);
     }
 
     /// The dot product and the number of matched peaks.
@@ -65,41 +57,35 @@ impl GroupScorer {
         &mut self,
         vectors: impl Vectors,
         Lane { sheet, group, number: lane, squared_norm }: Lane<'_>,
-        (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
+        (query, plan, shortlist): (&QueryRuns, &Plan, &Shortlist),
     ) -> (u32, u8) {
         let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
-        let mut add = |has_peak: bool, bin: u32, (offset, weight): (u32, u8), tag: &Tag| {
-            let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset);
+        let mut add = |(position, weight): (u32, u8), tag: &Tag| {
             let peak = usize::from(query.peaks[tag.run()]) % PADDED_PEAKS;
             let is_contested = query.overlapping >> peak & 1 == 1;
             let is_near = (query.lowest[peak] <= position) & (position <= query.highest[peak]);
-            heaviest[peak] =
-                heaviest[peak].max(weight * u8::from(has_peak & is_near & !is_contested));
+            heaviest[peak] = heaviest[peak].max(weight * u8::from(is_near & !is_contested));
             self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
-            contested += usize::from(has_peak & is_contested);
+            contested += usize::from((weight > 0) & is_contested);
         };
-        let head = &sheet.heads()[group];
-        for dense_bin in ones(head.dense_bins & plan.dense_bins) {
-            let peak = sheet.dense_peak(head, dense_bin, lane);
-            add(peak.1 > 0, sheet.entry().dense_bins[dense_bin], peak, plan.dense_tag(dense_bin));
+        let record = sheet.record(&sheet.heads()[group]);
+        for ion in ones(record.head.dense_ions & plan.dense_ions) {
+            let column = record.dense_column(ion, sheet.entry().dense_ions[ion]);
+            add(record.peak(column, lane), plan.dense_tag(ion));
         }
-        let (postings, tags) = (shortlist.columns.postings(), shortlist.columns.tags());
-        let starts = shortlist.column_starts();
-        for place in self.columns.iter() {
-            let (column, tag) =
-                (PeakColumn(sheet.read(starts[place] as usize)), Tag::of(&tags[place]));
-            let bin = Posting(postings[place]).bin_from(query.first_bins[tag.run()]);
-            add(column.lanes() >> lane & 1 == 1, bin, column.peak(lane), tag);
+        for (&posting, tag) in self.columns.postings().iter().zip(self.columns.tags()) {
+            let (posting, tag) = (Posting(posting), Tag::of(tag));
+            let position = posting.position_from(query.firsts[tag.run()]);
+            add(record.peak(record.column(posting.number(), position), lane), tag);
         }
-        self.singles.find(vectors, &shortlist.singles, group, Some(lane));
-        let (lines, length) = (sheet.lines(), Length::of(squared_norm));
-        for place in self.singles.iter() {
-            let (posting, tag) = shortlist.singles.get(place);
-            // The walk has read this line.
-            let line = &lines[tag.line()];
-            let slot = vectors.load(&line.0).equal(posting.0).trailing_zeros();
-            let peak = (line.offset_of_single(slot), length.weight(posting.value()));
-            add(true, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
+        let bits = (LANES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::SLOT;
+        let wanted = (lane << Posting::NUMBER_SHIFT) | (group % SLOTS);
+        select(vectors, &shortlist.singles, bits, wanted, &mut self.singles);
+        let length = Length::of(squared_norm);
+        for (&posting, tag) in self.singles.postings().iter().zip(self.singles.tags()) {
+            let (posting, tag) = (Posting(posting), Tag::of(tag));
+            let position = posting.position_from(query.firsts[tag.run()]);
+            add((position, length.weight(posting.value())), tag);
         }
 
         let (mut dots, mut matched) = (vectors.splat(0), 0);
@@ -113,29 +99,15 @@ impl GroupScorer {
     }
 }
 
-impl Places {
-    #[inline(always)]
-    fn find(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize, lane: Option<usize>) {
-        let (mut places, mut count) = (vectors.load(&PLACES), 0);
-        let wanted = Posting::new(0, 0, group as u32, lane.unwrap_or(0) as u32).0;
-        let all_bits = Posting::new(0, 0, u32::MAX, lane.map_or(0, |_| Posting::LANE)).0;
-        let all = room_for(&mut self.all, pairs.len() + 2 * VECTOR);
-        for postings in pairs.padded().0 {
-            let own = (vectors.load(postings) & all_bits).equal(wanted);
-            places.compress(own, vector_at(all, count));
-            (places, count) = (places + VECTOR as u32, count + own.count_ones());
-        }
-        // The last vector may have gone beyond the pairs.
-        self.count = count as usize;
-        while all[..self.count].last().is_some_and(|&place| place as usize >= pairs.len()) {
-            self.count -= 1;
-        }
+/// Finds the pairs whose postings have what is `wanted` in these `bits`.
+#[inline(always)]
+fn select(vectors: impl Vectors, all: &Pairs, bits: u32, wanted: usize, found: &mut Pairs) {
+    let ((postings, tags), mut writer) = (all.padded(), found.writer(all.len() + VECTOR));
+    for (postings, tags) in postings.iter().zip(tags) {
+        let postings = vectors.load(postings);
+        writer.push(postings, vectors.load(tags), (postings & bits).equal(wanted as u32));
     }
-
-    #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.all[..self.count].iter().map(|&place| place as usize)
-    }
+    writer.finish();
 }
 
 /// The dot product and the number of matched peaks, by the score's whole rule.
@@ -143,7 +115,7 @@ impl Places {
 fn settle(
     vectors: impl Vectors,
     contested: &[Peak],
-    query: &QueryBins,
+    query: &QueryRuns,
     rivals: &mut Vec<u64>,
 ) -> (u32, u32) {
     rivals.clear();

@@ -1,199 +1,121 @@
 //! A bound for each spectrum of a round's groups: the sum of all its pairs, over its own length.
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 
+use super::bounds::Term;
+use super::candidates::{Candidate, Candidates};
 use super::pairs::{Tag, room_for};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
-use super::sheet_range::{SLOTS, SheetRange};
+use super::sheet_range::SheetRange;
 use super::shortlist::Shortlist;
-use super::vectors::{PLACES, Vector, Vectors, Words};
-use crate::prefetch::LINE;
-use crate::sheet::column::PeakColumn;
-use crate::sheet::posting::Posting;
-use crate::sheet::{GroupHeader, LANES, LabelFront, TILE, WHOLE_SHARE, ones};
+use super::vectors::{ShortVectors, Shorts, Vectors, Words};
+use crate::sheet::posting::{Posting, SLOTS};
+use crate::sheet::{LANES, ones};
 
-/// Of a peptide's many groups only the best are scored. So of the candidates after this many, only
-/// a peptide's first group is asked for.
-const LIKELY_SCORED: usize = 4;
+/// The 16 numbers from its place `LANES - n` on keep the first `n` lanes.
+static KEPT_LANES: [Shorts; 2] = [[u16::MAX; LANES], [0; LANES]];
 
-/// A lane's bound, and in the lowest four bits its number. A lane outside the window has 0.
-#[derive(Clone, Copy, Default)]
-pub(super) struct LaneBound(pub u32);
-
-impl LaneBound {
-    const LANE_BITS: u32 = LANES.ilog2();
-
-    #[inline(always)]
-    pub fn lane(self) -> usize {
-        self.0 as usize % LANES
-    }
-
-    #[inline(always)]
-    pub fn reaches(self, least: u32) -> bool {
-        self.0 >> LaneBound::LANE_BITS >= least
-    }
-}
-
-/// A group of which some lane may be a hit: `its highest bound | its number | a place in bounds`.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Candidate(u64);
-
-impl Candidate {
-    #[inline(always)]
-    pub fn highest(self) -> LaneBound {
-        LaneBound((self.0 >> 32) as u32)
-    }
-
-    #[inline(always)]
-    pub fn group(self) -> usize {
-        usize::from((self.0 >> 16) as u16)
-    }
-}
-
-/// Both lists only grow.
-#[derive(Default)]
-pub(super) struct Candidates {
-    all: Vec<Candidate>,
-    bounds: Vec<Words>,
-    count: usize,
-}
-
-/// For each slot and lane, the products of the columns' weights, and those of the singles' shares.
-#[derive(Zeroable)]
+/// For each lane of a group.
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct LaneSums([[Words; 2]; SLOTS]);
+struct GroupSums {
+    /// In the unit of bounds.
+    singles: Shorts,
+    /// Factors times weights, over 255. The lane's scale brings them to the unit of bounds.
+    columns: Shorts,
+}
+
+pub(super) struct LaneSums {
+    /// For each slot.
+    sums: Box<[GroupSums; SLOTS]>,
+    /// It only grows.
+    terms: Vec<Words>,
+}
+
+impl Default for LaneSums {
+    fn default() -> LaneSums {
+        LaneSums { sums: bytemuck::zeroed_box(), terms: Vec::new() }
+    }
+}
 
 impl LaneSums {
+    /// Adds up the shortlist's pairs. A score has at most one for each of the query's `peaks`.
     #[inline(always)]
     pub fn add_up(
         &mut self,
         vectors: impl Vectors,
-        range: &SheetRange<'_>,
-        shortlist: &Shortlist,
+        (range, shortlist): (&SheetRange<'_>, &Shortlist),
+        peaks: usize,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        const AT_ONCE: usize = 16;
+        let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
+        let mut queue = prefetch_queue.front();
         for &group in shortlist.groups() {
-            self.0[group as usize % SLOTS] = [[0; LANES]; 2];
+            // That is all that rounding down can lose.
+            let columns = [peaks as u16; LANES];
+            all[group as usize % SLOTS] = GroupSums { singles: [0; LANES], columns };
         }
-        let (columns, sheet) = (&shortlist.columns, range.sheet);
-        let pairs = columns.postings().chunks(AT_ONCE).zip(columns.tags().chunks(AT_ONCE));
-        for ((postings, tags), starts) in pairs.zip(shortlist.column_starts().chunks(AT_ONCE)) {
-            prefetch_queue.ask::<8>();
-            for ((&posting, &tag), &start) in postings.iter().zip(tags).zip(starts) {
-                let column = PeakColumn(sheet.read(start as usize));
-                let weights = vectors.expand(column.lanes(), column.weights());
-                let sums = &mut self.0[Posting(posting).group() as usize % SLOTS][0];
-                *sums =
-                    (vectors.load(sums) + weights.times(vectors.splat(tag) & Tag::WEIGHT)).words();
+        let (postings, tags) = shortlist.singles.padded();
+        let terms = room_for(&mut self.terms, postings.len());
+        for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
+            queue.ask::<2>();
+            let postings = vectors.load(postings);
+            let product = (postings >> Posting::VALUE_SHIFT & 255).times(vectors.load(tags));
+            // Over 1,020, which is a whole share.
+            let product = ((product + (product >> 8)) >> 10) + 1;
+            let lanes = postings >> Posting::NUMBER_SHIFT & (LANES as u32 - 1);
+            *terms = (((postings & Posting::SLOT) << 5 | lanes) << 16 | product).words();
+        }
+        let columns = &shortlist.columns;
+        let (postings, tags) = columns.padded();
+        for ((postings, tags), starts) in postings.iter().zip(tags).zip(shortlist.column_starts()) {
+            queue.ask::<4>();
+            for ((&posting, tag), &start) in postings.iter().zip(tags).zip(starts) {
+                let weights = shorts.spread(sheet.read(start as usize));
+                let products = weights.scaled(shorts.splat(Tag::of(tag).factor));
+                let sums = &mut all[Posting(posting).slot()].columns;
+                *sums = (shorts.load(sums) + products).shorts();
             }
         }
-        prefetch_queue.ask::<12>();
-        for (&posting, tag) in shortlist.singles.postings().iter().zip(shortlist.singles.tags()) {
-            let posting = Posting(posting);
-            let sum = &mut self.0[posting.group() as usize % SLOTS][1][posting.lane()];
-            *sum = sum.wrapping_add(posting.value() * Tag::of(tag).weight());
+        let all: &mut [u16; 2 * LANES * SLOTS] = bytemuck::must_cast_mut(all);
+        for term in bytemuck::must_cast_slice::<u32, Term>(&terms.as_flattened()[..shortlist.singles.len()]) {
+            let sum = &mut all[usize::from(term.place) % (2 * LANES * SLOTS)];
+            *sum = sum.saturating_add(term.product);
         }
     }
 
-    /// Each is a [`LaneBound`].
-    #[inline(always)]
-    fn bounds<V: Vectors>(
-        &self,
-        vectors: V,
-        (range, plan): (&SheetRange<'_>, &Plan),
-        group: usize,
-        head: &GroupHeader,
-    ) -> Vector<V> {
-        let [columns, singles] = &self.0[group % SLOTS];
-        let mut products = vectors.load(columns);
-        for dense_bin in ones(head.dense_bins & plan.dense_bins) {
-            let weights = vectors.widen(range.sheet.read(head.weights_of(dense_bin)));
-            products = products + weights.times(plan.dense_tag(dense_bin).weight());
-        }
-        let (label, lanes) = (range.sheet.label_front(head), vectors.load(&PLACES));
-        let facts = vectors.load(&label.facts());
-        let squared_norms = (facts >> LabelFront::KEY_BITS).max(1);
-        let bounds = products.over_root(WHOLE_SHARE as f32, squared_norms) + vectors.load(singles);
-        let bounds = bounds << LaneBound::LANE_BITS | lanes;
-        let keys = (facts & ((1 << LabelFront::KEY_BITS) - 1))
-            + label.lowest_key().wrapping_sub(range.lowest_key);
-        let bounds = keys.if_at_most(range.highest_key - range.lowest_key, bounds, 0);
-        vectors.splat(label.lanes() as u32).if_at_most(lanes, 0, bounds)
-    }
-}
-
-impl Candidates {
-    /// The highest bound first.
-    #[inline(always)]
-    pub fn all(&self) -> &[Candidate] {
-        &self.all[..self.count]
-    }
-
-    /// The highest of a candidate's bounds that is below `bound`.
-    #[inline(always)]
-    pub fn next_below(&self, vectors: impl Vectors, one: Candidate, bound: LaneBound) -> LaneBound {
-        let bounds = vectors.load(&self.bounds[usize::from(one.0 as u16)]);
-        LaneBound(vectors.splat(bound.0).if_at_most(bounds, 0, bounds).highest())
-    }
-
-    /// Finds the groups in which some lane's bound is at least `least`.
+    /// Adds the dense columns, and finds the groups in which some lane's bound is at least `least`.
     #[inline(always)]
     pub fn find(
-        &mut self,
-        vectors: impl Vectors,
-        (range, plan): (&SheetRange<'_>, &Plan),
-        (groups, sums): (&[u32], &LaneSums),
-        least: u32,
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        let all = room_for(&mut self.all, groups.len());
-        let (all_bounds, heads) = (room_for(&mut self.bounds, groups.len()), range.sheet.heads());
-        let mut count = 0;
-        for (place, (&group, kept_bounds)) in groups.iter().zip(&mut *all_bounds).enumerate() {
-            prefetch_queue.ask::<4>();
-            let bounds =
-                sums.bounds(vectors, (range, plan), group as usize, &heads[group as usize]);
-            *kept_bounds = bounds.words();
-            all[count] = Candidate(u64::from(group) << 16 | place as u64);
-            count += usize::from((bounds >> LaneBound::LANE_BITS).at_least(least) != 0);
-        }
-        for candidate in &mut all[..count] {
-            let highest = vectors.load(&all_bounds[usize::from(candidate.0 as u16)]).highest();
-            candidate.0 |= u64::from(highest) << 32;
-        }
-        all[..count].sort_unstable_by_key(|candidate| !candidate.0);
-        self.count = count;
-    }
-
-    /// Asks for what an exact score reads, and the rest of the label, of `most` candidates.
-    #[inline(always)]
-    pub fn prefetch(
         &self,
         vectors: impl Vectors,
-        range: &SheetRange<'_>,
-        most: usize,
+        (range, plan): (&SheetRange<'_>, &Plan),
+        (groups, least): (&[u32], u16),
+        candidates: &mut Candidates,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let (sheet, heads) = (range.sheet, range.sheet.heads());
-        let first_groups = sheet.first_groups();
-        for (nth, candidate) in self.all().iter().take(most).enumerate() {
-            let (group, head) = (candidate.group(), &heads[candidate.group()]);
-            if nth >= LIKELY_SCORED && first_groups[group / TILE] >> (group % TILE) & 1 == 0 {
-                continue;
+        let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
+        let (found, mut count) = (candidates.room(groups.len()), 0);
+        let mut queue = prefetch_queue.front();
+        for &group in groups {
+            queue.ask::<4>();
+            let (head, sums) = (&heads[group as usize], &self.sums[group as usize % SLOTS]);
+            let mut products = shorts.load(&sums.columns);
+            for ion in ones(head.dense_ions & plan.dense_ions) {
+                let weights = shorts.spread(sheet.read(head.weights_of(ion) as usize));
+                products = products + weights.scaled(shorts.splat(plan.dense_tag(ion).factor));
             }
-            let (offsets, weights) = head.offsets_and_weights();
-            let label_end = head.label() + sheet.label_front(head).least_bytes();
-            for bytes in [offsets..weights, head.label() + LabelFront::BYTES..label_end] {
-                let (first, end) = (bytes.start / LINE, bytes.end.div_ceil(LINE));
-                prefetch_queue.push_run(
-                    vectors,
-                    sheet.bytes(),
-                    first,
-                    end.saturating_sub(first).min(4),
-                );
-            }
+            let record = sheet.record(head);
+            let columns = products.scaled(shorts.load(&bytemuck::must_cast(*record.scales)));
+            let kept = KEPT_LANES.as_flattened()[LANES - head.lanes()..].first_chunk();
+            let bounds = (columns + shorts.load(&sums.singles) + shorts.splat(1))
+                .min(shorts.load(kept.expect("a group has a lane")));
+            let (highest, bounds) = (bounds.highest(), bounds.shorts());
+            found[count] =
+                Candidate { bounds, highest, group: group as u16, first_group: record.first_group };
+            count += usize::from(highest >= least);
         }
+        candidates.keep(count);
     }
 }

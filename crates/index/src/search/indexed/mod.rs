@@ -2,7 +2,7 @@
 //!
 //! A query, with its threshold, passes through these files, in this order:
 //!
-//! 1. [`locate`] finds the groups that its window covers, and [`query_bins`] the bins that it
+//! 1. [`locate`] finds the groups that its window covers, and [`query_runs`] the bins that it
 //!    reaches.
 //! 2. [`plan`] reads the directory, and lists the dense rows and the lines of postings to read.
 //! 3. [`bounds`] reads them, and bounds every group.
@@ -16,13 +16,14 @@
 //! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
 mod bounds;
+mod candidates;
 mod exact;
 mod lanes;
 mod locate;
 mod pairs;
 mod plan;
 mod prefetch_queue;
-mod query_bins;
+mod query_runs;
 mod query_state;
 mod rank;
 mod sheet_range;

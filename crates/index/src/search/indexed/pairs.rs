@@ -2,24 +2,22 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::vectors::{VECTOR, Vector, Vectors, Words, first};
-use crate::sheet::posting::Posting;
+use super::vectors::{VECTOR, Vector, Vectors, Words};
 
-/// As a word, it is `line << 16 | run << 8 | weight`.
+/// As a word, it is `run << 16 | factor`.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(4))]
 pub(super) struct Tag {
     /// That of the run's peak.
-    weight: u8,
-    /// The run of the query's bins that holds the posting.
-    run: u8,
-    /// The line that holds it.
-    line: u16,
+    pub factor: u16,
+    /// The run of the query that holds the posting.
+    run: u16,
 }
 
 impl Tag {
-    pub const LINE_SHIFT: u32 = 16;
-    pub const WEIGHT: u32 = 255;
+    pub const RUN_SHIFT: u32 = 16;
+    /// Enough for a fragment tolerance of 2 Da.
+    pub const RUNS: usize = 512;
 
     /// Read through a reference, each part is one load.
     #[inline(always)]
@@ -28,18 +26,8 @@ impl Tag {
     }
 
     #[inline(always)]
-    pub fn line(&self) -> usize {
-        self.line.into()
-    }
-
-    #[inline(always)]
     pub fn run(&self) -> usize {
-        self.run.into()
-    }
-
-    #[inline(always)]
-    pub fn weight(&self) -> u32 {
-        self.weight.into()
+        usize::from(self.run) % Tag::RUNS
     }
 }
 
@@ -51,15 +39,13 @@ pub(super) struct Pairs {
     len: usize,
 }
 
-/// Room at the end of a list for 15 vectors of pairs, or 16 lines' worth. A byte counts them, so no
-/// write needs a check.
+/// Fills a list anew, with its count in a register.
 pub(super) struct Writer<'a> {
-    postings: &'a mut [u32; WRITER_ROOM],
-    tags: &'a mut [u32; WRITER_ROOM],
-    count: u8,
+    postings: &'a mut [u32],
+    tags: &'a mut [u32],
+    count: u32,
+    len: &'a mut usize,
 }
-
-const WRITER_ROOM: usize = 256 + VECTOR;
 
 impl Pairs {
     #[inline(always)]
@@ -77,11 +63,6 @@ impl Pairs {
         &self.tags[..self.len]
     }
 
-    #[inline(always)]
-    pub fn get(&self, place: usize) -> (Posting, &Tag) {
-        (Posting(self.postings[place]), Tag::of(&self.tags[place]))
-    }
-
     /// The postings and the tags as whole vectors. Any tags beyond the last pair's are 0.
     #[inline(always)]
     pub fn padded(&self) -> (&[Words], &[Words]) {
@@ -89,58 +70,40 @@ impl Pairs {
         (self.postings[..padded].as_chunks().0, self.tags[..padded].as_chunks().0)
     }
 
-    /// Which words of one of those vectors are pairs.
+    /// For at most so many pairs.
     #[inline(always)]
-    pub fn in_vector(&self, vector: usize) -> u16 {
-        first(self.len - VECTOR * vector)
-    }
-
-    #[inline(always)]
-    pub fn clear(&mut self) {
-        self.len = 0;
-    }
-
-    /// Call [`Self::keep`] afterwards.
-    #[inline(always)]
-    pub fn writer(&mut self) -> Writer<'_> {
-        let end = self.len + WRITER_ROOM;
-        let postings = room_for(&mut self.postings, end).last_chunk_mut().expect("it has room");
-        let tags = room_for(&mut self.tags, end).last_chunk_mut().expect("it has room");
-        Writer { postings, tags, count: 0 }
-    }
-
-    /// Adds what [`Writer::finish`] returned.
-    #[inline(always)]
-    pub fn keep(&mut self, count: usize) {
-        self.len += count;
-    }
-
-    /// Ends the list, for [`Self::padded`].
-    #[inline(always)]
-    pub fn pad(&mut self) {
-        *vector_at(self.writer().tags, 0) = [0; VECTOR];
+    pub fn writer(&mut self, most: usize) -> Writer<'_> {
+        let room = most + VECTOR;
+        let (postings, tags) = (room_for(&mut self.postings, room), room_for(&mut self.tags, room));
+        Writer { postings, tags, count: 0, len: &mut self.len }
     }
 }
 
 impl Writer<'_> {
     #[inline(always)]
     pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count.into()));
-        tags.compress(kept, vector_at(self.tags, self.count.into()));
-        self.count += kept.count_ones() as u8;
+        postings.compress(kept, vector_at(self.postings, self.count));
+        tags.compress(kept, vector_at(self.tags, self.count));
+        self.count += kept.count_ones();
     }
 
     /// The same for pairs that share a tag.
     #[inline(always)]
     pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count.into()));
-        *vector_at(self.tags, self.count.into()) = tag.words();
-        self.count += kept.count_ones() as u8;
+        postings.compress(kept, vector_at(self.postings, self.count));
+        *vector_at(self.tags, self.count) = tag.words();
+        self.count += kept.count_ones();
     }
 
+    /// Pairs at the end whose tag is 0 came from the padding of another list, and are dropped.
     #[inline(always)]
-    pub fn finish(self) -> usize {
-        self.count.into()
+    pub fn finish(mut self) {
+        while self.tags[..self.count as usize].last() == Some(&0) {
+            self.count -= 1;
+        }
+        *vector_at(self.tags, self.count) = [0; VECTOR];
+        *vector_at(self.postings, self.count) = [0; VECTOR];
+        *self.len = self.count as usize;
     }
 }
 

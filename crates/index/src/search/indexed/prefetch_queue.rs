@@ -5,6 +5,8 @@
 //! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
 //! which lets their look-ups overlap, before any of the lines is asked for.
 
+use std::ops::Range;
+
 use super::pairs::{room_for, vector_at};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors, first};
 use crate::prefetch::{self, LINE};
@@ -62,28 +64,21 @@ impl PrefetchQueue {
             );
         }
         let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
-        while self.asked + 8 <= end {
-            self.ask_exactly(8);
-        }
-        while self.asked < end {
-            self.ask_exactly(1);
-        }
-    }
-
-    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
-    /// then never idle and never waited for: about one line in 10 ns.
-    #[inline(always)]
-    pub fn ask<const LINES: usize>(&mut self) {
-        self.ask_exactly(LINES);
-    }
-
-    #[inline(always)]
-    fn ask_exactly(&mut self, count: usize) {
-        let end = self.asked + count;
-        if end <= self.touched {
-            self.lines[self.asked..end].iter().for_each(|&line| ask_for(self.origin, line));
+        if let Some(lines) = self.lines.get(self.asked..end) {
+            lines.iter().for_each(|&line| ask_for(self.origin, line));
             self.asked = end;
         }
+    }
+
+    #[inline(always)]
+    pub fn front(&mut self) -> Front<'_> {
+        let lines = &self.lines[self.asked..self.touched];
+        Front { origin: self.origin, lines, touched: self.touched, asked: &mut self.asked }
+    }
+
+    #[inline(always)]
+    pub fn ask<const LINES: usize>(&mut self) {
+        self.front().ask::<LINES>();
     }
 
     #[inline(always)]
@@ -101,6 +96,8 @@ impl PrefetchQueue {
             lines.compress(new, vector_at(firsts, page_count));
             (page_count, before) = (page_count + new.count_ones(), pages);
         }
+        crate::count(10, count); crate::count(11, page_count as usize);
+        if option_env!("COUNTING").is_some() { let all = &self.lines[self.touched..self.queued as usize]; for (n, s) in [(13, 0), (14, 6)] { crate::count(n, all.iter().map(|l| l >> s).collect::<std::collections::HashSet<_>>().len()); } }
         firsts[..page_count as usize].iter().for_each(|&line| ask_for(origin, line));
 
         self.lines.copy_within(self.asked..self.queued as usize, 0);
@@ -109,34 +106,90 @@ impl PrefetchQueue {
         (self.asked, self.touched) = (0, self.queued as usize);
     }
 
-    /// Queues the `kept` of some lines of `value`, which are counted from its first.
+    /// For at most so many lines of `value`, which starts on one.
     #[inline(always)]
-    pub fn push<T, V: Vectors>(&mut self, value: &[T], lines: Vector<V>, kept: u16) {
-        (lines + self.distance_of(prefetch::address_of(value))).compress(kept, self.room());
-        self.queued += kept.count_ones();
-    }
-
-    /// The same for the first `count`, which are 16 at most.
-    #[inline(always)]
-    pub fn push_first<T, V: Vectors>(&mut self, value: &[T], lines: Vector<V>, count: usize) {
-        *self.room() = (lines + self.distance_of(prefetch::address_of(value))).words();
-        self.queued += count as u32;
+    pub fn back<T: ?Sized>(&mut self, value: &T, most: usize) -> Back<'_> {
+        let distance = (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32;
+        let lines = room_for(&mut self.lines, self.queued as usize + most + VECTOR);
+        Back { distance, lines, end: self.queued, queued: &mut self.queued }
     }
 
     /// Queues `count` lines of `value` in a row, which are 16 at most.
     #[inline(always)]
     pub fn push_run<T>(&mut self, vectors: impl Vectors, value: &[T], first: usize, count: usize) {
-        self.push_first(value, vectors.load(&PLACES) + first as u32, count);
+        self.back(value, 0).push_first(vectors.load(&PLACES) + first as u32, count);
     }
 
     #[inline(always)]
-    fn distance_of(&self, address: usize) -> u32 {
-        (address.wrapping_sub(self.origin) / LINE) as u32
+    pub fn push_bytes(&mut self, vectors: impl Vectors, value: &[u8], bytes: Range<usize>) {
+        let (first, end) = (bytes.start / LINE, bytes.end.div_ceil(LINE));
+        self.push_run(vectors, value, first, VECTOR.min(end - first));
+    }
+}
+
+/// The front of the queue, held in registers for the length of a loop.
+pub(super) struct Front<'a> {
+    origin: usize,
+    lines: &'a [u32],
+    touched: usize,
+    asked: &'a mut usize,
+}
+
+impl Front<'_> {
+    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
+    /// then never idle and never waited for.
+    #[inline(always)]
+    pub fn ask<const LINES: usize>(&mut self) {
+        if let Some((next, later)) = self.lines.split_first_chunk::<LINES>() {
+            next.iter().for_each(|&line| ask_for(self.origin, line));
+            self.lines = later;
+        }
+    }
+}
+
+impl Drop for Front<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.asked = self.touched - self.lines.len();
+    }
+}
+
+/// The same for the back. Its lines are counted from the first of some value.
+pub(super) struct Back<'a> {
+    distance: u32,
+    lines: &'a mut [u32],
+    end: u32,
+    queued: &'a mut u32,
+}
+
+impl Back<'_> {
+    #[inline(always)]
+    pub fn push<V: Vectors>(&mut self, lines: Vector<V>, kept: u16) {
+        (lines + self.distance).compress(kept, vector_at(self.lines, self.end));
+        self.end += kept.count_ones();
     }
 
+    /// Queues the first `count`, which are 16 at most.
     #[inline(always)]
-    fn room(&mut self) -> &mut [u32; VECTOR] {
-        vector_at(room_for(&mut self.lines, self.queued as usize + VECTOR), self.queued)
+    pub fn push_first<V: Vectors>(&mut self, lines: Vector<V>, count: usize) {
+        *vector_at(self.lines, self.end) = (lines + self.distance).words();
+        self.end += count as u32;
+    }
+
+    /// The same for several vectors.
+    #[inline(always)]
+    pub fn extend<V: Vectors>(mut self, all: impl Iterator<Item = Vector<V>>, count: usize) {
+        for (room, lines) in self.lines[self.end as usize..].as_chunks_mut().0.iter_mut().zip(all) {
+            *room = (lines + self.distance).words();
+        }
+        self.end += count as u32;
+    }
+}
+
+impl Drop for Back<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.queued = self.end;
     }
 }
 

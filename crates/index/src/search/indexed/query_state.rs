@@ -1,5 +1,6 @@
 //! One query's way through the kernel. Each step reads what the step before asked for.
 
+use super::bounds::walk;
 use super::rank::TopHits;
 use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
@@ -58,6 +59,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
         search: &mut Search<'_, '_>,
         index_query: &IndexQuery<'_>,
     ) {
+        crate::count(0, 1);
         self.best.threshold = index_query.threshold.max(search.options.floor).max(1);
         let Buffers { peaks, query, .. } = self.buffers;
         with!(vectors, {
@@ -92,29 +94,34 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             }
             Step::BoundGroups => {
                 let Scratch { sums, walked: Walked { pairs, bounds }, .. } = scratch;
-                with!(vectors, sums.walk(vectors, range, (query, plan), pairs, prefetch_queue))
+                with!(vectors, walk(vectors, range, (query, plan), pairs, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
-                with!(vectors, sums.add(vectors, pairs, prefetch_queue));
+                with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
+                crate::count(1, 1); crate::count(2, range.groups.len()); crate::count(3, plan.visits().0.len()); crate::count(4, pairs.len()); crate::count(12, plan.reached_ions().len() * range.tiles().len());
                 shortlist.start(range, search.options);
                 self.next_round(vectors, search, true);
             }
             Step::ReadHeads => {
-                with!(vectors, shortlist.read_heads(vectors, range, plan, prefetch_queue));
+                let by_slot = &mut *scratch.heads_by_slot;
+                with!(vectors, shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
-                let (sums, least) = (&mut *scratch.lane_sums, query.bound_for(best.threshold));
-                with!(vectors, sums.add_up(vectors, range, shortlist, prefetch_queue));
-                with!(vectors, {
-                    let groups = (shortlist.groups(), &*sums);
-                    candidates.find(vectors, (range, plan), groups, least, prefetch_queue);
-                    let most = 2 * usize::from(search.options.k);
-                    candidates.prefetch(vectors, range, most, prefetch_queue);
-                });
-                *step = Step::Rank;
-                if candidates.all().is_empty() {
+                let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
+                let (round, wanted) = ((&*range, &*shortlist), (shortlist.groups(), least));
+                crate::count(5, shortlist.groups().len()); crate::count(6, shortlist.columns.len()); crate::count(7, shortlist.singles.len());
+                with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
+                with!(vectors, sums.find(vectors, (range, plan), wanted, candidates, prefetch_queue));
+                if candidates.is_empty() {
                     self.after_round(vectors, search);
+                } else {
+                    *step = Step::Rank;
+                    with!(vectors, {
+                        candidates.form_contests(search.options);
+                        let most = 2 * usize::from(search.options.k);
+                        candidates.prefetch(vectors, range, most, prefetch_queue);
+                    });
                 }
             }
             Step::Rank => {
@@ -145,7 +152,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             return self.next_range(vectors, search);
         }
         let pairs = (pairs, chosen_pairs);
-        with!(vectors, shortlist.take_pairs(vectors, (range, &chosen), pairs, prefetch_queue));
+        with!(vectors, shortlist.take_pairs(vectors, chosen, pairs, prefetch_queue));
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept, walked);
         }

@@ -3,14 +3,17 @@
 use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
+use super::candidates::Candidate;
 use super::exact::Lane;
-use super::lanes::Candidate;
+use super::plan::Plan;
+use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
+use super::shortlist::Shortlist;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
 use crate::Stopped;
 use crate::search::ranking::Ranking;
-use crate::sheet::{BLOCK, Block, Damaged, Prepared};
+use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared};
 
 /// A query's hits so far.
 #[derive(Default)]
@@ -27,46 +30,59 @@ impl<'a> TopHits<'a> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        buffers: &Buffers,
+        Buffers { query, plan, shortlist, candidates, .. }: &mut Buffers,
     ) -> Result<(), Stopped> {
-        for &candidate in buffers.candidates.all() {
-            if !candidate.highest().reaches(buffers.query.bound_for(self.threshold)) {
+        let (contests, candidates) = candidates.contests();
+        for contest in contests {
+            let mut least = query.bound_for(self.threshold);
+            if contest.highest() < least {
                 break;
             }
-            match self.rank_group(vectors, search, range, buffers, candidate) {
-                Ok(scored) => search.cancel_check.spend(1 + scored)?,
-                Err(damaged) => return Err(range.report(damaged)),
+            for place in std::iter::once(contest.favourite()).chain(contest.places()) {
+                let (candidate, round) = (&mut candidates[place], (&**query, &*plan, &*shortlist));
+                if candidate.highest >= least {
+                    let (needed, scored) = self
+                        .rank_group(vectors, search, range, round, candidate)
+                        .map_err(|damaged| range.report(damaged))?;
+                    search.cancel_check.spend(1 + scored)?;
+                    least = query.bound_for(needed);
+                }
             }
         }
         Ok(())
     }
 
-    /// Scores lanes, the highest bound first, while they could enter. Returns how many it scored.
+    /// Scores lanes, the highest bound first, while they could enter. Returns the score that another
+    /// spectrum of the peptide then needs, and how many it scored.
     #[inline(always)]
     fn rank_group(
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        Buffers { query, plan, shortlist, candidates, .. }: &Buffers,
-        candidate: Candidate,
-    ) -> Result<u32, Damaged> {
+        (query, plan, shortlist): (&QueryRuns, &Plan, &Shortlist),
+        candidate: &mut Candidate,
+    ) -> Result<(u32, u32), Damaged> {
         let (sheet, options, scorer) = (range.sheet, search.options, &mut search.scratch.scorer);
-        let (group, label) = (candidate.group(), sheet.label(candidate.group())?);
-        let mut needed = self.needed_by(label.peptide, options);
-        let (mut bound, mut scored) = (candidate.highest(), 0);
-        while bound.reaches(query.bound_for(needed)) {
-            let number = bound.lane();
-            bound = candidates.next_below(vectors, candidate, bound);
-            if !search.scope.holds(range.segment.deposit_of(label.identity(number)?.0)) {
+        let (group, label) = (candidate.group.into(), sheet.label(candidate.group.into())?);
+        let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
+        crate::count(8, 1);
+        while candidate.highest >= query.bound_for(needed) {
+            let highest = candidate.reaching(vectors, candidate.highest);
+            let number = highest.trailing_zeros() as usize % LANES;
+            candidate.remove(vectors, number);
+            let (key, squared_norm) = label.key_and_norm(number);
+            if !range.holds(key)
+                || !search.scope.holds(range.segment.deposit_of(label.identity(number)?.0))
+            {
                 continue;
             }
             if scored == 0 {
                 scorer.load(vectors, shortlist, group);
             }
             scored += 1;
+            crate::count(9, 1);
             search.prefetch_queue.ask::<16>();
-            let squared_norm = label.front.key_and_norm(number).1;
             let lane = Lane { sheet, group, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
@@ -81,7 +97,7 @@ impl<'a> TopHits<'a> {
                 needed = self.needed_by(label.peptide, options);
             }
         }
-        Ok(scored)
+        Ok((needed, scored))
     }
 
     /// Decodes a range, and gives each of its candidates the plain score.

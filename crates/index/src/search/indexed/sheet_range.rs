@@ -5,16 +5,12 @@ use std::ops::Range;
 use super::vectors::BitSet;
 use crate::Stopped;
 use crate::segment::Segment;
-use crate::sheet::posting::{GROUP_MODULUS, Line};
+use crate::sheet::posting::SLOTS;
 use crate::sheet::{BLOCK, Damaged, Sheet, TILE};
 
-/// A range spans this many groups at most, in whole tiles. So a group's number modulo this, which
-/// is its *slot*, tells it from all others of its range.
-pub(super) const SLOTS: usize = 8 * size_of::<BitSet>();
+/// A range spans this many tiles at most, even when it is rounded outwards to the directory's rows. So
+/// a group's slot tells it from all others whose postings are read.
 pub(super) const TILES: usize = SLOTS / TILE;
-
-// No posting in the lines around a range can be taken for that of a group inside it.
-const _: () = assert!(SLOTS + BLOCK + Line::GROUP_SPAN as usize <= GROUP_MODULUS as usize);
 
 #[derive(Clone)]
 pub(super) struct SheetRange<'a> {
@@ -64,6 +60,6 @@ impl<'a> SheetRange<'a> {
 
     #[inline(always)]
     fn origin(&self) -> usize {
-        self.groups.start / TILE * TILE
+        self.groups.start / BLOCK * BLOCK
     }
 }

@@ -7,20 +7,16 @@
 use spectra::score::PERFECT;
 use spectra::{Distinct, SearchOptions};
 
-use super::bounds::{GROUP_UNIT, GroupBounds};
-use super::pairs::{Pairs, Tag, room_for, vector_at};
+use super::bounds::GroupBounds;
+use super::pairs::{Pairs, room_for, vector_at};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
-use super::query_bins::QueryBins;
+use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, first, parts_of};
 use crate::prefetch::LINE;
-use crate::sheet::column::PeakColumn;
-use crate::sheet::posting::{Line, Posting};
-use crate::sheet::{GroupHeader, LabelFront, TILE};
-
-/// The front of a label and a usual peptide.
-const USUAL_FRONT: usize = LabelFront::BYTES + 20;
+use crate::sheet::posting::{Posting, SLOTS};
+use crate::sheet::{GroupHeader, LANES, TILE};
 
 #[derive(Default)]
 pub(super) struct Shortlist {
@@ -51,8 +47,8 @@ impl Shortlist {
     }
 
     #[inline(always)]
-    pub fn column_starts(&self) -> &[u32] {
-        &self.column_starts.as_flattened()[..self.columns.len()]
+    pub fn column_starts(&self) -> &[Words] {
+        &self.column_starts
     }
 
     /// Takes the next round's groups, asks for their heads, and returns their slots.
@@ -61,12 +57,12 @@ impl Shortlist {
         &mut self,
         vectors: impl Vectors,
         (range, bounds): (&SheetRange<'_>, &GroupBounds),
-        (query, distinct, threshold): (&QueryBins, Distinct, u32),
+        (query, distinct, threshold): (&QueryRuns, Distinct, u32),
         prefetch_queue: &mut PrefetchQueue,
     ) -> BitSet {
         prefetch_queue.ask::<8>();
         let [least, perfect] =
-            [threshold, PERFECT].map(|it| query.bound_for(it).div_ceil(GROUP_UNIT));
+            [threshold, PERFECT].map(|it| GroupBounds::least_for(query.bound_for(it)));
         let (mut chosen, mut count) = self.reaching(vectors, range, bounds, least);
         let mut cut = least;
         if count / 2 > self.quota {
@@ -78,11 +74,12 @@ impl Shortlist {
 
         let mut lines_before = vectors.splat(u32::MAX);
         let padded = &self.groups[..self.group_count.next_multiple_of(VECTOR)];
+        let mut queue = prefetch_queue.back(range.sheet.heads(), self.group_count);
         for (part, groups) in parts_of(padded).iter().enumerate() {
             let lines = vectors.load(groups) >> (LINE / size_of::<GroupHeader>()).ilog2();
             let new = !lines.equal(lines.after(lines_before));
             let left = self.group_count - VECTOR * part;
-            prefetch_queue.push(range.sheet.heads(), lines, new & first(left));
+            queue.push(lines, new & first(left));
             lines_before = lines;
         }
         chosen
@@ -116,7 +113,7 @@ impl Shortlist {
         vectors: impl Vectors,
         range: &SheetRange<'_>,
         bounds: &GroupBounds,
-        least: u32,
+        least: u16,
     ) -> (BitSet, u32) {
         let (mut slots, mut count) = (BitSet::default(), 0);
         for tile in range.tiles() {
@@ -134,9 +131,9 @@ impl Shortlist {
         vectors: impl Vectors,
         (range, bounds): (&SheetRange<'_>, &GroupBounds),
         distinct: Distinct,
-        mut low: u32,
-        mut high: u32,
-    ) -> u32 {
+        mut low: u16,
+        mut high: u16,
+    ) -> u16 {
         let other_groups = if distinct == Distinct::Peptide { 0 } else { u64::MAX };
         let (mut middle, mut reaching_low) = (low, u32::MAX);
         let first_groups = range.sheet.first_groups();
@@ -161,51 +158,69 @@ impl Shortlist {
         }
     }
 
-    /// Takes the chosen groups' pairs from `all`, and asks for their columns.
+    /// Takes the chosen groups' pairs from `all`.
     #[inline(always)]
     pub fn take_pairs(
         &mut self,
         vectors: impl Vectors,
-        (range, chosen): (&SheetRange<'_>, &BitSet),
+        chosen: BitSet,
         (all, scratch): (&Pairs, &mut Pairs),
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        const AT_ONCE: usize = 15;
-        let ((postings, tags), chosen) = (all.padded(), *chosen);
-        scratch.clear();
-        for (postings, tags) in postings.chunks(AT_ONCE).zip(tags.chunks(AT_ONCE)) {
-            prefetch_queue.ask::<6>();
-            let mut writer = scratch.writer();
-            for (postings, tags) in postings.iter().zip(tags) {
-                let (postings, tags) = (vectors.load(postings), vectors.load(tags));
-                writer.push(postings, tags, (postings >> Posting::GROUP_SHIFT).in_set(&chosen));
-            }
-            let count = writer.finish();
-            scratch.keep(count);
+        let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front());
+        let mut writer = scratch.writer(all.len() + VECTOR);
+        for (postings, tags) in postings.iter().zip(tags) {
+            queue.ask::<1>();
+            let (postings, tags) = (vectors.load(postings), vectors.load(tags));
+            writer.push(postings, tags, postings.in_set(&chosen));
         }
-        scratch.pad();
+        writer.finish();
 
-        prefetch_queue.ask::<16>();
-        let (postings, tags) = scratch.padded();
-        self.columns.clear();
-        self.singles.clear();
-        for (postings, tags) in postings.chunks(AT_ONCE).zip(tags.chunks(AT_ONCE)) {
-            let (mut columns, mut singles) = (self.columns.writer(), self.singles.writer());
-            for (postings, tags) in postings.iter().zip(tags) {
-                let (postings, tags) = (vectors.load(postings), vectors.load(tags));
-                // What lies beyond the pairs has no tag, and may have been chosen above.
-                let (is_pair, is_single) =
-                    (!tags.equal(0), (postings & Posting::IS_COLUMN).equal(0));
-                columns.push(postings, tags, is_pair & !is_single);
-                singles.push(postings, tags, is_pair & is_single);
-            }
-            let counts = [columns.finish(), singles.finish()];
-            self.columns.keep(counts[0]);
-            self.singles.keep(counts[1]);
+        let ((postings, tags), most) = (scratch.padded(), scratch.len());
+        let (mut columns, mut singles) = (self.columns.writer(most), self.singles.writer(most));
+        for (part, (postings, tags)) in postings.iter().zip(tags).enumerate() {
+            queue.ask::<1>();
+            let (postings, tags) = (vectors.load(postings), vectors.load(tags));
+            let is_single = (postings & Posting::IS_COLUMN).equal(0);
+            columns.push(postings, tags, !is_single);
+            singles.push(postings, tags, is_single & first(most - VECTOR * part));
         }
-        self.columns.pad();
-        self.singles.pad();
-        self.find_columns(vectors, range, prefetch_queue);
+        columns.finish();
+        singles.finish();
+    }
+
+    /// Drops the groups that lie outside the window, and asks for the others' columns.
+    /// `by_slot` is any memory.
+    #[inline(always)]
+    pub fn read_heads(
+        &mut self,
+        vectors: impl Vectors,
+        (range, plan): (&SheetRange<'_>, &Plan),
+        by_slot: &mut [u32; SLOTS],
+        prefetch_queue: &mut PrefetchQueue,
+    ) {
+        let (entry, heads) = (range.sheet.entry(), range.sheet.heads());
+        let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
+        let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
+        prefetch_queue.ask::<16>();
+        // The pairs of a dropped group, and the padding, are sent to the start of the sheet.
+        by_slot[0] = 0;
+        let mut queue = prefetch_queue.back(range.sheet.bytes(), VECTOR * groups.len());
+        for place in 0..groups.len() {
+            let (group, head) = (groups[place], &heads[groups[place] as usize]);
+            let is_inside = u32::from((head.lowest_key <= highest) & (head.highest_key >= lowest));
+            by_slot[group as usize % SLOTS] = head.columns_and_lane * is_inside;
+            groups[count] = group;
+            count += is_inside as usize;
+            let rarest = (head.dense_ions & plan.dense_ions | 1).ilog2() as usize;
+            let first_line = head.weights_of(rarest) / LINE as u32;
+            let end_line = head.scales().wrapping_add(2 * LANES as u32).div_ceil(LINE as u32);
+            let lines = end_line.wrapping_sub(first_line).min(VECTOR as u32) * is_inside;
+            queue.push_first(vectors.load(&PLACES) + first_line, lines as usize);
+        }
+        drop(queue);
+        self.group_count = count;
+        self.find_columns(vectors, range, by_slot, prefetch_queue);
     }
 
     #[inline(always)]
@@ -213,58 +228,39 @@ impl Shortlist {
         &mut self,
         vectors: impl Vectors,
         range: &SheetRange<'_>,
+        by_slot: &[u32; SLOTS],
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let ((postings, tags), lines) = (self.columns.padded(), range.sheet.lines());
+        let postings = self.columns.padded().0;
         let starts = room_for(&mut self.column_starts, postings.len());
-        for (starts, tags) in starts.iter_mut().zip(tags) {
-            prefetch_queue.ask::<3>();
-            for (start, tag) in starts.iter_mut().zip(tags) {
-                *start = lines.get(Tag::of(tag).line()).map_or(0, Line::first_column);
-            }
-        }
-        let mut lines_before = vectors.splat(u32::MAX);
+        look_up(postings, by_slot, starts, prefetch_queue);
+        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.columns.len());
         for (part, (starts, postings)) in starts.iter_mut().zip(postings).enumerate() {
-            let postings = vectors.load(postings);
-            // `Posting::place`.
-            let start = vectors.load(starts) + (postings >> 11 & 0xe0 | postings << 1 & 0x1e);
+            let (heads, left) = (vectors.load(starts), self.columns.len() - VECTOR * part);
+            let numbers = vectors.load(postings) >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
+            let start = (heads >> LANES.ilog2()) + numbers.times((heads & (LANES as u32 - 1)) + 1);
             *starts = start.words();
             let first_lines = start >> LINE.ilog2();
-            let last_lines = (start + (PeakColumn::MAX_BYTES - 1)) >> LINE.ilog2();
-            // The groups of one peptide often have their columns in the same lines.
-            let before = last_lines.after(lines_before);
-            let is_new = self.columns.in_vector(part) & !last_lines.equal(before);
-            let is_first_new = is_new & !first_lines.equal(before) & !first_lines.equal(last_lines);
-            prefetch_queue.push(range.sheet.bytes(), last_lines, is_new);
-            prefetch_queue.push(range.sheet.bytes(), first_lines, is_first_new);
-            lines_before = last_lines;
+            let last_lines = (start + (LANES as u32 - 1)) >> LINE.ilog2();
+            queue.push_first(first_lines, left.min(VECTOR));
+            queue.push(last_lines, !first_lines.equal(last_lines) & first(left));
         }
     }
+}
 
-    /// Drops the groups that lie outside the window, and asks for the records of the others.
-    #[inline(always)]
-    pub fn read_heads(
-        &mut self,
-        vectors: impl Vectors,
-        range: &SheetRange<'_>,
-        plan: &Plan,
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        let (entry, heads) = (range.sheet.entry(), range.sheet.heads());
-        let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
-        let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
-        prefetch_queue.ask::<16>();
-        for place in 0..groups.len() {
-            let head = &heads[groups[place] as usize];
-            let is_inside = (head.lowest_key <= highest) & (head.highest_key >= lowest);
-            groups[count] = groups[place];
-            count += usize::from(is_inside);
-            let rarest = (head.dense_bins & plan.dense_bins | 1).ilog2() as usize;
-            let first_line = head.weights_of(rarest).min(head.label()) / LINE;
-            let end_line = (head.label() + USUAL_FRONT).div_ceil(LINE);
-            let lines = (end_line - first_line).min(VECTOR) * usize::from(is_inside);
-            prefetch_queue.push_run(vectors, range.sheet.bytes(), end_line - lines, lines);
+/// Kept apart from the vector code, where it would become gathers, which many processors do slowly.
+#[inline(never)]
+fn look_up(
+    postings: &[Words],
+    by_slot: &[u32; SLOTS],
+    found: &mut [Words],
+    prefetch_queue: &mut PrefetchQueue,
+) {
+    let mut queue = prefetch_queue.front();
+    for (found, postings) in found.iter_mut().zip(postings) {
+        queue.ask::<2>();
+        for (found, &posting) in found.iter_mut().zip(postings) {
+            *found = by_slot[Posting(posting).slot()];
         }
-        self.group_count = count;
     }
 }

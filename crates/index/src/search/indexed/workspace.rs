@@ -3,15 +3,17 @@
 use spectra::{Peaks, SearchOptions};
 
 use super::bounds::{GroupBounds, Sums};
+use super::candidates::Candidates;
 use super::exact::GroupScorer;
-use super::lanes::{Candidates, LaneSums};
+use super::lanes::LaneSums;
 use super::pairs::Pairs;
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
-use super::query_bins::QueryBins;
+use super::query_runs::QueryRuns;
 use super::shortlist::Shortlist;
 use crate::Scope;
 use crate::search::cancel_check::CancelCheck;
+use crate::sheet::posting::SLOTS;
 
 /// What the queries of one search share.
 pub(super) struct Search<'call, 'cancel_check> {
@@ -25,7 +27,7 @@ pub(super) struct Search<'call, 'cancel_check> {
 /// What one query keeps from step to step.
 pub(super) struct Buffers {
     pub peaks: Peaks,
-    pub query: Box<QueryBins>,
+    pub query: Box<QueryRuns>,
     pub plan: Plan,
     /// Only while its range has rounds to come.
     pub kept: Walked,
@@ -38,7 +40,8 @@ pub(super) struct Scratch {
     pub sums: Box<Sums>,
     pub walked: Walked,
     pub chosen_pairs: Pairs,
-    pub lane_sums: Box<LaneSums>,
+    pub heads_by_slot: Box<[u32; SLOTS]>,
+    pub lane_sums: LaneSums,
     pub scorer: GroupScorer,
 }
 
@@ -57,9 +60,9 @@ impl Default for Buffers {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        let (walked, chosen_pairs, scorer) = Default::default();
-        let (sums, lane_sums) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
-        Scratch { sums, walked, chosen_pairs, lane_sums, scorer }
+        let (walked, chosen_pairs, lane_sums, scorer) = Default::default();
+        let (sums, heads_by_slot) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
+        Scratch { sums, walked, chosen_pairs, heads_by_slot, lane_sums, scorer }
     }
 }
 

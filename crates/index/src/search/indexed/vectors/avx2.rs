@@ -8,25 +8,24 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{BitSet, VECTOR, Vectors, Words};
+use super::{BitSet, ShortVectors, VECTOR, Vectors, Words};
 
 /// The words in one register.
 const HALF: usize = 8;
 type Halves = [__m256i; 2];
 
-/// For each set of eight lanes: its members, and each lane's place among them (or 0x80 for none).
-static SHUFFLES: ([[u8; HALF]; 256], [[u8; HALF]; 256]) = {
-    let (mut members, mut places, mut set) = ([[0; HALF]; 256], [[0x80; HALF]; 256], 0);
+/// For each set of eight lanes, its members.
+static MEMBERS: [[u8; HALF]; 256] = {
+    let (mut members, mut set) = ([[0; HALF]; 256], 0);
     while set < 256 {
         let (mut left, mut place) = (set, 0);
         while left != 0 {
-            let lane = usize::trailing_zeros(left) as usize;
-            (members[set][place], places[set][lane]) = (lane as u8, place as u8);
+            members[set][place] = usize::trailing_zeros(left) as u8;
             (left, place) = (left & (left - 1), place + 1);
         }
         set += 1;
     }
-    (members, places)
+    members
 };
 
 #[derive(Clone, Copy)]
@@ -82,8 +81,12 @@ impl Vectors for Avx2 {
 
     one_instruction! {
         add: _mm256_add_epi32, sub: _mm256_sub_epi32, and: _mm256_and_si256, or: _mm256_or_si256,
-        shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, min: _mm256_min_epu32,
-        max: _mm256_max_epu32, times: _mm256_madd_epi16
+        shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, times: _mm256_madd_epi16
+    }
+
+    #[inline(always)]
+    fn shorts(self) -> impl ShortVectors {
+        Avx2Shorts(())
     }
 
     #[inline(always)]
@@ -98,26 +101,6 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn raw_expand(self, places: u16, bytes: &[u8; VECTOR]) -> Halves {
-        let places = places.to_le_bytes();
-        let starts = [0, places[0].count_ones() as usize];
-        each_half!(places, starts => {
-            let bytes: [u8; HALF] = *bytes[starts..].first_chunk().expect("half are left");
-            let order = _mm_cvtsi64_si128(cast(SHUFFLES.1[usize::from(places)]));
-            _mm256_cvtepu8_epi32(_mm_shuffle_epi8(_mm_cvtsi64_si128(cast(bytes)), order))
-        })
-    }
-
-    #[inline(always)]
-    fn over_root(self, words: Halves, factor: f32, squares: Halves) -> Halves {
-        each_half!(words, squares => {
-            let inverse = _mm256_rsqrt_ps(_mm256_cvtepi32_ps(squares));
-            let scale = _mm256_mul_ps(_mm256_set1_ps(factor), inverse);
-            _mm256_cvttps_epi32(_mm256_mul_ps(_mm256_cvtepi32_ps(words), scale))
-        })
-    }
-
-    #[inline(always)]
     fn after(self, words: Halves, before: Halves) -> Halves {
         let before = [before[1], words[0]];
         each_half!(words, before => {
@@ -127,7 +110,7 @@ impl Vectors for Avx2 {
 
     #[inline(always)]
     fn if_at_most(self, [one, other]: [Halves; 2], then: Halves, or: Halves) -> Halves {
-        let lower = self.min(one, other);
+        let lower = each_half!(one, other => _mm256_min_epu32(one, other));
         each_half!(one, lower, then, or => {
             _mm256_blendv_epi8(or, then, _mm256_cmpeq_epi32(one, lower))
         })
@@ -135,7 +118,7 @@ impl Vectors for Avx2 {
 
     #[inline(always)]
     fn at_most(self, one: Halves, other: Halves) -> u16 {
-        self.equal(one, self.min(one, other))
+        self.equal(one, each_half!(one, other => _mm256_min_epu32(one, other)))
     }
 
     #[inline(always)]
@@ -144,12 +127,8 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn halves_within(self, words: Halves, among: u16, lowest: u32, widths: u32) -> u16 {
-        let (lowest, widths) = (self.raw_splat(lowest), self.raw_splat(widths));
-        let beyond = each_half!(words, lowest, widths => {
-            _mm256_subs_epu16(_mm256_sub_epi16(words, lowest), widths)
-        });
-        among & self.equal(beyond, self.raw_splat(0))
+    fn signed_below(self, one: Halves, other: Halves) -> u16 {
+        self.signs(each_half!(one, other => _mm256_cmpgt_epi32(other, one)))
     }
 
     #[inline(always)]
@@ -189,10 +168,66 @@ impl Vectors for Avx2 {
     fn compress(self, words: Halves, kept: u16, out: &mut Words) {
         let kept = kept.to_le_bytes();
         let [low, high]: [[u32; HALF]; 2] = cast(each_half!(words, kept => {
-            let members = _mm_cvtsi64_si128(cast(SHUFFLES.0[usize::from(kept)]));
+            let members = _mm_cvtsi64_si128(cast(MEMBERS[usize::from(kept)]));
             _mm256_permutevar8x32_epi32(words, _mm256_cvtepu8_epi32(members))
         }));
         out[..HALF].copy_from_slice(&low);
         out[kept[0].count_ones() as usize..][..HALF].copy_from_slice(&high);
+    }
+}
+
+/// Only an [`Avx2`] makes one.
+#[derive(Clone, Copy)]
+struct Avx2Shorts(());
+
+macro_rules! one_short_instruction {
+    ($($name:ident: $instruction:ident),*) => {$(
+        #[inline(always)]
+        fn $name(self, one: __m256i, other: __m256i) -> __m256i {
+            unsafe { $instruction(one, other) }
+        }
+    )*};
+}
+
+impl ShortVectors for Avx2Shorts {
+    type Raw = __m256i;
+
+    one_short_instruction! {
+        add: _mm256_adds_epu16, min: _mm256_min_epu16, max: _mm256_max_epu16,
+        scaled: _mm256_mulhi_epu16
+    }
+
+    #[inline(always)]
+    fn raw_splat(self, short: u16) -> __m256i {
+        unsafe { _mm256_set1_epi16(short as i16) }
+    }
+
+    #[inline(always)]
+    fn raw_spread(self, bytes: &[u8; VECTOR]) -> __m256i {
+        let twice: [u16; VECTOR] = std::array::from_fn(|place| 257 * place as u16);
+        unsafe { _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*bytes)), cast(twice)) }
+    }
+
+    #[inline(always)]
+    fn low_bytes_raised(self, shorts: __m256i) -> __m256i {
+        unsafe { _mm256_slli_epi16::<8>(shorts) }
+    }
+
+    #[inline(always)]
+    fn at_least(self, shorts: Halves, least: __m256i) -> u32 {
+        let [one, other] = each_half!(shorts => _mm256_cmpeq_epi16(self.min(shorts, least), least));
+        unsafe {
+            let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(one, other));
+            _mm256_movemask_epi8(bytes) as u32
+        }
+    }
+
+    #[inline(always)]
+    fn highest(self, shorts: __m256i) -> u16 {
+        let [low, high]: [__m128i; 2] = cast(shorts);
+        unsafe {
+            let inverted = _mm_xor_si128(_mm_max_epu16(low, high), _mm_set1_epi16(-1));
+            !(_mm_cvtsi128_si32(_mm_minpos_epu16(inverted)) as u16)
+        }
     }
 }

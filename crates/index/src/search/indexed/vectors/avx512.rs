@@ -8,20 +8,20 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{BitSet, VECTOR, Vectors, Words};
+use super::avx2::Avx2;
+use super::{BitSet, ShortVectors, VECTOR, Vectors, Words};
 
 #[derive(Clone, Copy)]
-pub(in crate::search::indexed) struct Avx512(());
+pub(in crate::search::indexed) struct Avx512(Avx2);
 
 impl Avx512 {
     pub fn detect() -> Option<Avx512> {
-        let has_all = super::avx2::Avx2::detect().is_some()
-            && is_x86_feature_detected!("avx512f")
+        let has_all = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512vl")
             && is_x86_feature_detected!("avx512vbmi2");
-        has_all.then_some(Avx512(()))
+        Avx2::detect().filter(|_| has_all).map(Avx512)
     }
 }
 
@@ -49,8 +49,12 @@ impl Vectors for Avx512 {
 
     one_instruction! {
         add: _mm512_add_epi32, sub: _mm512_sub_epi32, and: _mm512_and_si512, or: _mm512_or_si512,
-        shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, min: _mm512_min_epu32,
-        max: _mm512_max_epu32, times: _mm512_madd_epi16
+        shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, times: _mm512_madd_epi16
+    }
+
+    #[inline(always)]
+    fn shorts(self) -> impl ShortVectors {
+        self.0.shorts()
     }
 
     #[inline(always)]
@@ -61,24 +65,6 @@ impl Vectors for Avx512 {
     #[inline(always)]
     fn raw_widen(self, bytes: &[u8; VECTOR]) -> __m512i {
         unsafe { _mm512_cvtepu8_epi32(cast(*bytes)) }
-    }
-
-    #[inline(always)]
-    fn raw_expand(self, places: u16, bytes: &[u8; VECTOR]) -> __m512i {
-        // On some EPYCs, an expansion that zeroes the other places waits for the one before it.
-        unsafe {
-            let spread = _mm_mask_expand_epi8(cast(*bytes), places, cast(*bytes));
-            _mm512_maskz_cvtepu8_epi32(places, spread)
-        }
-    }
-
-    #[inline(always)]
-    fn over_root(self, words: __m512i, factor: f32, squares: __m512i) -> __m512i {
-        unsafe {
-            let inverse = _mm512_rsqrt14_ps(_mm512_cvtepi32_ps(squares));
-            let scale = _mm512_mul_ps(_mm512_set1_ps(factor), inverse);
-            _mm512_cvttps_epi32(_mm512_mul_ps(_mm512_cvtepi32_ps(words), scale))
-        }
     }
 
     #[inline(always)]
@@ -102,12 +88,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn halves_within(self, words: __m512i, among: u16, lowest: u32, widths: u32) -> u16 {
-        unsafe {
-            let above = _mm512_sub_epi16(words, self.raw_splat(lowest));
-            let beyond = _mm512_subs_epu16(above, self.raw_splat(widths));
-            _mm512_mask_testn_epi32_mask(among, beyond, beyond)
-        }
+    fn signed_below(self, one: __m512i, other: __m512i) -> u16 {
+        unsafe { _mm512_cmplt_epi32_mask(one, other) }
     }
 
     #[inline(always)]

@@ -1,5 +1,4 @@
-//! Vectors of 16 words, for each set of instructions. All versions agree to the bit, except
-//! in the estimate of a root.
+//! Vectors of 16 words, for each set of instructions. All versions agree to the bit.
 //!
 //! The rest of the kernel is written once, with [`Vector`], and is compiled for each set.
 
@@ -8,12 +7,15 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
+mod shorts;
 #[cfg(test)]
 mod tests;
 
 use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
 use bytemuck::{Pod, cast};
+
+pub(super) use shorts::{ShortVectors, Shorts};
 
 use crate::Simd;
 
@@ -35,24 +37,21 @@ pub(super) trait Vectors: Copy {
     /// calls must be inlined.
     fn enable<R>(self, work: impl FnOnce() -> R) -> R;
 
+    fn shorts(self) -> impl ShortVectors;
     fn raw_splat(self, word: u32) -> Self::Raw;
     fn raw_widen(self, bytes: &[u8; VECTOR]) -> Self::Raw;
-    fn raw_expand(self, places: u16, bytes: &[u8; VECTOR]) -> Self::Raw;
     fn add(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn sub(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn and(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn or(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn shl(self, words: Self::Raw, bits: Self::Raw) -> Self::Raw;
     fn shr(self, words: Self::Raw, bits: Self::Raw) -> Self::Raw;
-    fn min(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
-    fn max(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn times(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
-    fn over_root(self, words: Self::Raw, factor: f32, squares: Self::Raw) -> Self::Raw;
     fn after(self, words: Self::Raw, before: Self::Raw) -> Self::Raw;
     fn if_at_most(self, compared: [Self::Raw; 2], then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn at_most(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn equal(self, one: Self::Raw, other: Self::Raw) -> u16;
-    fn halves_within(self, words: Self::Raw, among: u16, lowest: u32, widths: u32) -> u16;
+    fn signed_below(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn in_set(self, words: Self::Raw, set: &BitSet) -> u16;
     fn highest(self, words: Self::Raw) -> u32;
     fn compress(self, words: Self::Raw, kept: u16, out: &mut Words);
@@ -71,12 +70,6 @@ pub(super) trait Vectors: Copy {
     #[inline(always)]
     fn widen(self, bytes: &[u8; VECTOR]) -> Vector<Self> {
         Vector(self, self.raw_widen(bytes))
-    }
-
-    /// The first bytes in `places`, in order, and 0 elsewhere.
-    #[inline(always)]
-    fn expand(self, places: u16, bytes: &[u8; VECTOR]) -> Vector<Self> {
-        Vector(self, self.raw_expand(places, bytes))
     }
 }
 
@@ -123,27 +116,10 @@ impl<V: Vectors> Vector<V> {
         cast(self.1)
     }
 
-    #[inline(always)]
-    pub fn min(self, other: impl Operand<V>) -> Self {
-        Vector(self.0, self.0.min(self.1, other.raw(self.0)))
-    }
-
-    #[inline(always)]
-    pub fn max(self, other: impl Operand<V>) -> Self {
-        Vector(self.0, self.0.max(self.1, other.raw(self.0)))
-    }
-
-    /// Both must be below 2^15.
+    /// Times the low half of `other`. Both must be below 2^15.
     #[inline(always)]
     pub fn times(self, other: impl Operand<V>) -> Self {
         Vector(self.0, self.0.times(self.1, other.raw(self.0)))
-    }
-
-    /// Times `factor` and over the root of `squares`, give or take one part in 2,500, and rounded
-    /// down. No square may be 0. A place in which anything reaches 2^31 gets any word.
-    #[inline(always)]
-    pub fn over_root(self, factor: f32, squares: Self) -> Self {
-        Vector(self.0, self.0.over_root(self.1, factor, squares.1))
     }
 
     /// The word before each, which for the first is the last of `before`.
@@ -179,10 +155,10 @@ impl<V: Vectors> Vector<V> {
         self.0.equal(self.1, other.raw(self.0))
     }
 
-    /// Those of `among` of which each half, less that half of `lowest`, is at most that of `widths`.
+    /// The words that lie below `limit`, if all have signs.
     #[inline(always)]
-    pub fn halves_within(self, among: u16, lowest: u32, widths: u32) -> u16 {
-        self.0.halves_within(self.1, among, lowest, widths)
+    pub fn signed_below(self, limit: impl Operand<V>) -> u16 {
+        self.0.signed_below(self.1, limit.raw(self.0))
     }
 
     /// The words that are in `set`, modulo its size.

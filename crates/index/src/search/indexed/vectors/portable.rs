@@ -1,8 +1,6 @@
 //! The operations in plain Rust, which define what the others must give.
 
-use bytemuck::cast;
-
-use super::{BitSet, VECTOR, Vectors, Words};
+use super::{BitSet, ShortVectors, Shorts, VECTOR, Vectors, Words};
 use crate::sheet::ones;
 
 #[derive(Clone, Copy)]
@@ -11,7 +9,7 @@ pub(in crate::search::indexed) struct Portable;
 macro_rules! word_by_word {
     ($($name:ident: $operation:expr),*) => {$(
         #[inline(always)]
-        fn $name(self, one: Words, other: Words) -> Words {
+        fn $name(self, one: Self::Raw, other: Self::Raw) -> Self::Raw {
             each(|place| $operation(one[place], other[place]))
         }
     )*};
@@ -27,8 +25,13 @@ impl Vectors for Portable {
 
     word_by_word! {
         add: u32::wrapping_add, sub: u32::wrapping_sub, and: std::ops::BitAnd::bitand,
-        or: std::ops::BitOr::bitor, shl: u32::wrapping_shl, shr: u32::wrapping_shr, min: u32::min,
-        max: u32::max, times: u32::wrapping_mul
+        or: std::ops::BitOr::bitor, shl: u32::wrapping_shl, shr: u32::wrapping_shr,
+        times: |one, other| u32::from(one as u16) * u32::from(other as u16)
+    }
+
+    #[inline(always)]
+    fn shorts(self) -> impl ShortVectors {
+        PortableShorts
     }
 
     #[inline(always)]
@@ -39,21 +42,6 @@ impl Vectors for Portable {
     #[inline(always)]
     fn raw_widen(self, bytes: &[u8; VECTOR]) -> Words {
         each(|place| bytes[place].into())
-    }
-
-    #[inline(always)]
-    fn raw_expand(self, places: u16, bytes: &[u8; VECTOR]) -> Words {
-        let mut words = [0; VECTOR];
-        for (place, &byte) in ones(places.into()).zip(bytes) {
-            words[place] = byte.into();
-        }
-        words
-    }
-
-    #[inline(always)]
-    fn over_root(self, words: Words, factor: f32, squares: Words) -> Words {
-        let scale = |place: usize| factor / (squares[place] as i32 as f32).sqrt();
-        each(|place| (words[place] as i32 as f32 * scale(place)) as i32 as u32)
     }
 
     #[inline(always)]
@@ -77,13 +65,8 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn halves_within(self, words: Words, among: u16, lowest: u32, widths: u32) -> u16 {
-        let [mut halves, lowest, widths]: [[u16; 2 * VECTOR]; 3] =
-            cast([words, [lowest; VECTOR], [widths; VECTOR]]);
-        for (place, half) in halves.iter_mut().enumerate() {
-            *half = half.wrapping_sub(lowest[place]).saturating_sub(widths[place]);
-        }
-        among & self.equal(cast(halves), [0; VECTOR])
+    fn signed_below(self, one: Words, other: Words) -> u16 {
+        select(|place| one[place].cast_signed() < other[place].cast_signed())
     }
 
     #[inline(always)]
@@ -105,9 +88,47 @@ impl Vectors for Portable {
     }
 }
 
+#[derive(Clone, Copy)]
+struct PortableShorts;
+
+impl ShortVectors for PortableShorts {
+    type Raw = Shorts;
+
+    word_by_word! {
+        add: u16::saturating_add, min: u16::min, max: u16::max,
+        scaled: |one, other| ((u32::from(one) * u32::from(other)) >> 16) as u16
+    }
+
+    #[inline(always)]
+    fn raw_splat(self, short: u16) -> Shorts {
+        [short; VECTOR]
+    }
+
+    #[inline(always)]
+    fn raw_spread(self, bytes: &[u8; VECTOR]) -> Shorts {
+        each(|place| 257 * u16::from(bytes[place]))
+    }
+
+    #[inline(always)]
+    fn low_bytes_raised(self, shorts: Shorts) -> Shorts {
+        each(|place| shorts[place] << 8)
+    }
+
+    #[inline(always)]
+    fn at_least(self, [low, high]: [Shorts; 2], least: Shorts) -> u32 {
+        u32::from(select(|place| low[place] >= least[place]))
+            | u32::from(select(|place| high[place] >= least[place])) << VECTOR
+    }
+
+    #[inline(always)]
+    fn highest(self, shorts: Shorts) -> u16 {
+        shorts.into_iter().fold(0, u16::max)
+    }
+}
+
 #[inline(always)]
-fn each(word_at: impl Fn(usize) -> u32) -> Words {
-    let mut words = [0; VECTOR];
+fn each<T: Copy + Default>(word_at: impl Fn(usize) -> T) -> [T; VECTOR] {
+    let mut words = [T::default(); VECTOR];
     for (place, word) in words.iter_mut().enumerate() {
         *word = word_at(place);
     }

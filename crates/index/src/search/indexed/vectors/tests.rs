@@ -14,12 +14,6 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
     let (short, mut compressed) = (one >> 17, [0; VECTOR]);
     one.compress(places, &mut compressed);
     compressed[places.count_ones() as usize..].fill(0);
-    let squares = (other >> 10).max(1);
-    for (place, found) in short.over_root(1020.0, squares).words().into_iter().enumerate() {
-        let exact =
-            f64::from(short.words()[place]) * 1020.0 / f64::from(squares.words()[place]).sqrt();
-        assert!(((exact * 0.9996) as u32..=(exact * 1.0004) as u32).contains(&found));
-    }
     let words = [
         one + other,
         one - other,
@@ -27,23 +21,33 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         one | other,
         one << (other & 31),
         one >> (other & 31),
-        one.min(other),
-        one.max(other),
-        short.times(other >> 17),
+        short.times(other & !0x8000),
         one.after(other),
         one.if_at_most(other, third, 7),
         vectors.widen(&bytes),
-        vectors.expand(places, &bytes),
         vectors.load(&compressed),
     ];
     let sets = [
         one.at_most(other),
         one.at_least(other),
         one.equal(other),
-        one.halves_within(places, random.random::<u32>() & bits, random.random::<u32>() & bits),
+        one.signed_below(other),
         one.in_set(&set),
     ];
-    let numbers = sets.into_iter().map(u32::from).chain([one.highest()]);
+    let [left, right]: [Shorts; 2] = cast(one.words());
+    let (shorts, least) = (vectors.shorts(), right[0]);
+    let (left, right) = (shorts.load(&left), shorts.load(&right));
+    let all = [
+        left + right,
+        left.min(right),
+        left.max(right),
+        left.scaled(right),
+        left.low_bytes_raised(),
+        shorts.spread(&bytes),
+        shorts.splat(left.highest()),
+    ];
+    let numbers = sets.into_iter().chain(all.into_iter().flat_map(|some| some.shorts()));
+    let numbers = numbers.map(u32::from).chain([one.highest(), left.at_least(right, least)]);
     (words.map(Vector::words).into(), numbers.collect())
 }
 

@@ -1,43 +1,49 @@
-//! A query as the runs of bins that its peaks reach.
+//! A query as the runs of positions in which its peaks may reach a posting or a dense ion.
 //!
-//! A *run* lies in one list, and no two share a bin. A library peak pairs only once, so where
-//! several query peaks reach a bin, it is enough that the heaviest has it. Each peak's first run
+//! A *run* lies in one list, and no two share a position. A library peak pairs only once, so where
+//! several query peaks reach a position, it is enough that the heaviest has it. Each peak's first run
 //! has the peak's own number, and most have no other.
 
 use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
+use super::pairs::Tag;
 use super::vectors::{VECTOR, Vectors, parts_of};
-use crate::sheet::bins::{BIN_STEP, LAST_POSITION, MAX_OFFSET, last_bin_of, list_of};
-use crate::sheet::{WHOLE_SHARE, ones};
+use crate::sheet::axis::{LAST_POSITION, last_position_of, list_of};
+use crate::sheet::ones;
+use crate::sheet::posting::Posting;
+use crate::sheet::record::{ABOVE, BELOW};
 
-/// Enough for a fragment tolerance of 2 Da. A byte names any of them.
-pub(super) const MAX_RUNS: usize = 256;
+/// A peak's *factor* is its weight times a whole number, which makes the query at most so long. With a
+/// library spectrum of any length, the sum of a score's products over 255 then fits 16 bits.
+const LONGEST: f32 = 9216.0;
 pub(super) const PADDED_PEAKS: usize = MAX_PEAKS.next_multiple_of(VECTOR);
-/// The first bin and the list of a run that has no bins. No sheet has either.
+/// The first position and the list of a run that is empty. No sheet has either.
 const NOWHERE: u32 = 1 << 24;
-/// Covers what 32-bit arithmetic and an estimated root can lose.
-const SAFETY_FACTOR: f32 = 0.9995;
+/// Covers what 32-bit arithmetic and divisions by nearby powers of two can lose.
+const SAFETY_FACTOR: f32 = 0.9998;
 
 #[derive(Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct QueryBins {
+pub(super) struct QueryRuns {
     // For each peak.
     /// It pairs with the positions from `lowest` to `highest`.
     pub lowest: [u32; PADDED_PEAKS],
     pub highest: [u32; PADDED_PEAKS],
     pub weights: [u8; PADDED_PEAKS],
     // For each run.
-    pub first_bins: [u32; MAX_RUNS],
-    /// Its last bin less its first.
-    pub widths: [u32; MAX_RUNS],
-    pub lists: [u32; MAX_RUNS],
-    /// Each is a [`Tag`](super::pairs::Tag) without a line.
-    pub tags: [u32; MAX_RUNS],
-    pub peaks: [u8; MAX_RUNS],
+    pub firsts: [u32; Tag::RUNS],
+    /// Its last position less its first.
+    pub widths: [u32; Tag::RUNS],
+    pub lists: [u32; Tag::RUNS],
+    pub tags: [u32; Tag::RUNS],
+    /// It holds a posting of its list if that, less its origin, is below its limit. All have signs.
+    pub origins: [u32; Tag::RUNS],
+    pub limits: [u32; Tag::RUNS],
+    pub peaks: [u8; Tag::RUNS],
     pub runs: usize,
     pub peak_count: usize,
-    /// The peaks that reach a bin which another reaches too.
+    /// The peaks that reach a position which another reaches too.
     pub overlapping: u64,
     /// The tolerance is so wide that there are no runs, and everything must be scanned.
     pub are_too_many: bool,
@@ -45,25 +51,28 @@ pub(super) struct QueryBins {
     bound_per_millionth: f32,
 }
 
-impl QueryBins {
+impl QueryRuns {
     #[inline(always)]
     pub fn load(&mut self, vectors: impl Vectors, query: &Peaks, tolerance: FragmentTolerance) {
         self.set_peaks(query, tolerance);
-        let (mut first_bins, mut last_bins) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
+        let length = (self.squared_norm.max(1) as f32).sqrt();
+        let multiple = (LONGEST / length) as u32;
+        self.bound_per_millionth = length * multiple as f32 * (SAFETY_FACTOR / 1e6);
+        let (mut own_firsts, mut own_lasts) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
         for peak in 0..PADDED_PEAKS {
-            first_bins[peak] = self.lowest[peak].saturating_sub(MAX_OFFSET).div_ceil(BIN_STEP);
-            last_bins[peak] = self.highest[peak] / BIN_STEP;
+            own_firsts[peak] = self.lowest[peak].saturating_sub(ABOVE);
+            own_lasts[peak] = self.highest[peak] + BELOW;
         }
-        self.share_out(vectors, &mut first_bins, &mut last_bins);
+        self.share_out(vectors, &mut own_firsts, &mut own_lasts);
         let mut last_lists = [0; PADDED_PEAKS];
         for peak in 0..PADDED_PEAKS {
-            let (first, last) = (first_bins[peak], last_bins[peak]);
+            let (first, last) = (own_firsts[peak], own_lasts[peak]);
             let or_nowhere = |value| if first <= last { value } else { NOWHERE };
-            self.first_bins[peak] = or_nowhere(first);
+            self.firsts[peak] = or_nowhere(first);
             self.widths[peak] = last.saturating_sub(first);
             self.lists[peak] = or_nowhere(list_of(first));
             last_lists[peak] = or_nowhere(list_of(last));
-            self.tags[peak] = (peak as u32) << 8 | u32::from(self.weights[peak]);
+            self.tags[peak] = (peak as u32) << Tag::RUN_SHIFT | (multiple * u32::from(self.weights[peak]));
             self.peaks[peak] = peak as u8;
         }
         let mut in_one_list = 0;
@@ -73,19 +82,26 @@ impl QueryBins {
         }
         let runs = self.split(!in_one_list & self.all_peaks());
         (self.runs, self.are_too_many) = (runs.unwrap_or(0), runs.is_none());
+        for part in 0..self.vectors() {
+            const SIGN: u32 = 1 << 31;
+            let firsts = vectors.load(&parts_of(&self.firsts)[part]) << Posting::POSITION_SHIFT;
+            let ends = (vectors.load(&parts_of(&self.widths)[part]) + 1) << Posting::POSITION_SHIFT;
+            self.origins.as_chunks_mut().0[part] = (firsts + SIGN).words();
+            self.limits.as_chunks_mut().0[part] = (ends + SIGN).words();
+        }
     }
 
-    /// The least that a spectrum's bound can be if it has this score. A *bound* is a sum of query
-    /// weights, each times a library peak's share.
+    /// The least that a spectrum's bound can be if it has this score. A *bound* is a sum of factors,
+    /// each times a library peak's weight over its spectrum's length.
     #[inline(always)]
-    pub fn bound_for(&self, millionths: u32) -> u32 {
-        (((millionths as f32 - 0.5) * self.bound_per_millionth) as u32).max(1)
+    pub fn bound_for(&self, millionths: u32) -> u16 {
+        (((millionths as f32 - 0.5) * self.bound_per_millionth) as u16).max(1)
     }
 
     /// The runs in whole vectors, which spares a loop its remainder.
     #[inline(always)]
     pub fn vectors(&self) -> usize {
-        self.runs.min(MAX_RUNS).div_ceil(VECTOR)
+        self.runs.min(Tag::RUNS).div_ceil(VECTOR)
     }
 
     #[inline(always)]
@@ -100,8 +116,6 @@ impl QueryBins {
         (self.weights, self.peak_count) = ([0; _], query.len());
         self.weights[..query.len()].copy_from_slice(query.weights());
         self.squared_norm = self.weights.iter().map(|&weight| u32::from(weight).pow(2)).sum();
-        self.bound_per_millionth =
-            (self.squared_norm as f32).sqrt() * (WHOLE_SHARE as f32 * SAFETY_FACTOR / 1e6);
         let mut reaches = [tolerance.reach(0); PADDED_PEAKS];
         if let FragmentTolerance::Ppm(_) = tolerance {
             reaches = positions.map(|position| tolerance.reach(position));
@@ -113,16 +127,16 @@ impl QueryBins {
         }
     }
 
-    /// Leaves each bin to the heaviest peak that reaches it. Those before
-    /// a peak take a part from the start of its bins, and those after it a part from the end.
+    /// Leaves each position to the heaviest peak that reaches it. Those before
+    /// a peak take a part from the start of its positions, and those after it a part from the end.
     #[inline(always)]
     fn share_out(
         &mut self,
         vectors: impl Vectors,
-        first_bins: &mut [u32; PADDED_PEAKS],
-        last_bins: &mut [u32; PADDED_PEAKS],
+        own_firsts: &mut [u32; PADDED_PEAKS],
+        own_lasts: &mut [u32; PADDED_PEAKS],
     ) {
-        let (firsts, lasts) = (*first_bins, *last_bins);
+        let (firsts, lasts) = (*own_firsts, *own_lasts);
         let (mut overlapping, mut before) = (0, vectors.splat(0));
         for part in 0..PADDED_PEAKS / VECTOR {
             let lasts = vectors.load(&parts_of(&lasts)[part]);
@@ -134,11 +148,11 @@ impl QueryBins {
         for peak in ones(overlapping) {
             for earlier in (0..peak).rev().take_while(|&earlier| lasts[earlier] >= firsts[peak]) {
                 if self.weights[earlier] >= self.weights[peak] {
-                    first_bins[peak] = first_bins[peak].max(lasts[earlier] + 1);
+                    own_firsts[peak] = own_firsts[peak].max(lasts[earlier] + 1);
                 } else if let Some(last) = firsts[peak].checked_sub(1) {
-                    last_bins[earlier] = last_bins[earlier].min(last);
+                    own_lasts[earlier] = own_lasts[earlier].min(last);
                 } else {
-                    first_bins[earlier] = lasts[earlier] + 1;
+                    own_firsts[earlier] = lasts[earlier] + 1;
                 }
             }
         }
@@ -149,16 +163,16 @@ impl QueryBins {
     fn split(&mut self, peaks: u64) -> Option<usize> {
         let mut runs = self.peak_count;
         for peak in ones(peaks) {
-            let (mut run, last_bin) = (peak, self.first_bins[peak] + self.widths[peak]);
-            while let list_end = last_bin_of(self.lists[run])
-                && list_end < last_bin
+            let (mut run, last) = (peak, self.firsts[peak] + self.widths[peak]);
+            while let list_end = last_position_of(self.lists[run])
+                && list_end < last
             {
-                self.widths[run] = list_end - self.first_bins[run];
+                self.widths[run] = list_end - self.firsts[run];
                 (run, runs) = (runs, runs + 1);
-                *self.first_bins.get_mut(run)? = list_end + 1;
-                self.widths[run] = last_bin - (list_end + 1);
+                *self.firsts.get_mut(run)? = list_end + 1;
+                self.widths[run] = last - (list_end + 1);
                 self.lists[run] = list_of(list_end + 1);
-                self.tags[run] = (run as u32) << 8 | u32::from(self.weights[peak]);
+                self.tags[run] = (run as u32) << Tag::RUN_SHIFT | u32::from(Tag::of(&self.tags[peak]).factor);
                 self.peaks[run] = peak as u8;
             }
         }

@@ -1,0 +1,143 @@
+//! The groups of a round in which some lane may be a hit, and the order in which to score them.
+//!
+//! Of a peptide's many groups only the best spectrum counts. So they form one *contest*, which begins
+//! with their highest bound. Its score then rules out nearly all the others, whose labels are never read.
+
+use std::ops::Range;
+
+use spectra::{Distinct, SearchOptions};
+
+use super::pairs::room_for;
+use super::prefetch_queue::PrefetchQueue;
+use super::sheet_range::SheetRange;
+use super::vectors::{ShortVectors, Shorts, Vectors};
+use crate::sheet::{GroupLabel, ones};
+
+/// A lane whose bound lies less than this below its contest's highest is likely to be scored too.
+const LIKELY_MARGIN: u16 = 40;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(16))]
+pub(super) struct Candidate {
+    /// For each lane. One that is scored, or ruled out, has 0.
+    pub bounds: Shorts,
+    pub highest: u16,
+    pub group: u16,
+    pub first_group: u16,
+}
+
+impl Candidate {
+    /// The set of the lanes whose bound is at least `least`.
+    #[inline(always)]
+    pub fn reaching(&self, vectors: impl Vectors, least: u16) -> u16 {
+        let bounds = vectors.shorts().load(&self.bounds);
+        bounds.at_least(bounds, least) as u16
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, vectors: impl Vectors, lane: usize) {
+        static ALL_BUT_MIDDLE: [u16; 31] = {
+            let mut all = [u16::MAX; 31];
+            all[15] = 0;
+            all
+        };
+        let others = ALL_BUT_MIDDLE[15 - lane..].first_chunk().expect("it is a lane");
+        let bounds = vectors.shorts().load(&self.bounds).min(vectors.shorts().load(others));
+        (self.bounds, self.highest) = (bounds.shorts(), bounds.highest());
+    }
+}
+
+/// `its highest bound | the place of the candidate that has it | its first place | its last`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Contest(u64);
+
+impl Contest {
+    #[inline(always)]
+    pub fn highest(self) -> u16 {
+        (self.0 >> 48) as u16
+    }
+
+    #[inline(always)]
+    pub fn favourite(self) -> usize {
+        usize::from((self.0 >> 32) as u16)
+    }
+
+    #[inline(always)]
+    pub fn places(self) -> Range<usize> {
+        usize::from((self.0 >> 16) as u16)..usize::from(self.0 as u16) + 1
+    }
+}
+
+/// Both lists only grow.
+#[derive(Default)]
+pub(super) struct Candidates {
+    /// In order of group.
+    all: Vec<Candidate>,
+    count: usize,
+    /// The highest bound first.
+    contests: Vec<Contest>,
+    contest_count: usize,
+}
+
+impl Candidates {
+    #[inline(always)]
+    pub fn room(&mut self, most: usize) -> &mut [Candidate] {
+        room_for(&mut self.all, most)
+    }
+
+    /// The first so many of [`Self::room`] are the round's candidates.
+    #[inline(always)]
+    pub fn keep(&mut self, count: usize) {
+        self.count = count;
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    #[inline(always)]
+    pub fn contests(&mut self) -> (&[Contest], &mut [Candidate]) {
+        (&self.contests[..self.contest_count], &mut self.all[..self.count])
+    }
+
+    #[inline(always)]
+    pub fn form_contests(&mut self, options: &SearchOptions) {
+        let (contests, mut count) = (room_for(&mut self.contests, self.count), 0);
+        let (mut peptide, mut best, mut first) = (u32::MAX, 0, 0);
+        for (candidate, place) in self.all[..self.count].iter().zip(0..) {
+            let is_new = (options.distinct == Distinct::Spectrum)
+                | (peptide != u32::from(candidate.first_group));
+            (best, first) = std::hint::select_unpredictable(is_new, (0, place), (best, first));
+            best = best.max(u64::from(candidate.highest) << 16 | place);
+            (peptide, count) = (candidate.first_group.into(), count + usize::from(is_new));
+            contests[count - 1] = Contest(best << 32 | first << 16 | place);
+        }
+        contests[..count].sort_unstable_by_key(|contest| !contest.0);
+        self.contest_count = count;
+    }
+
+    /// Asks for the labels and the offsets of the lanes that the first `most` contests are likely to score.
+    #[inline(always)]
+    pub fn prefetch(
+        &self,
+        vectors: impl Vectors,
+        range: &SheetRange<'_>,
+        most: usize,
+        prefetch_queue: &mut PrefetchQueue,
+    ) {
+        let (sheet, heads) = (range.sheet, range.sheet.heads());
+        for contest in self.contests[..self.contest_count].iter().take(most) {
+            let likely = contest.highest().saturating_sub(LIKELY_MARGIN).max(1);
+            for candidate in self.all[contest.places()].iter().filter(|it| it.highest >= likely) {
+                let record = sheet.record(&heads[usize::from(candidate.group)]);
+                for lane in ones(candidate.reaching(vectors, likely).into()) {
+                    let offsets = record.offsets_of(lane)..record.offsets_of(lane + 1) + 2;
+                    prefetch_queue.push_bytes(vectors, sheet.bytes(), offsets);
+                }
+                let label_end = record.label() + GroupLabel::usual_bytes(record.head.lanes());
+                prefetch_queue.push_bytes(vectors, sheet.bytes(), record.label()..label_end);
+            }
+        }
+    }
+}
