@@ -48,3 +48,7 @@ compile_error!("segments are little-endian, and are read in place");
 pub static COUNTS: [std::sync::atomic::AtomicUsize; 16] = [const { std::sync::atomic::AtomicUsize::new(0) }; 16];
 #[inline(always)]
 fn count(n: usize, by: usize) { if option_env!("COUNTING").is_some() { COUNTS[n].fetch_add(by, std::sync::atomic::Ordering::Relaxed); } }
+
+pub static KNOBS: [std::sync::atomic::AtomicUsize; 8] = [const { std::sync::atomic::AtomicUsize::new(0) }; 8];
+#[inline(always)]
+fn knob(n: usize) -> usize { KNOBS[n].load(std::sync::atomic::Ordering::Relaxed) }

@@ -104,7 +104,7 @@ impl<'a> Block<'a> {
     ) -> Result<(), Damaged> {
         for (record, first_lane) in records {
             for ion in ones(record.head.dense_ions) {
-                let column = record.dense_column(ion, self.sheet.entry().dense_ions[ion]);
+                let column = (record.dense_column(ion), self.sheet.entry().dense_ions[ion]);
                 gather_column(record, column, &mut gathered[*first_lane..])?;
             }
         }
@@ -135,7 +135,7 @@ impl<'a> Block<'a> {
                 let position = posting.position_from(first_position);
                 let lanes = &mut gathered[*first_lane..];
                 if posting.is_column() {
-                    gather_column(record, record.column(posting.number(), position), lanes)?;
+                    gather_column(record, (record.columns()(posting), position), lanes)?;
                 } else {
                     let one = lanes.get_mut(posting.lane()).ok_or(Damaged)?;
                     one.add(position, one.length.weight(posting.value()))?;
@@ -149,11 +149,13 @@ impl<'a> Block<'a> {
 #[inline]
 fn gather_column(
     record: &Record<'_>,
-    column: Column,
+    (column, position): (Column<'_>, u32),
     lanes: &mut [DecodedPeaks],
 ) -> Result<(), Damaged> {
-    ones(record.lanes_in(column).into()).try_for_each(|lane| {
-        let (position, weight) = record.peak(column, lane);
+    let weights = column.weights.iter().enumerate();
+    let filled = weights.fold(0, |all, (lane, &weight)| all | u16::from(weight > 0) << lane);
+    ones(u64::from(filled) & !(u64::MAX << record.head.lanes())).try_for_each(|lane| {
+        let (position, weight) = record.lane(lane).peak(column, position);
         lanes.get_mut(lane).ok_or(Damaged)?.add(position, weight)
     })
 }

@@ -1,11 +1,11 @@
 //! A sheet's layout, and the way to read it in place.
 //!
 //! ```text
-//! key limits | first groups | bases | heads | dense rows | directory | postings | records
+//! unit | bases | key limits | first groups | heads | dense rows | directory | postings | records
 //! ```
 //! The sheet and each of its sections start on a cache line.
 //!
-//! The postings are in order of list, and then of group. The directory has a *row* for every 64
+//! The postings are in order of list, and then of group. The directory has a *row* for every 32
 //! groups, and a last one for the end. For each list, a row has the place of the list's next posting,
 //! counted from a *base* that 32 lists share. The short lists have a row only for every 256 groups.
 
@@ -19,7 +19,7 @@ use super::{Damaged, GroupHeader, GroupLabel};
 
 pub(super) const ALIGNMENT: usize = 64;
 /// Every sheet ends in this many spare bytes, so that any read of a fixed size fits.
-pub(super) const PADDING: usize = 128;
+pub(super) const PADDING: usize = super::record::MAX_READ;
 pub(super) const MAX_GROUPS: usize = 8192;
 /// The postings in one cache line.
 pub(crate) const LINE_POSTINGS: usize = 16;
@@ -27,13 +27,17 @@ pub(crate) const LINE_POSTINGS: usize = 16;
 pub(super) const MAX_LINES: usize = u16::MAX as usize;
 pub(crate) const LISTS_PER_BASE: usize = 32;
 pub(super) const BASES: usize = LISTS as usize / LISTS_PER_BASE;
+/// The sheet's first line is zeros, but for 255 at this place. So the 16 bytes from `UNIT - lane` on
+/// are a column in which only that lane has a peak.
+pub(crate) const UNIT: usize = super::LANES - 1;
+pub(super) const KEY_LIMITS: u32 = (ALIGNMENT + 4 * BASES).next_multiple_of(ALIGNMENT) as u32;
 
 /// A window is rounded outwards to chunks of this many groups.
 pub(crate) const CHUNK: usize = 16;
 /// The groups in one cache line of a dense row. A set of them is a `u64`.
 pub(crate) const TILE: usize = 64;
 
-pub(super) const FINE_ROW: usize = 64;
+pub(super) const FINE_ROW: usize = 32;
 pub(super) const COARSE_ROW: usize = 256;
 
 /// A peptide's replicates stay together, so the keys of neighbouring chunks overlap. These never
@@ -72,7 +76,6 @@ pub(crate) struct SheetEntry {
 #[derive(Clone, Copy)]
 pub(super) struct Sections {
     pub first_groups: u32,
-    pub bases: u32,
     pub heads: u32,
     pub dense_rows: u32,
     pub directory: u32,
@@ -83,15 +86,14 @@ pub(super) struct Sections {
 impl SheetEntry {
     pub(super) fn sections(&self) -> Sections {
         let (groups, tiles) = (usize::from(self.groups), self.tiles());
-        let mut end = 0;
+        let mut end = KEY_LIMITS;
         let mut after = |bytes: usize| {
             end += bytes.next_multiple_of(ALIGNMENT) as u32;
             end
         };
         Sections {
             first_groups: after(groups.div_ceil(CHUNK) * size_of::<KeyLimits>()),
-            bases: after(tiles * size_of::<u64>()),
-            heads: after(BASES * size_of::<u32>()),
+            heads: after(tiles * size_of::<u64>()),
             dense_rows: after(groups * size_of::<GroupHeader>()),
             directory: after(tiles * size_of::<[DenseRow; DENSE_IONS]>()),
             lines: after(self.directory_entries() * size_of::<u16>()),
@@ -187,7 +189,7 @@ impl<'a> Sheet<'a> {
     /// One for each chunk.
     #[inline(always)]
     pub fn key_limits(self) -> &'a [KeyLimits] {
-        self.section(0, usize::from(self.entry().groups).div_ceil(CHUNK))
+        self.section(KEY_LIMITS, usize::from(self.entry().groups).div_ceil(CHUNK))
     }
 
     /// For each tile, the groups that are their peptide's first.
@@ -209,7 +211,7 @@ impl<'a> Sheet<'a> {
 
     #[inline(always)]
     pub fn bases(self) -> &'a [u32; BASES] {
-        &self.section(self.shape.sections.bases, 1)[0]
+        &self.section(ALIGNMENT as u32, 1)[0]
     }
 
     /// Its first entry is 0.

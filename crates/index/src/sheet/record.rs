@@ -14,7 +14,9 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::columns::GroupPeaks;
+use super::dense::DENSE_IONS;
 use super::label::Member;
+use super::posting::Posting;
 use super::{LANES, Sheet};
 
 /// A peak lies at most so far below its column's position, and so far above.
@@ -23,6 +25,12 @@ pub(crate) const ABOVE: u32 = 4;
 const OFFSET_BITS: usize = 3;
 /// The first group and the count.
 const MIDDLE_BYTES: usize = 3;
+/// A record's parts are read as so many bytes, whatever their true length, and then need no more checks.
+/// The front ends with the scales, and the dense columns end so far into it.
+const DENSE_BYTES: usize = DENSE_IONS * LANES;
+const FRONT_BYTES: usize = DENSE_BYTES + MIDDLE_BYTES + 2 * LANES;
+pub(super) const MAX_READ: usize = Posting::COLUMNS * LANES;
+const LANE_OFFSET_BYTES: usize = 128;
 /// A scale of 2^16 stands for this length. The heaviest peak alone makes a spectrum as long.
 pub(crate) const SHORTEST: u32 = 255;
 
@@ -79,83 +87,98 @@ impl GroupHeader {
     }
 }
 
+/// What bounds need of a record, beside its posted columns.
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
     sheet: Sheet<'a>,
-    pub head: &'a GroupHeader,
-    pub first_group: u16,
-    /// They run on past the last lane.
-    pub scales: &'a [[u8; 2]; LANES],
-    offsets: usize,
-    column_count: usize,
+    pub head: GroupHeader,
+    front: &'a [u8; FRONT_BYTES],
+}
+
+/// One lane's part of a record. A peak is a position and a weight, which is 0 if it has none.
+#[derive(Clone, Copy)]
+pub(crate) struct LanePeaks<'a> {
+    lane: usize,
+    /// Its own start at this bit of the first byte.
+    first_bit: usize,
+    offsets: &'a [u8; LANE_OFFSET_BYTES],
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Column {
-    position: u32,
-    weights: u32,
+pub(crate) struct Column<'a> {
+    /// They run on past the last lane.
+    pub weights: &'a [u8; LANES],
     /// Its place among a lane's offsets.
-    nth: u32,
+    nth: u8,
 }
 
 impl<'a> Sheet<'a> {
     #[inline(always)]
-    pub fn record(self, head: &'a GroupHeader) -> Record<'a> {
-        let [low, high, count, scales @ ..] =
-            self.read::<{ MIDDLE_BYTES + 2 * LANES }>(head.middle() as usize);
-        let count = usize::from(*count);
-        Record {
-            sheet: self,
-            head,
-            first_group: u16::from_le_bytes([*low, *high]),
-            scales: bytemuck::must_cast_ref(scales),
-            offsets: head.columns() as usize + count * head.lanes(),
-            column_count: head.dense_ions.count_ones() as usize + count,
-        }
+    pub fn record(self, &head: &GroupHeader) -> Record<'a> {
+        let front = self.read(head.middle().wrapping_sub(DENSE_BYTES as u32) as usize);
+        Record { sheet: self, head, front }
     }
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
     #[inline(always)]
-    pub fn dense_column(&self, ion: usize, position: u32) -> Column {
-        let nth = self.head.dense_through(ion) - 1;
-        Column { position, weights: self.head.weights_of(ion), nth }
+    pub fn first_group(&self) -> u16 {
+        u16::from_le_bytes([self.front[DENSE_BYTES], self.front[DENSE_BYTES + 1]])
     }
 
-    /// The one that a posting names.
+    /// They run on past the last lane.
     #[inline(always)]
-    pub fn column(&self, number: usize, position: u32) -> Column {
-        let weights = self.head.columns() + (number * self.head.lanes()) as u32;
-        Column { position, weights, nth: self.head.dense_ions.count_ones() + number as u32 }
+    pub fn scales(&self) -> [u16; LANES] {
+        bytemuck::pod_read_unaligned(&self.front[DENSE_BYTES + MIDDLE_BYTES..])
     }
 
-    /// The set of the lanes that have a peak.
     #[inline(always)]
-    pub fn lanes_in(&self, column: Column) -> u16 {
-        let weights = self.sheet.read::<LANES>(column.weights as usize).iter().enumerate();
-        let all = weights.fold(0, |lanes, (lane, &weight)| lanes | u16::from(weight > 0) << lane);
-        all & u16::MAX >> (LANES - self.head.lanes())
+    pub fn dense_column(&self, ion: usize) -> Column<'a> {
+        let nth = (self.head.dense_ions & !(u64::MAX << ion)).count_ones() as u8;
+        let start = (DENSE_BYTES - (usize::from(nth) + 1) * self.head.lanes()) % DENSE_BYTES;
+        Column { weights: self.front[start..].first_chunk().expect("the scales follow"), nth }
     }
 
-    /// The position and the weight of a lane's peak. The weight is 0 if it has none.
+    /// Gives the column that a posting names.
     #[inline(always)]
-    pub fn peak(&self, column: Column, lane: usize) -> (u32, u8) {
-        let bit = OFFSET_BITS * (lane * self.column_count + column.nth as usize);
-        let bits = u16::from_le_bytes(*self.sheet.read(self.offsets + bit / 8));
-        let offset = (u32::from(bits) >> (bit % 8)) % (1 << OFFSET_BITS);
-        let [weight] = *self.sheet.read(column.weights as usize + lane);
-        (column.position.wrapping_add(offset).wrapping_sub(BELOW), weight)
+    pub fn columns(&self) -> impl Fn(Posting) -> Column<'a> + use<'a> {
+        let all = self.sheet.read::<MAX_READ>(self.head.columns() as usize);
+        let (lanes, dense) = (self.head.lanes(), self.head.dense_ions.count_ones() as u8);
+        #[inline(always)]
+        move |posting| Column {
+            weights: all[posting.number() * lanes..].first_chunk().expect("all are read"),
+            nth: dense + posting.number() as u8,
+        }
     }
 
-    /// Where a lane's offsets start.
+    #[inline(always)]
+    pub fn lane(&self, lane: usize) -> LanePeaks<'a> {
+        let bit = self.offsets_of(lane);
+        LanePeaks { lane: lane % LANES, first_bit: bit % 8, offsets: self.sheet.read(bit / 8) }
+    }
+
+    /// The bit of the sheet at which a lane's offsets start.
     #[inline(always)]
     pub fn offsets_of(&self, lane: usize) -> usize {
-        self.offsets + OFFSET_BITS * lane * self.column_count / 8
+        let (posted, dense) = (usize::from(self.front[DENSE_BYTES + 2]), self.head.dense_ions.count_ones());
+        let start = self.head.columns() as usize + posted * self.head.lanes();
+        8 * start + OFFSET_BITS * lane * (dense as usize + posted)
     }
 
     #[inline(always)]
     pub fn label(&self) -> usize {
-        self.offsets + (OFFSET_BITS * self.head.lanes() * self.column_count).div_ceil(8)
+        self.offsets_of(self.head.lanes()).div_ceil(8)
+    }
+}
+
+impl LanePeaks<'_> {
+    /// Its peak in the column at this position.
+    #[inline(always)]
+    pub fn peak(&self, column: Column<'_>, position: u32) -> (u32, u8) {
+        let bit = self.first_bit % 8 + OFFSET_BITS * usize::from(column.nth);
+        let bits = u16::from_le_bytes([self.offsets[bit / 8], self.offsets[bit / 8 + 1]]);
+        let offset = (u32::from(bits) >> (bit % 8)) % (1 << OFFSET_BITS);
+        (position.wrapping_add(offset).wrapping_sub(BELOW), column.weights[self.lane % LANES])
     }
 }
 

@@ -11,7 +11,7 @@ use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors};
+use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, beyond};
 use crate::sheet::dense::{DENSE_IONS, SHARES_PER_BYTE};
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{Damaged, TILE, WHOLE_SHARE};
@@ -60,8 +60,8 @@ pub(super) struct Sums {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(4))]
 pub(super) struct Term {
-    pub product: u16,
     pub place: u16,
+    pub product: u16,
 }
 
 /// Replaces `pairs` with those of the range. A few belong to groups just outside it.
@@ -73,14 +73,19 @@ pub(super) fn walk(
     pairs: &mut Pairs,
     prefetch_queue: &mut PrefetchQueue,
 ) -> Result<(), Damaged> {
-    let ((visits, tags), lines) = (plan.visits(), range.sheet.lines());
-    let (mut writer, mut queue) = (pairs.writer(VECTOR * visits.len()), prefetch_queue.front());
-    for (visit, tag) in visits.iter().zip(tags) {
-        queue.ask::<1>();
-        let line = vectors.load(lines.get(usize::from(visit.line)).ok_or(Damaged)?);
-        let run = Tag::of(tag).run();
-        let kept = (line - query.origins[run]).signed_below(query.limits[run]);
-        writer.push_tagged(line, vectors.splat(*tag), kept & visit.postings);
+    let (mut writer, mut queue) = (pairs.writer(plan.postings), prefetch_queue.front());
+    let lines = range.sheet.lines();
+    for run in 0..query.runs.min(Tag::RUNS) {
+        queue.ask::<3>();
+        let ([start, end], tag) = (plan.span(run), vectors.splat(query.tags[run]));
+        let (origin, limit) = (vectors.splat(query.origins[run]), vectors.splat(query.limits[run]));
+        let (mut own, mut kept) = (u16::MAX << (start % VECTOR), 0);
+        for line in lines.get(start / VECTOR..(end + VECTOR - 1) / VECTOR).ok_or(Damaged)? {
+            let line = vectors.load(line);
+            (kept, own) = (own & (line - origin).signed_below(limit), u16::MAX);
+            writer.push_tagged(line, tag, kept);
+        }
+        writer.pop(beyond(kept, end));
     }
     writer.finish();
     Ok(())
@@ -167,9 +172,12 @@ impl Sums {
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
     const COLUMN_PLACE: u32 = Posting::IS_COLUMN | Posting::SLOT;
     const SINGLE_PLACE: u32 = (CLASSES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::SLOT;
-    let (value, kind) = (postings >> Posting::VALUE_SHIFT & 255, postings & Posting::IS_COLUMN);
+    // Shares are raised by so many bits that a product's high half is what counts.
+    const RAISED: u32 = u16::BITS - DROPPED_BITS;
+    let value = postings >> (Posting::VALUE_SHIFT - RAISED) & 255 << RAISED;
     // `share_of_level`, for the level in the value's high five bits.
-    let share = kind.if_at_most(0, value, ((value & 0x38) + 72) << (value >> 6));
-    let product = (share.times(tags) >> DROPPED_BITS) + 1;
-    (postings & kind.if_at_most(0, SINGLE_PLACE, COLUMN_PLACE)) << 16 | product
+    let of_level = ((value & 0x38 << RAISED) + (72 << RAISED)) << (value >> (6 + RAISED));
+    let is_column = postings << Posting::IS_COLUMN.leading_zeros();
+    let product = is_column.if_negative(of_level, value).times(tags) + 0xffff;
+    product & 0xffff_0000 | postings & is_column.if_negative(COLUMN_PLACE, SINGLE_PLACE)
 }

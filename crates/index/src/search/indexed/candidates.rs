@@ -128,11 +128,11 @@ impl Candidates {
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
         for contest in self.contests[..self.contest_count].iter().take(most) {
-            let likely = contest.highest().saturating_sub(LIKELY_MARGIN).max(1);
+            let likely = contest.highest().saturating_sub(crate::knob(3) as u16).max(1);
             for candidate in self.all[contest.places()].iter().filter(|it| it.highest >= likely) {
                 let record = sheet.record(&heads[usize::from(candidate.group)]);
                 for lane in ones(candidate.reaching(vectors, likely).into()) {
-                    let offsets = record.offsets_of(lane)..record.offsets_of(lane + 1) + 2;
+                    let offsets = record.offsets_of(lane) / 8..record.offsets_of(lane + 1) / 8 + 2;
                     prefetch_queue.push_bytes(vectors, sheet.bytes(), offsets);
                 }
                 let label_end = record.label() + GroupLabel::usual_bytes(record.head.lanes());

@@ -3,20 +3,21 @@
 //! The score takes pairs greedily, each peak at most once. But most query peaks have their library
 //! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
 
-use super::pairs::{Pairs, Tag};
+use std::hint::select_unpredictable;
+
+use super::pairs::{Pairs, Tag, room_for, vector_at};
 use super::plan::Plan;
 use super::query_runs::{PADDED_PEAKS, QueryRuns};
-use super::shortlist::Shortlist;
-use super::vectors::{VECTOR, Vectors, parts_of};
+use super::vectors::{VECTOR, Vectors, beyond, first, parts_of};
 use crate::sheet::axis::LAST_POSITION;
 use crate::sheet::posting::{Length, Posting, SLOTS};
 use crate::sheet::{LANES, Sheet, ones};
 
 /// Holds one group at a time.
 pub(super) struct GroupScorer {
-    /// The pairs of its columns, and of one lane's singles.
-    columns: Pairs,
-    singles: Pairs,
+    /// The postings of its pairs, each with its run in place of the slot. It only grows.
+    postings: Vec<u32>,
+    count: usize,
     /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
     /// of order, can make them more than fit.
     contested: [Peak; PADDED_PEAKS],
@@ -40,15 +41,23 @@ pub(super) struct Lane<'a> {
 
 impl Default for GroupScorer {
     fn default() -> GroupScorer {
-        let (columns, singles, rivals) = Default::default();
-        GroupScorer { columns, singles, contested: [Peak::default(); _], rivals }
+        let (postings, count, rivals) = Default::default();
+        GroupScorer { postings, count, contested: [Peak::default(); _], rivals }
     }
 }
 
 impl GroupScorer {
     #[inline(always)]
-    pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, group: usize) {
-        select(vectors, &shortlist.columns, Posting::SLOT, group % SLOTS, &mut self.columns);
+    pub fn load(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
+        let ((postings, tags), slot) = (pairs.padded(), (group % SLOTS) as u32);
+        let (own, mut count, mut kept) = (room_for(&mut self.postings, pairs.len() + 2 * VECTOR), 0, 0);
+        for (postings, tags) in postings.iter().zip(tags) {
+            let postings = vectors.load(postings) - slot;
+            kept = (postings & Posting::SLOT).equal(0);
+            (postings | vectors.load(tags) >> Tag::RUN_SHIFT).compress(kept, vector_at(own, count));
+            count += kept.count_ones();
+        }
+        self.count = (count - beyond(kept, pairs.len())) as usize;
     }
 
     /// The dot product and the number of matched peaks.
@@ -57,35 +66,40 @@ impl GroupScorer {
         &mut self,
         vectors: impl Vectors,
         Lane { sheet, group, number: lane, squared_norm }: Lane<'_>,
-        (query, plan, shortlist): (&QueryRuns, &Plan, &Shortlist),
+        (query, plan): (&QueryRuns, &Plan),
     ) -> (u32, u8) {
         let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
-        let mut add = |(position, weight): (u32, u8), tag: &Tag| {
-            let peak = usize::from(query.peaks[tag.run()]) % PADDED_PEAKS;
-            let is_contested = query.overlapping >> peak & 1 == 1;
-            let is_near = (query.lowest[peak] <= position) & (position <= query.highest[peak]);
-            heaviest[peak] = heaviest[peak].max(weight * u8::from(is_near & !is_contested));
-            self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
-            contested += usize::from((weight > 0) & is_contested);
+        let mut add = |(position, weight): (u32, u8), run: usize| {
+            let peak = usize::from(query.peaks[run]) % PADDED_PEAKS;
+            if query.overlapping >> peak & 1 == 0 {
+                let is_near = position.wrapping_sub(query.lowest[peak]) <= query.spans[peak];
+                heaviest[peak] = heaviest[peak].max(select_unpredictable(is_near, weight, 0));
+            } else {
+                self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
+                contested += usize::from(weight > 0);
+            }
         };
         let record = sheet.record(&sheet.heads()[group]);
+        let (peaks, column_of, ions) = (record.lane(lane), record.columns(), &sheet.entry().dense_ions);
         for ion in ones(record.head.dense_ions & plan.dense_ions) {
-            let column = record.dense_column(ion, sheet.entry().dense_ions[ion]);
-            add(record.peak(column, lane), plan.dense_tag(ion));
+            add(peaks.peak(record.dense_column(ion), ions[ion]), plan.dense_tag(ion).run());
         }
-        for (&posting, tag) in self.columns.postings().iter().zip(self.columns.tags()) {
-            let (posting, tag) = (Posting(posting), Tag::of(tag));
-            let position = posting.position_from(query.firsts[tag.run()]);
-            add(record.peak(record.column(posting.number(), position), lane), tag);
-        }
-        let bits = (LANES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::SLOT;
-        let wanted = (lane << Posting::NUMBER_SHIFT) | (group % SLOTS);
-        select(vectors, &shortlist.singles, bits, wanted, &mut self.singles);
-        let length = Length::of(squared_norm);
-        for (&posting, tag) in self.singles.postings().iter().zip(self.singles.tags()) {
-            let (posting, tag) = (Posting(posting), Tag::of(tag));
-            let position = posting.position_from(query.firsts[tag.run()]);
-            add((position, length.weight(posting.value())), tag);
+        let padded = &self.postings[..self.count.next_multiple_of(VECTOR)];
+        for (part, postings) in parts_of(padded).iter().enumerate() {
+            const KIND_AND_LANE: u32 = (LANES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::IS_COLUMN;
+            let (all, words) = (first(self.count - VECTOR * part), vectors.load(postings));
+            let read = |place: usize| {
+                let (posting, run) = (Posting(postings[place % VECTOR]), postings[place % VECTOR] as usize % Tag::RUNS);
+                (posting, posting.position_from(query.firsts[run]), run)
+            };
+            let columns = all & !(words & Posting::IS_COLUMN).equal(0);
+            for (posting, position, run) in ones(columns.into()).map(read) {
+                add(peaks.peak(column_of(posting), position), run);
+            }
+            let singles = all & (words & KIND_AND_LANE).equal((lane as u32) << Posting::NUMBER_SHIFT);
+            for (posting, position, run) in ones(singles.into()).map(read) {
+                add((position, Length::of(squared_norm).weight(posting.value())), run);
+            }
         }
 
         let (mut dots, mut matched) = (vectors.splat(0), 0);
@@ -121,11 +135,8 @@ fn settle(
     rivals.clear();
     for (place, one) in contested.iter().enumerate() {
         let (position, mut peaks) = (one.position & LAST_POSITION, 0);
-        for (part, (lowest, highest)) in
-            parts_of(&query.lowest).iter().zip(parts_of(&query.highest)).enumerate()
-        {
-            let some =
-                vectors.load(lowest).at_most(position) & vectors.load(highest).at_least(position);
+        for (part, (lowest, spans)) in parts_of(&query.lowest).iter().zip(parts_of(&query.spans)).enumerate() {
+            let some = (vectors.splat(position) - vectors.load(lowest)).at_most(vectors.load(spans));
             peaks |= u64::from(some) << (VECTOR * part);
         }
         for peak in ones(peaks & query.all_peaks()) {

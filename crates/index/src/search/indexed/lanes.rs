@@ -1,15 +1,15 @@
 //! A bound for each spectrum of a round's groups: the sum of all its pairs, over its own length.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, must_cast_mut, must_cast_ref};
 
 use super::bounds::Term;
 use super::candidates::{Candidate, Candidates};
-use super::pairs::{Tag, room_for};
+use super::pairs::room_for;
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::shortlist::Shortlist;
-use super::vectors::{ShortVectors, Shorts, Vectors, Words};
+use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, ones};
 
@@ -27,8 +27,8 @@ struct GroupSums {
 }
 
 pub(super) struct LaneSums {
-    /// For each slot.
-    sums: Box<[GroupSums; SLOTS]>,
+    /// For each slot. The rest is never touched, but with so many any 16 bits are a place.
+    sums: Box<[GroupSums; 2 * SLOTS + 1]>,
     /// It only grows.
     terms: Vec<Words>,
 }
@@ -56,32 +56,23 @@ impl LaneSums {
             let columns = [peaks as u16; LANES];
             all[group as usize % SLOTS] = GroupSums { singles: [0; LANES], columns };
         }
-        let (postings, tags) = shortlist.singles.padded();
+        let (postings, tags) = shortlist.pairs.padded();
         let terms = room_for(&mut self.terms, postings.len());
         for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
-            queue.ask::<2>();
-            let postings = vectors.load(postings);
-            let product = (postings >> Posting::VALUE_SHIFT & 255).times(vectors.load(tags));
-            // Over 1,020, which is a whole share.
-            let product = ((product + (product >> 8)) >> 10) + 1;
-            let lanes = postings >> Posting::NUMBER_SHIFT & (LANES as u32 - 1);
-            *terms = (((postings & Posting::SLOT) << 5 | lanes) << 16 | product).words();
+            *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
-        let columns = &shortlist.columns;
-        let (postings, tags) = columns.padded();
-        for ((postings, tags), starts) in postings.iter().zip(tags).zip(shortlist.column_starts()) {
-            queue.ask::<4>();
-            for ((&posting, tag), &start) in postings.iter().zip(tags).zip(starts) {
-                let weights = shorts.spread(sheet.read(start as usize));
-                let products = weights.scaled(shorts.splat(Tag::of(tag).factor));
-                let sums = &mut all[Posting(posting).slot()].columns;
+        let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
+        let columns = sheet.bytes().array_windows::<LANES>();
+        for (terms, starts) in terms.iter().zip(shortlist.column_starts()) {
+            queue.ask::<3>();
+            let terms: &[Term; VECTOR] = must_cast_ref(terms);
+            for nth in 0..VECTOR {
+                // Only damage puts one outside the sheet.
+                let Some(weights) = columns.clone().nth(starts[nth] as usize) else { return };
+                let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
+                let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
                 *sums = (shorts.load(sums) + products).shorts();
             }
-        }
-        let all: &mut [u16; 2 * LANES * SLOTS] = bytemuck::must_cast_mut(all);
-        for term in bytemuck::must_cast_slice::<u32, Term>(&terms.as_flattened()[..shortlist.singles.len()]) {
-            let sum = &mut all[usize::from(term.place) % (2 * LANES * SLOTS)];
-            *sum = sum.saturating_add(term.product);
         }
     }
 
@@ -101,21 +92,32 @@ impl LaneSums {
         for &group in groups {
             queue.ask::<4>();
             let (head, sums) = (&heads[group as usize], &self.sums[group as usize % SLOTS]);
-            let mut products = shorts.load(&sums.columns);
+            let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
             for ion in ones(head.dense_ions & plan.dense_ions) {
-                let weights = shorts.spread(sheet.read(head.weights_of(ion) as usize));
+                let weights = shorts.spread(record.dense_column(ion).weights);
                 products = products + weights.scaled(shorts.splat(plan.dense_tag(ion).factor));
             }
-            let record = sheet.record(head);
-            let columns = products.scaled(shorts.load(&bytemuck::must_cast(*record.scales)));
+            let columns = products.scaled(shorts.load(&record.scales()));
             let kept = KEPT_LANES.as_flattened()[LANES - head.lanes()..].first_chunk();
             let bounds = (columns + shorts.load(&sums.singles) + shorts.splat(1))
                 .min(shorts.load(kept.expect("a group has a lane")));
             let (highest, bounds) = (bounds.highest(), bounds.shorts());
             found[count] =
-                Candidate { bounds, highest, group: group as u16, first_group: record.first_group };
+                Candidate { bounds, highest, group: group as u16, first_group: record.first_group() };
             count += usize::from(highest >= least);
         }
         candidates.keep(count);
     }
+}
+
+/// What to scale each pair's column by, and where to add it. A single's column is the unit, so it is
+/// scaled by the single's whole product.
+#[inline(always)]
+fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
+    let product = (postings >> Posting::VALUE_SHIFT & 255).times(tags);
+    // Over 1,020, which is a whole share. It is rounded down here, and once more with the unit.
+    let product = ((product + (product >> 8)) >> 10) + 2;
+    let is_column = postings << Posting::IS_COLUMN.leading_zeros();
+    let place = (postings & Posting::SLOT) << (2 * LANES).ilog2();
+    is_column.if_negative(tags << 16 | LANES as u32, product << 16) | place
 }

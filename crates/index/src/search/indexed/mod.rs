@@ -77,7 +77,7 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let under_way = index_queries.len().min(MAX_UNDER_WAY);
+        let under_way = index_queries.len().min(crate::knob(2));
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());
@@ -117,7 +117,7 @@ fn take_turns<'a>(
             under_way.push_back((place, state, search.prefetch_queue.mark()));
         } else if let Some((place, state, mark)) = under_way.pop_front() {
             turns_to_next_start = turns_to_next_start.saturating_sub(1);
-            search.prefetch_queue.ask_through(vectors, mark);
+            search.prefetch_queue.ask_through(mark);
             state.step(vectors, search)?;
             if state.is_done() {
                 finish(place, state.hits());

@@ -95,12 +95,14 @@ impl Writer<'_> {
         self.count += kept.count_ones();
     }
 
-    /// Pairs at the end whose tag is 0 came from the padding of another list, and are dropped.
+    /// Takes the last few back.
     #[inline(always)]
-    pub fn finish(mut self) {
-        while self.tags[..self.count as usize].last() == Some(&0) {
-            self.count -= 1;
-        }
+    pub fn pop(&mut self, count: u32) {
+        self.count -= count;
+    }
+
+    #[inline(always)]
+    pub fn finish(self) {
         *vector_at(self.tags, self.count) = [0; VECTOR];
         *vector_at(self.postings, self.count) = [0; VECTOR];
         *self.len = self.count as usize;

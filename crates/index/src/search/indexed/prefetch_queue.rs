@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use super::pairs::{room_for, vector_at};
-use super::vectors::{PLACES, VECTOR, Vector, Vectors, first};
+use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
 
 const LINES_PER_PAGE: u32 = 64;
@@ -32,7 +32,8 @@ pub(super) struct PrefetchQueue {
     queued: u32,
     /// The lines that were once before the first.
     forgotten: usize,
-    pages: Vec<u32>,
+    /// An address in each page that is still to touch.
+    pages: Vec<usize>,
 }
 
 /// The end of the queue at some moment.
@@ -44,6 +45,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
+        self.pages.clear();
     }
 
     #[inline(always)]
@@ -53,15 +55,12 @@ impl PrefetchQueue {
 
     /// Asks for all that was queued before a mark.
     #[inline(always)]
-    pub fn ask_through(&mut self, vectors: impl Vectors, Mark(end): Mark) {
+    pub fn ask_through(&mut self, Mark(end): Mark) {
         let is_running_out = self.asked + FEWEST_TOUCHED >= self.touched;
         if end > self.forgotten + self.touched
-            || is_running_out && self.queued as usize >= self.touched + FEWEST_UNTOUCHED
+            || is_running_out && self.queued as usize >= self.touched + crate::knob(1)
         {
-            vectors.enable(
-                #[inline(always)]
-                || self.touch_pages(vectors),
-            );
+            self.touch_pages();
         }
         let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
         if let Some(lines) = self.lines.get(self.asked..end) {
@@ -81,25 +80,23 @@ impl PrefetchQueue {
         self.front().ask::<LINES>();
     }
 
+    /// Has the page in which `value` starts touched, before the lines that are queued next are asked for.
     #[inline(always)]
-    fn touch_pages(&mut self, vectors: impl Vectors) {
-        let (origin, count) = (self.origin, self.queued as usize - self.touched);
-        let untouched = &room_for(&mut self.lines, self.queued as usize + VECTOR)[self.touched..];
-        let firsts = room_for(&mut self.pages, count + VECTOR);
-        let (mut page_count, mut before) = (0, vectors.splat(u32::MAX));
-        for (part, lines) in
-            untouched[..count.next_multiple_of(VECTOR)].as_chunks().0.iter().enumerate()
-        {
-            let lines = vectors.load(lines);
-            let pages = lines >> LINES_PER_PAGE.ilog2();
-            let new = !pages.equal(pages.after(before)) & first(count - VECTOR * part);
-            lines.compress(new, vector_at(firsts, page_count));
-            (page_count, before) = (page_count + new.count_ones(), pages);
-        }
-        crate::count(10, count); crate::count(11, page_count as usize);
-        if option_env!("COUNTING").is_some() { let all = &self.lines[self.touched..self.queued as usize]; for (n, s) in [(13, 0), (14, 6)] { crate::count(n, all.iter().map(|l| l >> s).collect::<std::collections::HashSet<_>>().len()); } }
-        firsts[..page_count as usize].iter().for_each(|&line| ask_for(origin, line));
+    pub fn touch<T: ?Sized>(&mut self, value: *const T) {
+        self.pages.push(value.addr());
+    }
 
+    #[inline(always)]
+    pub fn touch_all<T>(&mut self, values: impl Iterator<Item = *const T>) {
+        self.pages.extend(values.map(|value| value.addr()));
+    }
+
+    #[inline(never)]
+    fn touch_pages(&mut self) {
+        crate::count(10, self.queued as usize - self.touched); crate::count(11, self.pages.len());
+        if option_env!("COUNTING").is_some() { let all = &self.lines[self.touched..self.queued as usize]; for (n, s) in [(13, 0), (14, 6)] { crate::count(n, all.iter().map(|l| l >> s).collect::<std::collections::HashSet<_>>().len()); } }
+        if crate::knob(0) == 0 { self.pages.iter().copied().for_each(prefetch::line); }
+        self.pages.clear();
         self.lines.copy_within(self.asked..self.queued as usize, 0);
         self.forgotten += self.asked;
         self.queued -= self.asked as u32;
@@ -176,13 +173,16 @@ impl Back<'_> {
         self.end += count as u32;
     }
 
-    /// The same for several vectors.
+    /// Queues `count` lines in a row.
     #[inline(always)]
-    pub fn extend<V: Vectors>(mut self, all: impl Iterator<Item = Vector<V>>, count: usize) {
-        for (room, lines) in self.lines[self.end as usize..].as_chunks_mut().0.iter_mut().zip(all) {
-            *room = (lines + self.distance).words();
+    pub fn push_run(&mut self, vectors: impl Vectors, first: u32, mut count: u32) {
+        let mut lines = vectors.load(&PLACES) + first;
+        while count > VECTOR as u32 {
+            std::hint::cold_path();
+            self.push_first(lines, VECTOR);
+            (lines, count) = (lines + VECTOR as u32, count - VECTOR as u32);
         }
-        self.end += count as u32;
+        self.push_first(lines, count as usize);
     }
 }
 

@@ -27,9 +27,9 @@ const SAFETY_FACTOR: f32 = 0.9998;
 #[repr(C, align(64))]
 pub(super) struct QueryRuns {
     // For each peak.
-    /// It pairs with the positions from `lowest` to `highest`.
+    /// It pairs with the positions from its lowest to a span above that.
     pub lowest: [u32; PADDED_PEAKS],
-    pub highest: [u32; PADDED_PEAKS],
+    pub spans: [u32; PADDED_PEAKS],
     pub weights: [u8; PADDED_PEAKS],
     // For each run.
     pub firsts: [u32; Tag::RUNS],
@@ -61,7 +61,7 @@ impl QueryRuns {
         let (mut own_firsts, mut own_lasts) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
         for peak in 0..PADDED_PEAKS {
             own_firsts[peak] = self.lowest[peak].saturating_sub(ABOVE);
-            own_lasts[peak] = self.highest[peak] + BELOW;
+            own_lasts[peak] = self.lowest[peak] + self.spans[peak] + BELOW;
         }
         self.share_out(vectors, &mut own_firsts, &mut own_lasts);
         let mut last_lists = [0; PADDED_PEAKS];
@@ -123,7 +123,7 @@ impl QueryRuns {
         for peak in 0..PADDED_PEAKS {
             let (position, reach) = (positions[peak], reaches[peak].min(LAST_POSITION));
             self.lowest[peak] = position.saturating_sub(reach);
-            self.highest[peak] = LAST_POSITION.min(position + reach);
+            self.spans[peak] = LAST_POSITION.min(position + reach) - self.lowest[peak];
         }
     }
 

@@ -98,7 +98,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                     .map_err(|damaged| range.report(damaged))?;
                 with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
-                crate::count(1, 1); crate::count(2, range.groups.len()); crate::count(3, plan.visits().0.len()); crate::count(4, pairs.len()); crate::count(12, plan.reached_ions().len() * range.tiles().len());
+                crate::count(1, 1); crate::count(2, range.groups.len()); crate::count(3, plan.postings / 16 - query.runs); crate::count(4, pairs.len()); crate::count(12, plan.reached_ions().len() * range.tiles().len());
                 shortlist.start(range, search.options);
                 self.next_round(vectors, search, true);
             }
@@ -110,7 +110,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
                 let (round, wanted) = ((&*range, &*shortlist), (shortlist.groups(), least));
-                crate::count(5, shortlist.groups().len()); crate::count(6, shortlist.columns.len()); crate::count(7, shortlist.singles.len());
+                crate::count(5, shortlist.groups().len()); crate::count(6, shortlist.pairs.len());
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(vectors, sums.find(vectors, (range, plan), wanted, candidates, prefetch_queue));
                 if candidates.is_empty() {
@@ -142,7 +142,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
     fn next_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>, is_first: bool) {
         let Some((range, step)) = &mut self.current else { return };
         let Buffers { query, kept, shortlist, .. } = self.buffers;
-        let (Scratch { walked, chosen_pairs, .. }, prefetch_queue) =
+        let (Scratch { walked, .. }, prefetch_queue) =
             (&mut *search.scratch, &mut *search.prefetch_queue);
         let Walked { pairs, bounds } = if is_first { &*walked } else { &*kept };
         let wanted = (&**query, search.options.distinct, self.best.threshold);
@@ -151,7 +151,6 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
         if shortlist.groups().is_empty() {
             return self.next_range(vectors, search);
         }
-        let pairs = (pairs, chosen_pairs);
         with!(vectors, shortlist.take_pairs(vectors, chosen, pairs, prefetch_queue));
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept, walked);

@@ -78,7 +78,7 @@ impl<'a> TopHits<'a> {
                 continue;
             }
             if scored == 0 {
-                scorer.load(vectors, shortlist, group);
+                scorer.load(vectors, &shortlist.pairs, group);
             }
             scored += 1;
             crate::count(9, 1);
@@ -86,7 +86,7 @@ impl<'a> TopHits<'a> {
             let lane = Lane { sheet, group, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
-                || scorer.score(vectors, lane, (query, plan, shortlist)),
+                || scorer.score(vectors, lane, (query, plan)),
             );
             search.prefetch_queue.ask::<12>();
             let millionths = score::millionths(dot, query.squared_norm, squared_norm);

@@ -13,20 +13,19 @@ use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, first, parts_of};
+use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, beyond, first, parts_of};
 use crate::prefetch::LINE;
 use crate::sheet::posting::{Posting, SLOTS};
-use crate::sheet::{GroupHeader, LANES, TILE};
+use crate::sheet::{GroupHeader, LANES, TILE, UNIT};
 
 #[derive(Default)]
 pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
-    pub columns: Pairs,
-    /// Where in the sheet each of the columns starts. It only grows.
+    pub pairs: Pairs,
+    /// Where in the sheet the column of each pair starts. That of a single is the unit. It only grows.
     column_starts: Vec<Words>,
-    pub singles: Pairs,
     /// The slots of the range's groups that no round has taken yet.
     remaining: BitSet,
     /// How many peptides the next round should take.
@@ -164,29 +163,18 @@ impl Shortlist {
         &mut self,
         vectors: impl Vectors,
         chosen: BitSet,
-        (all, scratch): (&Pairs, &mut Pairs),
+        all: &Pairs,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front());
-        let mut writer = scratch.writer(all.len() + VECTOR);
+        let (mut writer, mut kept) = (self.pairs.writer(all.len() + VECTOR), 0);
         for (postings, tags) in postings.iter().zip(tags) {
             queue.ask::<1>();
-            let (postings, tags) = (vectors.load(postings), vectors.load(tags));
-            writer.push(postings, tags, postings.in_set(&chosen));
+            kept = vectors.load(postings).in_set(&chosen);
+            writer.push(vectors.load(postings), vectors.load(tags), kept);
         }
+        writer.pop(beyond(kept, all.len()));
         writer.finish();
-
-        let ((postings, tags), most) = (scratch.padded(), scratch.len());
-        let (mut columns, mut singles) = (self.columns.writer(most), self.singles.writer(most));
-        for (part, (postings, tags)) in postings.iter().zip(tags).enumerate() {
-            queue.ask::<1>();
-            let (postings, tags) = (vectors.load(postings), vectors.load(tags));
-            let is_single = (postings & Posting::IS_COLUMN).equal(0);
-            columns.push(postings, tags, !is_single);
-            singles.push(postings, tags, is_single & first(most - VECTOR * part));
-        }
-        columns.finish();
-        singles.finish();
     }
 
     /// Drops the groups that lie outside the window, and asks for the others' columns.
@@ -220,6 +208,8 @@ impl Shortlist {
         }
         drop(queue);
         self.group_count = count;
+        let (bytes, starts) = (range.sheet.bytes().as_ptr(), self.groups().iter().map(|&group| by_slot[group as usize % SLOTS] as usize / LANES));
+        prefetch_queue.touch_all(starts.map(|start| bytes.wrapping_add(start)));
         self.find_columns(vectors, range, by_slot, prefetch_queue);
     }
 
@@ -231,19 +221,21 @@ impl Shortlist {
         by_slot: &[u32; SLOTS],
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let postings = self.columns.padded().0;
+        const LAST_LANE: u32 = LANES as u32 - 1;
+        let postings = self.pairs.padded().0;
         let starts = room_for(&mut self.column_starts, postings.len());
         look_up(postings, by_slot, starts, prefetch_queue);
-        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.columns.len());
-        for (part, (starts, postings)) in starts.iter_mut().zip(postings).enumerate() {
-            let (heads, left) = (vectors.load(starts), self.columns.len() - VECTOR * part);
-            let numbers = vectors.load(postings) >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
-            let start = (heads >> LANES.ilog2()) + numbers.times((heads & (LANES as u32 - 1)) + 1);
-            *starts = start.words();
-            let first_lines = start >> LINE.ilog2();
-            let last_lines = (start + (LANES as u32 - 1)) >> LINE.ilog2();
-            queue.push_first(first_lines, left.min(VECTOR));
-            queue.push(last_lines, !first_lines.equal(last_lines) & first(left));
+        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
+        for (starts, postings) in starts.iter_mut().zip(postings) {
+            let (heads, postings) = (vectors.load(starts), vectors.load(postings));
+            let numbers = postings >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
+            let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
+            let is_column = postings << Posting::IS_COLUMN.leading_zeros();
+            *starts = is_column.if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE)).words();
+            let (lines, columns) = (start >> LINE.ilog2(), is_column.signed_below(0));
+            let in_one_line = (start & (LINE as u32 - 1)).signed_below((LINE - LANES + 1) as u32);
+            queue.push(lines, columns);
+            queue.push(lines + 1, columns & !in_one_line);
         }
     }
 }

@@ -39,7 +39,6 @@ pub(super) struct Buffers {
 pub(super) struct Scratch {
     pub sums: Box<Sums>,
     pub walked: Walked,
-    pub chosen_pairs: Pairs,
     pub heads_by_slot: Box<[u32; SLOTS]>,
     pub lane_sums: LaneSums,
     pub scorer: GroupScorer,
@@ -60,9 +59,9 @@ impl Default for Buffers {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        let (walked, chosen_pairs, lane_sums, scorer) = Default::default();
+        let (walked, lane_sums, scorer) = Default::default();
         let (sums, heads_by_slot) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
-        Scratch { sums, walked, chosen_pairs, heads_by_slot, lane_sums, scorer }
+        Scratch { sums, walked, heads_by_slot, lane_sums, scorer }
     }
 }
 

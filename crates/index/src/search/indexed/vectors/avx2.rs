@@ -8,14 +8,14 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{BitSet, ShortVectors, VECTOR, Vectors, Words};
+use super::{BitSet, ShortVectors, Shorts, VECTOR, Vectors, Words};
 
 /// The words in one register.
 const HALF: usize = 8;
 type Halves = [__m256i; 2];
 
 /// For each set of eight lanes, its members.
-static MEMBERS: [[u8; HALF]; 256] = {
+const MEMBERS: &[[u8; HALF]; 256] = &{
     let (mut members, mut set) = ([[0; HALF]; 256], 0);
     while set < 256 {
         let (mut left, mut place) = (set, 0);
@@ -86,7 +86,9 @@ impl Vectors for Avx2 {
 
     #[inline(always)]
     fn shorts(self) -> impl ShortVectors {
-        Avx2Shorts(())
+        // A compiler that sees this order replaces one shuffle by two.
+        let twice: &Shorts = &[0, 257, 514, 771, 1028, 1285, 1542, 1799, 2056, 2313, 2570, 2827, 3084, 3341, 3598, 3855];
+        Avx2Shorts { twice: std::hint::black_box(twice) }
     }
 
     #[inline(always)]
@@ -114,6 +116,11 @@ impl Vectors for Avx2 {
         each_half!(one, lower, then, or => {
             _mm256_blendv_epi8(or, then, _mm256_cmpeq_epi32(one, lower))
         })
+    }
+
+    #[inline(always)]
+    fn if_negative(self, words: Halves, then: Halves, or: Halves) -> Halves {
+        each_half!(words, then, or => cast(_mm256_blendv_ps(cast(or), cast(then), cast(words))))
     }
 
     #[inline(always)]
@@ -155,16 +162,6 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn highest(self, [low, high]: Halves) -> u32 {
-        unsafe {
-            let [low, high]: [__m128i; 2] = cast(_mm256_max_epu32(low, high));
-            let four = _mm_max_epu32(low, high);
-            let two = _mm_max_epu32(four, _mm_srli_si128::<8>(four));
-            _mm_cvtsi128_si32(_mm_max_epu32(two, _mm_srli_si128::<4>(two))) as u32
-        }
-    }
-
-    #[inline(always)]
     fn compress(self, words: Halves, kept: u16, out: &mut Words) {
         let kept = kept.to_le_bytes();
         let [low, high]: [[u32; HALF]; 2] = cast(each_half!(words, kept => {
@@ -178,7 +175,10 @@ impl Vectors for Avx2 {
 
 /// Only an [`Avx2`] makes one.
 #[derive(Clone, Copy)]
-struct Avx2Shorts(());
+struct Avx2Shorts {
+    /// Each byte's place, twice.
+    twice: &'static Shorts,
+}
 
 macro_rules! one_short_instruction {
     ($($name:ident: $instruction:ident),*) => {$(
@@ -204,8 +204,7 @@ impl ShortVectors for Avx2Shorts {
 
     #[inline(always)]
     fn raw_spread(self, bytes: &[u8; VECTOR]) -> __m256i {
-        let twice: [u16; VECTOR] = std::array::from_fn(|place| 257 * place as u16);
-        unsafe { _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*bytes)), cast(twice)) }
+        unsafe { _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*bytes)), cast(*self.twice)) }
     }
 
     #[inline(always)]

@@ -78,6 +78,11 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
+    fn if_negative(self, words: __m512i, then: __m512i, or: __m512i) -> __m512i {
+        unsafe { _mm512_mask_blend_epi32(_mm512_movepi32_mask(words), or, then) }
+    }
+
+    #[inline(always)]
     fn at_most(self, one: __m512i, other: __m512i) -> u16 {
         unsafe { _mm512_cmple_epu32_mask(one, other) }
     }
@@ -99,11 +104,6 @@ impl Vectors for Avx512 {
             let parts = _mm512_permutex2var_epi32(low, _mm512_srli_epi32::<5>(words), high);
             _mm512_test_epi32_mask(_mm512_rorv_epi32(parts, words), self.raw_splat(1))
         }
-    }
-
-    #[inline(always)]
-    fn highest(self, words: __m512i) -> u32 {
-        unsafe { _mm512_reduce_max_epu32(words) }
     }
 
     #[inline(always)]

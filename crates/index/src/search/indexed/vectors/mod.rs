@@ -49,11 +49,11 @@ pub(super) trait Vectors: Copy {
     fn times(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn after(self, words: Self::Raw, before: Self::Raw) -> Self::Raw;
     fn if_at_most(self, compared: [Self::Raw; 2], then: Self::Raw, or: Self::Raw) -> Self::Raw;
+    fn if_negative(self, words: Self::Raw, then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn at_most(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn equal(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn signed_below(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn in_set(self, words: Self::Raw, set: &BitSet) -> u16;
-    fn highest(self, words: Self::Raw) -> u32;
     fn compress(self, words: Self::Raw, kept: u16, out: &mut Words);
 
     #[inline(always)]
@@ -141,6 +141,11 @@ impl<V: Vectors> Vector<V> {
     }
 
     #[inline(always)]
+    pub fn if_negative(self, then: impl Operand<V>, or: impl Operand<V>) -> Self {
+        Vector(self.0, self.0.if_negative(self.1, then.raw(self.0), or.raw(self.0)))
+    }
+
+    #[inline(always)]
     pub fn at_most(self, limit: impl Operand<V>) -> u16 {
         self.0.at_most(self.1, limit.raw(self.0))
     }
@@ -167,11 +172,6 @@ impl<V: Vectors> Vector<V> {
         self.0.in_set(self.1, set)
     }
 
-    #[inline(always)]
-    pub fn highest(self) -> u32 {
-        self.0.highest(self.1)
-    }
-
     /// Puts the `kept` words at the front of `out`, and anything in the rest of it.
     #[inline(always)]
     pub fn compress(self, kept: u16, out: &mut Words) {
@@ -189,6 +189,12 @@ pub(super) fn parts_of(words: &[u32]) -> &[Words] {
 #[inline(always)]
 pub(super) fn first(count: usize) -> u16 {
     ((1u32 << count.min(VECTOR)) - 1) as u16
+}
+
+/// How many of a set lie beyond the end, if it belongs to the last vector of so many words.
+#[inline(always)]
+pub(super) fn beyond(set: u16, words: usize) -> u32 {
+    (u32::from(set) >> 1 >> (words.wrapping_sub(1) % VECTOR)).count_ones()
 }
 
 #[derive(Clone, Copy)]

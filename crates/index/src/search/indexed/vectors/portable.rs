@@ -55,6 +55,11 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
+    fn if_negative(self, words: Words, then: Words, or: Words) -> Words {
+        each(|place| if words[place].cast_signed() < 0 { then[place] } else { or[place] })
+    }
+
+    #[inline(always)]
     fn at_most(self, one: Words, other: Words) -> u16 {
         select(|place| one[place] <= other[place])
     }
@@ -73,11 +78,6 @@ impl Vectors for Portable {
     fn in_set(self, words: Words, set: &BitSet) -> u16 {
         let is_in = |word: u32| (set[word as usize / 64 % set.len()] >> (word % 64) & 1) as u16;
         words.into_iter().rev().fold(0, |found, word| 2 * found + is_in(word))
-    }
-
-    #[inline(always)]
-    fn highest(self, words: Words) -> u32 {
-        words.into_iter().fold(0, u32::max)
     }
 
     #[inline(always)]

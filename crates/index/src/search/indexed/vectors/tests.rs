@@ -23,6 +23,7 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         one >> (other & 31),
         short.times(other & !0x8000),
         one.after(other),
+        one.if_negative(other, third),
         one.if_at_most(other, third, 7),
         vectors.widen(&bytes),
         vectors.load(&compressed),
@@ -47,7 +48,7 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         shorts.splat(left.highest()),
     ];
     let numbers = sets.into_iter().chain(all.into_iter().flat_map(|some| some.shorts()));
-    let numbers = numbers.map(u32::from).chain([one.highest(), left.at_least(right, least)]);
+    let numbers = numbers.map(u32::from).chain([left.at_least(right, least)]);
     (words.map(Vector::words).into(), numbers.collect())
 }
 
