@@ -7,7 +7,7 @@ use super::record::{ABOVE, BELOW};
 use super::{LANES, ones};
 
 static SPARSEST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::knob("SPARSE", 8));
-static SPARSEST_DENSE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::knob("SPARSED", 5));
+static SPARSEST_DENSE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::knob("SPARSED", 17));
 
 /// At most one peak of each lane, at nearly one position.
 #[derive(Clone, Copy, Default)]

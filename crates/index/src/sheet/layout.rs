@@ -26,7 +26,7 @@ pub(crate) const LINE_POSTINGS: usize = 16;
 /// A search has 16 bits for a line's number.
 pub(super) const MAX_LINES: usize = u16::MAX as usize;
 pub(crate) const LISTS_PER_BASE: usize = 32;
-pub(super) const BASES: usize = LISTS as usize / LISTS_PER_BASE;
+pub(super) const BASES: usize = (LISTS as usize / LISTS_PER_BASE).next_power_of_two();
 /// The sheet's first line is zeros, but for 255 at this place. So the 16 bytes from `UNIT - lane` on
 /// are a column in which only that lane has a peak.
 pub(crate) const UNIT: usize = super::LANES - 1;

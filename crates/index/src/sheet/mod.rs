@@ -38,7 +38,7 @@ use spectra::Peaks;
 pub(crate) use decode::{BLOCK, Block};
 pub(crate) use encoder::Encoder;
 pub(crate) use label::GroupLabel;
-pub(crate) use layout::{CHUNK, KeyLimits, LINE_POSTINGS, LISTS_PER_BASE, Sheet, TILE, UNIT};
+pub(crate) use layout::{CHUNK, KeyLimits, LISTS_PER_BASE, Sheet, TILE, UNIT};
 pub(crate) use record::GroupHeader;
 pub(crate) use table::Table;
 

@@ -6,12 +6,12 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::pairs::{Pairs, Tag};
-use super::plan::Plan;
+use super::pairs::{AT_ONCE, Pairs, Tag};
+use super::plan::{Plan, Visit};
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, beyond};
+use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors};
 use crate::sheet::dense::{DENSE_IONS, SHARES_PER_BYTE};
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{Damaged, TILE, WHOLE_SHARE};
@@ -73,22 +73,23 @@ pub(super) fn walk(
     pairs: &mut Pairs,
     prefetch_queue: &mut PrefetchQueue,
 ) -> Result<(), Damaged> {
-    let (mut writer, mut queue) = (pairs.writer(plan.postings), prefetch_queue.front());
-    let lines = range.sheet.lines();
-    for run in 0..query.runs.min(Tag::RUNS) {
-        queue.ask::<3>();
-        let ([start, end], tag) = (plan.span(run), vectors.splat(query.tags[run]));
-        let (origin, limit) = (vectors.splat(query.origins[run]), vectors.splat(query.limits[run]));
-        let (mut own, mut kept) = (u16::MAX << (start % VECTOR), 0);
-        for line in lines.get(start / VECTOR..(end + VECTOR - 1) / VECTOR).ok_or(Damaged)? {
-            let line = vectors.load(line);
-            (kept, own) = (own & (line - origin).signed_below(limit), u16::MAX);
-            writer.push_tagged(line, tag, kept);
-        }
-        writer.pop(beyond(kept, end));
+    let ((visits, tags), lines) = (plan.visits(), range.sheet.lines());
+    let mut writer = pairs.writer(VECTOR * AT_ONCE * visits.len());
+    let (mut queue, mut outcome) = (prefetch_queue.front(), Ok(()));
+    for (visits, tags) in visits.iter().zip(tags) {
+        queue.ask::<2>();
+        writer.extend(#[inline(always)] |room| {
+            for nth in 0..AT_ONCE {
+                let (Visit { postings, line }, run) = (&visits[nth], Tag::of(&tags[nth]).run());
+                let Some(line) = lines.get(usize::from(*line)) else { return outcome = Err(Damaged) };
+                let (line, tag) = (vectors.load(line), vectors.splat(tags[nth]));
+                let kept = (line - query.origins[run]).signed_below_among(query.limits[run], postings);
+                room.push_tagged(line, tag, kept);
+            }
+        });
     }
     writer.finish();
-    Ok(())
+    outcome
 }
 
 impl Sums {

@@ -5,10 +5,10 @@
 
 use std::hint::select_unpredictable;
 
-use super::pairs::{Pairs, Tag, room_for, vector_at};
+use super::pairs::{Pairs, Tag, room_for};
 use super::plan::Plan;
 use super::query_runs::{PADDED_PEAKS, QueryRuns};
-use super::vectors::{VECTOR, Vectors, beyond, first, parts_of};
+use super::vectors::{VECTOR, Vectors, first, parts_of};
 use crate::sheet::axis::LAST_POSITION;
 use crate::sheet::posting::{Length, Posting, SLOTS};
 use crate::sheet::{LANES, Sheet, ones};
@@ -49,15 +49,18 @@ impl Default for GroupScorer {
 impl GroupScorer {
     #[inline(always)]
     pub fn load(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
-        let ((postings, tags), slot) = (pairs.padded(), (group % SLOTS) as u32);
-        let (own, mut count, mut kept) = (room_for(&mut self.postings, pairs.len() + 2 * VECTOR), 0, 0);
-        for (postings, tags) in postings.iter().zip(tags) {
-            let postings = vectors.load(postings) - slot;
-            kept = (postings & Posting::SLOT).equal(0);
-            (postings | vectors.load(tags) >> Tag::RUN_SHIFT).compress(kept, vector_at(own, count));
-            count += kept.count_ones();
+        let (slot, mut count) = ((group % SLOTS) as u32, 0);
+        let (own, all, tags) = (room_for(&mut self.postings, pairs.len() + VECTOR), pairs.postings(), pairs.tags());
+        for (nth, some) in pairs.padded().0.chunks(4).enumerate() {
+            let mut found = 0;
+            for (part, postings) in some.iter().enumerate() {
+                found |= u64::from((vectors.load(postings) & Posting::SLOT).equal(slot)) << (VECTOR * part);
+            }
+            for place in ones(found).map(|place| 64 * nth + place).take_while(|&place| place < all.len()) {
+                (own[count], count) = ((all[place] - slot) | Tag::of(&tags[place]).run() as u32, count + 1);
+            }
         }
-        self.count = (count - beyond(kept, pairs.len())) as usize;
+        self.count = count;
     }
 
     /// The dot product and the number of matched peaks.
@@ -111,17 +114,6 @@ impl GroupScorer {
         let (more_dot, more_matched) = settle(vectors, contested, query, &mut self.rivals);
         (dots.words().iter().sum::<u32>() + more_dot, (matched + more_matched) as u8)
     }
-}
-
-/// Finds the pairs whose postings have what is `wanted` in these `bits`.
-#[inline(always)]
-fn select(vectors: impl Vectors, all: &Pairs, bits: u32, wanted: usize, found: &mut Pairs) {
-    let ((postings, tags), mut writer) = (all.padded(), found.writer(all.len() + VECTOR));
-    for (postings, tags) in postings.iter().zip(tags) {
-        let postings = vectors.load(postings);
-        writer.push(postings, vectors.load(tags), (postings & bits).equal(wanted as u32));
-    }
-    writer.finish();
 }
 
 /// The dot product and the number of matched peaks, by the score's whole rule.

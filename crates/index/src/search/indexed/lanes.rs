@@ -9,7 +9,7 @@ use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::shortlist::Shortlist;
-use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
+use super::vectors::{ShortVectors, Shorts, Vector, Vectors, Words};
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, ones};
 
@@ -62,13 +62,14 @@ impl LaneSums {
             *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
-        let columns = sheet.bytes().array_windows::<LANES>();
-        for (terms, starts) in terms.iter().zip(shortlist.column_starts()) {
-            queue.ask::<3>();
-            let terms: &[Term; VECTOR] = must_cast_ref(terms);
-            for nth in 0..VECTOR {
+        let bytes = sheet.bytes();
+        for (terms, starts) in terms.as_flattened().as_chunks::<8>().0.iter().zip(shortlist.column_starts().as_flattened().as_chunks::<8>().0) {
+            queue.ask::<2>();
+            let terms: &[Term; 8] = must_cast_ref(terms);
+            for nth in 0..8 {
                 // Only damage puts one outside the sheet.
-                let Some(weights) = columns.clone().nth(starts[nth] as usize) else { return };
+                let weights = bytes.get(starts[nth] as usize..starts[nth] as usize + LANES);
+                let Some(weights) = weights.and_then(<[u8]>::as_array) else { return };
                 let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
                 let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
                 *sums = (shorts.load(sums) + products).shorts();

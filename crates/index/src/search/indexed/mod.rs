@@ -117,7 +117,8 @@ fn take_turns<'a>(
             under_way.push_back((place, state, search.prefetch_queue.mark()));
         } else if let Some((place, state, mark)) = under_way.pop_front() {
             turns_to_next_start = turns_to_next_start.saturating_sub(1);
-            search.prefetch_queue.ask_through(mark);
+            let soon = under_way.iter().take(crate::knob(4)).next_back();
+            search.prefetch_queue.ask_through(soon.map_or(mark, |later| later.2));
             state.step(vectors, search)?;
             if state.is_done() {
                 finish(place, state.hits());

@@ -47,6 +47,31 @@ pub(super) struct Writer<'a> {
     len: &'a mut usize,
 }
 
+/// The vectors that one turn of a loop takes.
+pub(super) const AT_ONCE: usize = 4;
+const ROOM: usize = AT_ONCE * VECTOR;
+
+pub(super) struct Room<'a> {
+    postings: &'a mut [u32; ROOM],
+    tags: &'a mut [u32; ROOM],
+    count: u32,
+}
+
+impl Room<'_> {
+    #[inline(always)]
+    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
+        postings.compress(kept, vector_at(self.postings, self.count));
+        self.count += tags.compress(kept, vector_at(self.tags, self.count));
+    }
+
+    /// The same for pairs that share a tag.
+    #[inline(always)]
+    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
+        *vector_at(self.tags, self.count) = tag.words();
+        self.count += postings.compress(kept, vector_at(self.postings, self.count));
+    }
+}
+
 impl Pairs {
     #[inline(always)]
     pub fn len(&self) -> usize {
@@ -73,26 +98,22 @@ impl Pairs {
     /// For at most so many pairs.
     #[inline(always)]
     pub fn writer(&mut self, most: usize) -> Writer<'_> {
-        let room = most + VECTOR;
+        let room = most + ROOM;
         let (postings, tags) = (room_for(&mut self.postings, room), room_for(&mut self.tags, room));
         Writer { postings, tags, count: 0, len: &mut self.len }
     }
 }
 
 impl Writer<'_> {
+    /// Room for [`AT_ONCE`] vectors, which `fill` writes without any more checks.
     #[inline(always)]
-    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count));
-        tags.compress(kept, vector_at(self.tags, self.count));
-        self.count += kept.count_ones();
-    }
-
-    /// The same for pairs that share a tag.
-    #[inline(always)]
-    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count));
-        *vector_at(self.tags, self.count) = tag.words();
-        self.count += kept.count_ones();
+    pub fn extend(&mut self, fill: impl FnOnce(&mut Room<'_>)) {
+        let places = self.count as usize..self.count as usize + ROOM;
+        let postings = self.postings[places.clone()].as_mut_array().expect("it is as long");
+        let tags = self.tags[places].as_mut_array().expect("it is as long");
+        let mut room = Room { postings, tags, count: 0 };
+        fill(&mut room);
+        self.count += room.count;
     }
 
     /// Takes the last few back.

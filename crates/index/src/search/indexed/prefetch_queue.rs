@@ -32,8 +32,9 @@ pub(super) struct PrefetchQueue {
     queued: u32,
     /// The lines that were once before the first.
     forgotten: usize,
-    /// An address in each page that is still to touch.
-    pages: Vec<usize>,
+    /// A line of each page that is still to touch. It only grows.
+    pages: Vec<u32>,
+    page_count: u32,
 }
 
 /// The end of the queue at some moment.
@@ -45,7 +46,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
-        self.pages.clear();
+        self.page_count = 0;
     }
 
     #[inline(always)]
@@ -65,6 +66,7 @@ impl PrefetchQueue {
         let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
         if let Some(lines) = self.lines.get(self.asked..end) {
             lines.iter().for_each(|&line| ask_for(self.origin, line));
+            crate::count(7, end - self.asked);
             self.asked = end;
         }
     }
@@ -80,23 +82,31 @@ impl PrefetchQueue {
         self.front().ask::<LINES>();
     }
 
-    /// Has the page in which `value` starts touched, before the lines that are queued next are asked for.
+    /// Like [`Self::back`], for lines whose pages should be touched before the next queued ones are asked for.
     #[inline(always)]
-    pub fn touch<T: ?Sized>(&mut self, value: *const T) {
-        self.pages.push(value.addr());
+    pub fn pages<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
+        let distance = self.distance_of(value);
+        let lines = room_for(&mut self.pages, self.page_count as usize + most + VECTOR);
+        Back { distance, lines, end: self.page_count, queued: &mut self.page_count }
+    }
+
+    /// The same for the page of one item.
+    #[inline(always)]
+    pub fn touch<T>(&mut self, items: &[T], place: usize) {
+        self.pages(items, 0).push_one((place * size_of::<T>() / LINE) as u32, true);
     }
 
     #[inline(always)]
-    pub fn touch_all<T>(&mut self, values: impl Iterator<Item = *const T>) {
-        self.pages.extend(values.map(|value| value.addr()));
+    fn distance_of<T>(&self, value: &[T]) -> u32 {
+        (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32
     }
 
     #[inline(never)]
     fn touch_pages(&mut self) {
-        crate::count(10, self.queued as usize - self.touched); crate::count(11, self.pages.len());
+        crate::count(10, self.queued as usize - self.touched); crate::count(11, self.page_count as usize);
         if option_env!("COUNTING").is_some() { let all = &self.lines[self.touched..self.queued as usize]; for (n, s) in [(13, 0), (14, 6)] { crate::count(n, all.iter().map(|l| l >> s).collect::<std::collections::HashSet<_>>().len()); } }
-        if crate::knob(0) == 0 { self.pages.iter().copied().for_each(prefetch::line); }
-        self.pages.clear();
+        if crate::knob(0) == 0 { self.pages[..self.page_count as usize].iter().for_each(|&line| ask_for(self.origin, line)); }
+        self.page_count = 0;
         self.lines.copy_within(self.asked..self.queued as usize, 0);
         self.forgotten += self.asked;
         self.queued -= self.asked as u32;
@@ -105,8 +115,8 @@ impl PrefetchQueue {
 
     /// For at most so many lines of `value`, which starts on one.
     #[inline(always)]
-    pub fn back<T: ?Sized>(&mut self, value: &T, most: usize) -> Back<'_> {
-        let distance = (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32;
+    pub fn back<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
+        let distance = self.distance_of(value);
         let lines = room_for(&mut self.lines, self.queued as usize + most + VECTOR);
         Back { distance, lines, end: self.queued, queued: &mut self.queued }
     }
@@ -162,8 +172,7 @@ pub(super) struct Back<'a> {
 impl Back<'_> {
     #[inline(always)]
     pub fn push<V: Vectors>(&mut self, lines: Vector<V>, kept: u16) {
-        (lines + self.distance).compress(kept, vector_at(self.lines, self.end));
-        self.end += kept.count_ones();
+        self.end += (lines + self.distance).compress(kept, vector_at(self.lines, self.end));
     }
 
     /// Queues the first `count`, which are 16 at most.
@@ -173,16 +182,16 @@ impl Back<'_> {
         self.end += count as u32;
     }
 
-    /// Queues `count` lines in a row.
     #[inline(always)]
-    pub fn push_run(&mut self, vectors: impl Vectors, first: u32, mut count: u32) {
-        let mut lines = vectors.load(&PLACES) + first;
-        while count > VECTOR as u32 {
-            std::hint::cold_path();
-            self.push_first(lines, VECTOR);
-            (lines, count) = (lines + VECTOR as u32, count - VECTOR as u32);
-        }
-        self.push_first(lines, count as usize);
+    pub fn push_one(&mut self, line: u32, is_wanted: bool) {
+        self.lines[self.end as usize] = line.wrapping_add(self.distance);
+        self.end += u32::from(is_wanted);
+    }
+
+    /// Takes the last few back.
+    #[inline(always)]
+    pub fn pop(&mut self, count: usize) {
+        self.end -= count as u32;
     }
 }
 

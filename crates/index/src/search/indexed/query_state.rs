@@ -98,7 +98,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                     .map_err(|damaged| range.report(damaged))?;
                 with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
-                crate::count(1, 1); crate::count(2, range.groups.len()); crate::count(3, plan.postings / 16 - query.runs); crate::count(4, pairs.len()); crate::count(12, plan.reached_ions().len() * range.tiles().len());
+                crate::count(1, 1); crate::count(2, range.groups.len()); crate::count(3, plan.visits().0.len() * 4); crate::count(4, pairs.len()); crate::count(12, plan.reached_ions().len() * range.tiles().len());
                 shortlist.start(range, search.options);
                 self.next_round(vectors, search, true);
             }

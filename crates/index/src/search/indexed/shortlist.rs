@@ -171,7 +171,7 @@ impl Shortlist {
         for (postings, tags) in postings.iter().zip(tags) {
             queue.ask::<1>();
             kept = vectors.load(postings).in_set(&chosen);
-            writer.push(vectors.load(postings), vectors.load(tags), kept);
+            writer.extend(#[inline(always)] |room| room.push(vectors.load(postings), vectors.load(tags), kept));
         }
         writer.pop(beyond(kept, all.len()));
         writer.finish();
@@ -208,8 +208,11 @@ impl Shortlist {
         }
         drop(queue);
         self.group_count = count;
-        let (bytes, starts) = (range.sheet.bytes().as_ptr(), self.groups().iter().map(|&group| by_slot[group as usize % SLOTS] as usize / LANES));
-        prefetch_queue.touch_all(starts.map(|start| bytes.wrapping_add(start)));
+        let mut pages = prefetch_queue.pages(range.sheet.bytes(), count);
+        for &group in self.groups() {
+            pages.push_one(by_slot[group as usize % SLOTS] / (LANES * LINE) as u32, true);
+        }
+        drop(pages);
         self.find_columns(vectors, range, by_slot, prefetch_queue);
     }
 

@@ -134,8 +134,11 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: Halves, other: Halves) -> u16 {
-        self.signs(each_half!(one, other => _mm256_cmpgt_epi32(other, one)))
+    fn signed_below(self, one: Halves, other: Halves, among: &[u8; 2]) -> u16 {
+        let [low, high] = each_half!(one, other, among => {
+            _mm256_movemask_ps(cast(_mm256_cmpgt_epi32(other, one))) as u16 & u16::from(among)
+        });
+        low | high << HALF
     }
 
     #[inline(always)]
@@ -162,7 +165,7 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn compress(self, words: Halves, kept: u16, out: &mut Words) {
+    fn compress(self, words: Halves, kept: u16, out: &mut Words) -> u32 {
         let kept = kept.to_le_bytes();
         let [low, high]: [[u32; HALF]; 2] = cast(each_half!(words, kept => {
             let members = _mm_cvtsi64_si128(cast(MEMBERS[usize::from(kept)]));
@@ -170,6 +173,7 @@ impl Vectors for Avx2 {
         }));
         out[..HALF].copy_from_slice(&low);
         out[kept[0].count_ones() as usize..][..HALF].copy_from_slice(&high);
+        kept[0].count_ones() + kept[1].count_ones()
     }
 }
 

@@ -93,8 +93,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: __m512i, other: __m512i) -> u16 {
-        unsafe { _mm512_cmplt_epi32_mask(one, other) }
+    fn signed_below(self, one: __m512i, other: __m512i, among: &[u8; 2]) -> u16 {
+        unsafe { _mm512_mask_cmplt_epi32_mask(u16::from_le_bytes(*among), one, other) }
     }
 
     #[inline(always)]
@@ -107,7 +107,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn compress(self, words: __m512i, kept: u16, out: &mut Words) {
+    fn compress(self, words: __m512i, kept: u16, out: &mut Words) -> u32 {
         *out = cast(unsafe { _mm512_mask_compress_epi32(words, kept, words) });
+        kept.count_ones()
     }
 }

@@ -70,8 +70,8 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: Words, other: Words) -> u16 {
-        select(|place| one[place].cast_signed() < other[place].cast_signed())
+    fn signed_below(self, one: Words, other: Words, among: &[u8; 2]) -> u16 {
+        u16::from_le_bytes(*among) & select(|place| one[place].cast_signed() < other[place].cast_signed())
     }
 
     #[inline(always)]
@@ -81,10 +81,11 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn compress(self, words: Words, kept: u16, out: &mut Words) {
+    fn compress(self, words: Words, kept: u16, out: &mut Words) -> u32 {
         for (out, place) in out.iter_mut().zip(ones(kept.into())) {
             *out = words[place];
         }
+        kept.count_ones()
     }
 }
 
