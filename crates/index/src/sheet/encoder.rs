@@ -89,8 +89,10 @@ impl Encoder {
         let firsts = peptides.iter().flat_map(|(_, replicates)| replicates.iter().step_by(LANES));
         self.writer.next_dense_ions = DenseIons::of(firsts.map(|member| member.peaks));
         for (peptide, mut replicates) in peptides {
-            grouping::arrange(&mut replicates);
-            for (nth, members) in replicates.chunks(LANES).enumerate() {
+            let sizes = grouping::arrange(&mut replicates);
+            let mut rest = &replicates[..];
+            for (nth, size) in sizes.into_iter().enumerate() {
+                let members = rest.split_off(..size).expect("the sizes add up");
                 self.writer.push(self.last_pushed.0, peptide, members, nth == 0, out);
             }
         }

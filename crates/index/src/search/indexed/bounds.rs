@@ -76,7 +76,11 @@ pub(super) fn walk(
     let ((visits, tags), lines) = (plan.visits(), range.sheet.lines());
     let mut writer = pairs.writer(VECTOR * AT_ONCE * visits.len());
     let (mut queue, mut outcome) = (prefetch_queue.front(), Ok(()));
+    let mut ahead = visits.iter().skip(6);
     for (visits, tags) in visits.iter().zip(tags) {
+        if crate::knob(5) & 1 == 1 { for visit in ahead.next().unwrap_or(visits) {
+            crate::prefetch::line(lines.as_ptr().wrapping_add(visit.line.into()).addr());
+        } }
         queue.ask::<2>();
         writer.extend(#[inline(always)] |room| {
             for nth in 0..AT_ONCE {

@@ -63,8 +63,10 @@ impl LaneSums {
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
+        let mut ahead = shortlist.column_starts()[..terms.len()].as_flattened().as_chunks::<8>().0.iter().skip(4);
         for (terms, starts) in terms.as_flattened().as_chunks::<8>().0.iter().zip(shortlist.column_starts().as_flattened().as_chunks::<8>().0) {
             queue.ask::<2>();
+            if crate::knob(5) & 2 == 2 { for &start in ahead.next().unwrap_or(starts) { crate::prefetch::line(bytes.as_ptr().addr() + start as usize); } }
             let terms: &[Term; 8] = must_cast_ref(terms);
             for nth in 0..8 {
                 // Only damage puts one outside the sheet.
