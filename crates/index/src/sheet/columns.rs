@@ -6,8 +6,9 @@ use super::posting::Length;
 use super::record::{ABOVE, BELOW};
 use super::{LANES, ones};
 
-static SPARSEST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::knob("SPARSE", 8));
-static SPARSEST_DENSE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::knob("SPARSED", 17));
+/// Weak peaks that at most one lane in so many has are singles. They are then smaller, and bound more
+/// tightly, but take more postings.
+const SPARSEST: usize = 5;
 
 /// At most one peak of each lane, at nearly one position.
 #[derive(Clone, Copy, Default)]
@@ -67,16 +68,7 @@ impl GroupPeaks {
             }
         }
         self.dense.clear();
-        for ion in ones(found) {
-            let (column, lane) = (&columns[ion], columns[ion].lanes.ilog2() as usize);
-            let is_lone = column.lanes.is_power_of_two() && members.len() >= *SPARSEST_DENSE;
-            if is_lone && lengths[lane].value(column.weights[lane]).is_some() {
-                let position = column.position + u32::from(column.offsets[lane]) - BELOW;
-                self.others.push(pack(position, lane, column.weights[lane]));
-            } else {
-                self.dense.push((ion, *column));
-            }
-        }
+        self.dense.extend(ones(found).map(|ion| (ion, columns[ion])));
     }
 
     fn divide_others(&mut self, lengths: &[Length; LANES], lane_count: usize) {
@@ -90,7 +82,7 @@ impl GroupPeaks {
             let singles = peaks.clone().map(|(position, lane, weight)| {
                 Some((position, lane as u8, lengths[lane].value(weight)?))
             });
-            let are_few = near.len() == 1 || near.len() * *SPARSEST <= lane_count;
+            let are_few = near.len() == 1 || near.len() * SPARSEST <= lane_count;
             if are_few && singles.clone().all(|single| single.is_some()) {
                 self.singles.extend(singles.flatten());
             } else {

@@ -1,36 +1,44 @@
+//! Splitting a peptide's replicates into groups of like ones.
+//!
+//! A group's bound is the score of its *envelope*, which has the highest share of any lane at each
+//! position. The longer that is, the more searches look into the group in vain. So a group grows by the
+//! replicate that lengthens it least, and ends before it is too long.
+
 use super::LANES;
 use super::label::Member;
 
-const CELLS: usize = 512;
-type Signature = [u8; CELLS];
-static K: std::sync::LazyLock<[usize; 6]> = std::sync::LazyLock::new(|| [("MODE", 0), ("EVEN", 0), ("CMP", 512), ("GROW", 0), ("LOW", 0), ("GAP", 0)].map(|(n, d)| super::knob(n, d)));
+/// Finding like replicates takes quadratic time, so no more than this many are compared.
+const MAX_COMPARED: usize = 1024;
+/// A group is chosen among so many that lie nearest to its first.
+const NEAREST: usize = 28;
+/// The squared length of one spectrum, and the most for an envelope.
+const UNIT: f32 = 800.0;
+const LONGEST: u32 = 2300;
 
+/// The square of the highest share in each half of a dalton, hashed.
+type Signature = [u8; 512];
+
+/// Reorders `replicates`, and returns the sizes of the groups that then follow each other.
 pub(super) fn arrange(replicates: &mut [Member<'_>]) -> Vec<usize> {
-    let mut sizes = Vec::new();
-    let per = replicates.len().div_ceil(replicates.len().div_ceil(K[2])).next_multiple_of(LANES);
-    for some in replicates.chunks_mut(per) {
-        if some.len() <= if K[5] > 0 { 1 } else { LANES } { sizes.push(some.len()); continue; }
+    if replicates.len() <= 3 {
+        return vec![replicates.len()];
+    }
+    let (mut sizes, parts) = (Vec::new(), replicates.len().div_ceil(MAX_COMPARED));
+    for some in replicates.chunks_mut(replicates.len().div_ceil(parts)) {
         let signatures: Vec<Signature> = some.iter().map(signature).collect();
-        let mut order: Vec<(u32, u16)> = (0..some.len() as u16).map(|place| (distance(&signatures[0], &signatures[place as usize]), place)).collect();
+        // Each replicate's distance from the last seed, and its place.
+        let apart = signatures.iter().map(|one| distance(&signatures[0], one));
+        let mut order: Vec<(u32, u16)> = apart.zip(0..).collect();
         let mut left = &mut order[..];
-        while !left.is_empty() {
-            let mut size = if K[1] == 1 { left.len().div_ceil(left.len().div_ceil(LANES)) } else { left.len().min(LANES) };
-            let &(_, furthest) = left.iter().max().expect("some are left");
+        // An outlier takes its nearest neighbours first, or the outliers would all be left over.
+        while let Some(&(_, furthest)) = left.iter().max() {
             let seed = &signatures[usize::from(furthest)];
             for (apart, place) in &mut *left {
                 *apart = distance(seed, &signatures[usize::from(*place)]);
             }
-            left.sort_unstable();
-            if K[3] > 0 {
-                let mut envelope = *seed;
-                let near = left.len().min(K[3]);
-                for taken in 1..size {
-                    let (added, best) = (taken..near).map(|n| (growth(&envelope, &signatures[left[n].1 as usize]), n)).min().unwrap();
-                    if K[5] > 0 && (growth(&[0; CELLS], &envelope) + added > K[5] as u32 * 650 || K[4] > 1 && added * (taken as u32).min(8) > K[4] as u32 * 650) { size = taken; break; }
-                    left.swap(taken, best);
-                    envelope.iter_mut().zip(&signatures[left[taken].1 as usize]).for_each(|(e, s)| *e = (*e).max(*s));
-                }
-            }
+            let nearest = left.len().min(NEAREST);
+            left.select_nth_unstable(nearest - 1);
+            let size = grow(seed, &mut left[..nearest], &signatures);
             sizes.push(size);
             left = &mut left[size..];
         }
@@ -40,21 +48,56 @@ pub(super) fn arrange(replicates: &mut [Member<'_>]) -> Vec<usize> {
     sizes
 }
 
+/// Moves one group to the front of `nearest`, which hold its seed, and returns its size.
+fn grow(seed: &Signature, nearest: &mut [(u32, u16)], signatures: &[Signature]) -> usize {
+    let (mut envelope, most) = (*seed, nearest.len().min(LANES));
+    let squared_length_of = |one: &Signature| distance(one, &[0; _]);
+    let mut own_lengths = [0; NEAREST];
+    for (length, &(_, place)) in own_lengths.iter_mut().zip(&*nearest) {
+        *length = squared_length_of(&signatures[usize::from(place)]);
+    }
+    let mut squared_length = squared_length_of(seed);
+    for size in 0..most {
+        let signature_at = |nth: usize| &signatures[usize::from(nearest[nth].1)];
+        // The higher of two numbers is half of their sum and their distance.
+        let joined = |nth: usize| (squared_length + own_lengths[nth] + distance(&envelope, signature_at(nth))) / 2;
+        let best;
+        (squared_length, best) = (size..nearest.len()).map(|nth: usize| (joined(nth), nth)).min().expect("some are left");
+        if size > 0 && squared_length > LONGEST {
+            return size;
+        }
+        envelope.iter_mut().zip(signature_at(best)).for_each(|(all, &one)| *all = one.max(*all));
+        nearest.swap(size, best);
+        own_lengths.swap(size, best);
+    }
+    most
+}
+
 fn signature(member: &Member<'_>) -> Signature {
-    let mut signature = [0; CELLS];
-    let scale = 255.0 / (member.squared_norm as f32).sqrt();
+    let (mut signature, scale) = ([0; _], UNIT / member.squared_norm as f32);
     for peak in member.peaks {
         let cell = ((((peak >> 8) + 100) / 500).wrapping_mul(0x9e37_79b9) >> 23) as usize;
-        let share = (peak & 255) as f32 * scale * if K[4] == 1 && peak >> 8 > 450_000 { 0.6 } else { 1.0 };
-        signature[cell] = signature[cell].max(if K[0] == 0 { 30 } else { share as u8 });
+        signature[cell] = u8::max(signature[cell], (f32::from(*peak as u8).powi(2) * scale + 0.5) as u8);
     }
     signature
 }
 
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
 fn distance(one: &Signature, other: &Signature) -> u32 {
-    if K[0] == 2 { return one.iter().zip(other).map(|(one, other)| u32::from(one.abs_diff(*other)).pow(2)).sum(); }
-    one.iter().zip(other).map(|(one, other)| u32::from(one.abs_diff(*other))).sum()
+    use std::arch::x86_64::{_mm_add_epi64, _mm_sad_epu8};
+
+    use bytemuck::cast;
+
+    let parts = one.as_chunks::<16>().0.iter().zip(other.as_chunks::<16>().0);
+    // SAFETY: SSE2 is part of x86-64, and neither instruction touches memory.
+    let sums = parts.fold(cast([0u64; 2]), |sums, (&one, &other)| unsafe {
+        _mm_add_epi64(sums, _mm_sad_epu8(cast(one), cast(other)))
+    });
+    cast::<_, [u64; 2]>(sums).iter().sum::<u64>() as u32
 }
-fn growth(one: &Signature, other: &Signature) -> u32 {
-    one.iter().zip(other).map(|(one, other)| u32::from(*one.max(other)).pow(2) - u32::from(*one).pow(2)).sum()
+
+#[cfg(not(target_arch = "x86_64"))]
+fn distance(one: &Signature, other: &Signature) -> u32 {
+    one.iter().zip(other).map(|(one, &other)| u32::from(one.abs_diff(other))).sum()
 }

@@ -111,9 +111,16 @@ impl<'a> GroupLabel<'a> {
         self.front.key_and_norm(lane)
     }
 
+    #[inline(always)]
+    pub fn deposit(&self, lane: usize) -> Result<u32, Damaged> {
+        let (deposit_bytes, index_bytes) = self.identity_bytes();
+        let bytes = self.rest.get(lane * (deposit_bytes + index_bytes)..).and_then(<[u8]>::first_chunk);
+        Ok(u32::from_le_bytes(*bytes.ok_or(Damaged)?) & !(u64::MAX << (8 * deposit_bytes)) as u32)
+    }
+
     /// A lane's deposit and index.
     #[inline]
-    pub fn identity(&self, lane: usize) -> Result<(u32, u32), Damaged> {
+    fn identity(&self, lane: usize) -> Result<(u32, u32), Damaged> {
         let (deposit_bytes, index_bytes) = self.identity_bytes();
         let both = deposit_bytes + index_bytes;
         let bytes = self.rest.get(lane * both..(lane + 1) * both).ok_or(Damaged)?;

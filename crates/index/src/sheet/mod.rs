@@ -77,7 +77,3 @@ pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
         Some(place)
     })
 }
-
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}

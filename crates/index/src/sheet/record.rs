@@ -172,6 +172,11 @@ impl<'a> Record<'a> {
 }
 
 impl LanePeaks<'_> {
+    #[inline(always)]
+    pub fn usual_offsets(&self) -> &[u8] {
+        &self.offsets[..32]
+    }
+
     /// Its peak in the column at this position.
     #[inline(always)]
     pub fn peak(&self, column: Column<'_>, position: u32) -> (u32, u8) {

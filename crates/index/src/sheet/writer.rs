@@ -50,7 +50,7 @@ impl SheetWriter {
         is_first: bool,
         out: &mut Vec<u8>,
     ) {
-        let is_full = self.groups.len() == super::knob("SHEETG", MAX_GROUPS) || !self.lists.has_room(LANES * MAX_PEAKS);
+        let is_full = self.groups.len() == MAX_GROUPS || !self.lists.has_room(LANES * MAX_PEAKS);
         if is_full || charge != self.charge {
             self.close(out);
         }
@@ -59,7 +59,7 @@ impl SheetWriter {
             (self.charge, self.dense_ions) = (charge, self.next_dense_ions.clone());
         }
         self.peaks.divide(members, &self.dense_ions);
-        if self.peaks.columns.len() > super::knob("MAXC", Posting::COLUMNS) {
+        if self.peaks.columns.len() > Posting::COLUMNS {
             let (first, second) = members.split_at(members.len() / 2);
             self.push(charge, peptide, first, is_first, out);
             return self.push(charge, peptide, second, false, out);

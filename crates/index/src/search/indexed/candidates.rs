@@ -11,6 +11,7 @@ use super::pairs::room_for;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::vectors::{ShortVectors, Shorts, Vectors};
+use crate::sheet::record::Record;
 use crate::sheet::{GroupLabel, ones};
 
 /// A lane whose bound lies less than this below its contest's highest is likely to be scored too.
@@ -34,15 +35,14 @@ impl Candidate {
         bounds.at_least(bounds, least) as u16
     }
 
+    /// Removes a set of lanes.
     #[inline(always)]
-    pub fn remove(&mut self, vectors: impl Vectors, lane: usize) {
-        static ALL_BUT_MIDDLE: [u16; 31] = {
-            let mut all = [u16::MAX; 31];
-            all[15] = 0;
-            all
-        };
-        let others = ALL_BUT_MIDDLE[15 - lane..].first_chunk().expect("it is a lane");
-        let bounds = vectors.shorts().load(&self.bounds).min(vectors.shorts().load(others));
+    pub fn remove(&mut self, vectors: impl Vectors, lanes: u16) {
+        let mut kept = Shorts::default();
+        for (lane, kept) in kept.iter_mut().enumerate() {
+            *kept = if lanes & 1 << lane == 0 { u16::MAX } else { 0 };
+        }
+        let bounds = vectors.shorts().load(&self.bounds).min(vectors.shorts().load(&kept));
         (self.bounds, self.highest) = (bounds.shorts(), bounds.highest());
     }
 }
@@ -135,9 +135,24 @@ impl Candidates {
                     let offsets = record.offsets_of(lane) / 8..record.offsets_of(lane + 1) / 8 + 2;
                     prefetch_queue.push_bytes(vectors, sheet.bytes(), offsets);
                 }
-                let label_end = record.label() + GroupLabel::usual_bytes(record.head.lanes());
-                prefetch_queue.push_bytes(vectors, sheet.bytes(), record.label()..label_end);
+                prefetch_queue.touch(sheet.bytes(), record.label());
+                prefetch_queue.push_bytes(vectors, sheet.bytes(), usual_label(&record));
             }
         }
     }
+
+    #[inline(always)]
+    pub fn prefetch_all_labels(&self, vectors: impl Vectors, range: &SheetRange<'_>, prefetch_queue: &mut PrefetchQueue) {
+        let (sheet, heads) = (range.sheet, range.sheet.heads());
+        for candidate in &self.all[..self.count] {
+            let label = usual_label(&sheet.record(&heads[usize::from(candidate.group)]));
+            prefetch_queue.touch(sheet.bytes(), label.start);
+            prefetch_queue.push_bytes(vectors, sheet.bytes(), label);
+        }
+    }
+}
+
+#[inline(always)]
+fn usual_label(record: &Record<'_>) -> Range<usize> {
+    record.label()..record.label() + GroupLabel::usual_bytes(record.head.lanes())
 }

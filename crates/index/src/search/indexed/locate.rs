@@ -79,7 +79,8 @@ impl<'a, 'call> Locator<'a, 'call> {
         ranges.extend(own.iter().rev().map(|(_, range)| range.clone()));
         self.handed_out += own.len();
         // Sorted queries lie all over their frame.
-        if let [(next, _), after_that @ ..] = later {
+        if let [(next, range), after_that @ ..] = later {
+            prefetch::start(range.sheet.entry());
             prefetch::whole(index_queries[*next].query.bytes());
             after_that.first().inspect(|(place, _)| prefetch::whole(&index_queries[*place]));
         }

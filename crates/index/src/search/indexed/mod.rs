@@ -81,7 +81,7 @@ impl Kernel {
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());
-        let search = &mut Search { scope, options, cancel_check, prefetch_queue, scratch };
+        let search = &mut Search { scope, options, cancel_check, prefetch_queue, scratch, refusals: 0 };
         let states = &mut buffers[..under_way].iter_mut().map(QueryState::new).collect::<Vec<_>>();
         let queries = (index_queries, Locator::new(snapshot, options, index_queries));
         match *cpu {

@@ -120,7 +120,10 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                     with!(vectors, {
                         candidates.form_contests(search.options);
                         let most = 2 * usize::from(search.options.k);
-                        candidates.prefetch(vectors, range, most, prefetch_queue);
+                        match search.refusals > 0 {
+                            true => candidates.prefetch_all_labels(vectors, range, prefetch_queue),
+                            false => candidates.prefetch(vectors, range, most, prefetch_queue),
+                        }
                     });
                 }
             }

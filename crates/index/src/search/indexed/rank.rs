@@ -11,9 +11,9 @@ use super::sheet_range::SheetRange;
 use super::shortlist::Shortlist;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
-use crate::Stopped;
+use crate::{Stopped, prefetch};
 use crate::search::ranking::Ranking;
-use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared};
+use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared, ones};
 
 /// A query's hits so far.
 #[derive(Default)]
@@ -67,16 +67,28 @@ impl<'a> TopHits<'a> {
         let (group, label) = (candidate.group.into(), sheet.label(candidate.group.into())?);
         let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
         crate::count(8, 1);
+        let is_wanted = |lane: usize| {
+            let deposit = range.segment.deposit_of(label.deposit(lane)?);
+            Ok(range.holds(label.key_and_norm(lane).0) & search.scope.holds(deposit))
+        };
         while candidate.highest >= query.bound_for(needed) {
             let highest = candidate.reaching(vectors, candidate.highest);
             let number = highest.trailing_zeros() as usize % LANES;
-            candidate.remove(vectors, number);
-            let (key, squared_norm) = label.key_and_norm(number);
-            if !range.holds(key)
-                || !search.scope.holds(range.segment.deposit_of(label.identity(number)?.0))
-            {
+            candidate.remove(vectors, 1 << number);
+            if !is_wanted(number)? {
+                // Where one is not, many are not, and that is quicker to find out at once.
+                let mut unwanted = 0u16;
+                for lane in ones(candidate.reaching(vectors, query.bound_for(needed)).into()) {
+                    unwanted |= u16::from(!is_wanted(lane)?) << lane;
+                }
+                candidate.remove(vectors, unwanted);
+                search.refusals += 1;
                 continue;
             }
+            search.refusals -= 1;
+            let squared_norm = label.key_and_norm(number).1;
+            // Unless it was foreseen, this arrives while the group is loaded.
+            prefetch::whole(sheet.record(&sheet.heads()[group]).lane(number).usual_offsets());
             if scored == 0 {
                 scorer.load(vectors, &shortlist.pairs, group);
             }

@@ -8,7 +8,7 @@ use spectra::score::PERFECT;
 use spectra::{Distinct, SearchOptions};
 
 use super::bounds::GroupBounds;
-use super::pairs::{Pairs, room_for, vector_at};
+use super::pairs::{AT_ONCE, Pairs, Room, room_for, vector_at};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
@@ -168,10 +168,13 @@ impl Shortlist {
     ) {
         let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front());
         let (mut writer, mut kept) = (self.pairs.writer(all.len() + VECTOR), 0);
+        let ((postings, last_postings), (tags, last_tags)) = (postings.as_chunks::<AT_ONCE>(), tags.as_chunks::<AT_ONCE>());
         for (postings, tags) in postings.iter().zip(tags) {
-            queue.ask::<1>();
-            kept = vectors.load(postings).in_set(&chosen);
-            writer.extend(#[inline(always)] |room| room.push(vectors.load(postings), vectors.load(tags), kept));
+            queue.ask::<4>();
+            writer.extend(#[inline(always)] |room| kept = take(vectors, &chosen, (postings, tags), room));
+        }
+        if !last_postings.is_empty() {
+            writer.extend(#[inline(always)] |room| kept = take(vectors, &chosen, (last_postings, last_tags), room));
         }
         writer.pop(beyond(kept, all.len()));
         writer.finish();
@@ -241,6 +244,17 @@ impl Shortlist {
             queue.push(lines + 1, columns & !in_one_line);
         }
     }
+}
+
+/// Copies the pairs of the chosen slots, and returns the set of those in the last vector.
+#[inline(always)]
+fn take(vectors: impl Vectors, chosen: &BitSet, (postings, tags): (&[Words], &[Words]), room: &mut Room<'_>) -> u16 {
+    let mut kept = 0;
+    for (postings, tags) in postings.iter().zip(tags) {
+        kept = vectors.load(postings).in_set(chosen);
+        room.push(vectors.load(postings), vectors.load(tags), kept);
+    }
+    kept
 }
 
 /// Kept apart from the vector code, where it would become gathers, which many processors do slowly.

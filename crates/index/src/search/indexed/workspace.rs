@@ -22,6 +22,9 @@ pub(super) struct Search<'call, 'cancel_check> {
     pub cancel_check: &'call mut CancelCheck<'cancel_check>,
     pub prefetch_queue: &'call mut PrefetchQueue,
     pub scratch: &'call mut Scratch,
+    /// The lanes that were passed over for their deposit or key, less those that were scored. If they
+    /// are most, a contest's favourite says little about which labels will be read.
+    pub refusals: isize,
 }
 
 /// What one query keeps from step to step.
