@@ -129,14 +129,14 @@ impl<'a> GroupLabel<'a> {
         Ok((read_number(deposit), read_number(index)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn verify(self) -> Result<VerifiedLabel<'a>, Damaged> {
         let bytes = self.bytes.get(..self.length()?).ok_or(Damaged)?;
         let is_sound = checksum(self.group, bytes) == self.front.header.checksum;
         is_sound.then_some(VerifiedLabel(self)).ok_or(Damaged)
     }
 
-    #[inline]
+    #[inline(always)]
     fn length(&self) -> Result<usize, Damaged> {
         let (lanes, shape) = (self.front.lanes(), self.front.header.shape);
         let (deposit_bytes, index_bytes) = self.identity_bytes();
@@ -170,6 +170,7 @@ impl<'a> VerifiedLabel<'a> {
         self.0.peptide
     }
 
+    #[inline(always)]
     pub fn spectrum<'peaks>(
         &self,
         lane: usize,

@@ -15,6 +15,7 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 
 use super::axis::{LISTS, LONG_LISTS};
 use super::dense::{DENSE_IONS, DenseRow};
+use super::record::Record;
 use super::{Damaged, GroupHeader, GroupLabel};
 
 pub(super) const ALIGNMENT: usize = 64;
@@ -246,8 +247,12 @@ impl<'a> Sheet<'a> {
 
     #[inline(always)]
     pub fn label(self, group: usize) -> Result<GroupLabel<'a>, Damaged> {
-        let start = self.record(self.heads().get(group).ok_or(Damaged)?).label();
-        GroupLabel::parse(group, self.bytes.get(start..).ok_or(Damaged)?)
+        self.label_of(group, &self.record(self.heads().get(group).ok_or(Damaged)?))
+    }
+
+    #[inline(always)]
+    pub fn label_of(self, group: usize, record: &Record<'_>) -> Result<GroupLabel<'a>, Damaged> {
+        GroupLabel::parse(group, self.bytes.get(record.label()..).ok_or(Damaged)?)
     }
 
     #[inline(always)]

@@ -10,12 +10,10 @@ use spectra::{Distinct, SearchOptions};
 use super::pairs::room_for;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
-use super::vectors::{ShortVectors, Shorts, Vectors};
+use super::vectors::{PLACES, ShortVectors, Shorts, VECTOR, Vectors};
+use crate::prefetch::LINE;
 use crate::sheet::record::Record;
-use crate::sheet::{GroupLabel, ones};
-
-/// A lane whose bound lies less than this below its contest's highest is likely to be scored too.
-const LIKELY_MARGIN: u16 = 40;
+use crate::sheet::{GroupLabel, LANES};
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
@@ -35,14 +33,15 @@ impl Candidate {
         bounds.at_least(bounds, least) as u16
     }
 
-    /// Removes a set of lanes.
     #[inline(always)]
-    pub fn remove(&mut self, vectors: impl Vectors, lanes: u16) {
-        let mut kept = Shorts::default();
-        for (lane, kept) in kept.iter_mut().enumerate() {
-            *kept = if lanes & 1 << lane == 0 { u16::MAX } else { 0 };
-        }
-        let bounds = vectors.shorts().load(&self.bounds).min(vectors.shorts().load(&kept));
+    pub fn remove(&mut self, vectors: impl Vectors, lane: usize) {
+        const ALL_BUT_MIDDLE: &[u16; 2 * LANES] = &{
+            let mut all = [u16::MAX; _];
+            all[LANES] = 0;
+            all
+        };
+        let others = ALL_BUT_MIDDLE[LANES - lane..].first_chunk().expect("it is a lane");
+        let bounds = vectors.shorts().load(&self.bounds).min(vectors.shorts().load(others));
         (self.bounds, self.highest) = (bounds.shorts(), bounds.highest());
     }
 }
@@ -117,7 +116,7 @@ impl Candidates {
         self.contest_count = count;
     }
 
-    /// Asks for the labels and the offsets of the lanes that the first `most` contests are likely to score.
+    /// Asks for the labels and the offsets of the lanes with which the first `most` contests begin.
     #[inline(always)]
     pub fn prefetch(
         &self,
@@ -127,17 +126,18 @@ impl Candidates {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
+        let mut queue = prefetch_queue.back(sheet.bytes(), VECTOR * self.contest_count);
         for contest in self.contests[..self.contest_count].iter().take(most) {
-            let likely = contest.highest().saturating_sub(LIKELY_MARGIN).max(1);
-            for candidate in self.all[contest.places()].iter().filter(|it| it.highest >= likely) {
-                let record = sheet.record(&heads[usize::from(candidate.group)]);
-                for lane in ones(candidate.reaching(vectors, likely).into()) {
-                    let offsets = record.offsets_of(lane) / 8..record.offsets_of(lane + 1) / 8 + 2;
-                    prefetch_queue.push_bytes(vectors, sheet.bytes(), offsets);
-                }
-                prefetch_queue.touch(sheet.bytes(), record.label());
-                prefetch_queue.push_bytes(vectors, sheet.bytes(), usual_label(&record));
-            }
+            let favourite = &self.all[contest.favourite()];
+            let record = sheet.record(&heads[usize::from(favourite.group)]);
+            let lane = favourite.reaching(vectors, favourite.highest).trailing_zeros() as usize;
+            let ([first, last], label) = (
+                [lane, lane + 1].map(|lane| (record.offsets_of(lane) / 8 / LINE) as u32),
+                usual_label(&record),
+            );
+            queue.push_one(first, first < label.start);
+            queue.push_one(last, (first < last) & (last < label.start));
+            queue.push_first(vectors.load(&PLACES) + label.start, label.len());
         }
     }
 
@@ -151,13 +151,15 @@ impl Candidates {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
         for candidate in &self.all[..self.count] {
             let label = usual_label(&sheet.record(&heads[usize::from(candidate.group)]));
-            prefetch_queue.touch(sheet.bytes(), label.start);
-            prefetch_queue.push_bytes(vectors, sheet.bytes(), label);
+            prefetch_queue.touch(sheet.bytes(), LINE * label.start as usize);
+            prefetch_queue.push_run(vectors, sheet.bytes(), label.start as usize, label.len());
         }
     }
 }
 
+/// The lines of a record's label, if that has the usual length.
 #[inline(always)]
-fn usual_label(record: &Record<'_>) -> Range<usize> {
-    record.label()..record.label() + GroupLabel::usual_bytes(record.head.lanes())
+fn usual_label(record: &Record<'_>) -> Range<u32> {
+    let end = record.label() + GroupLabel::usual_bytes(record.head.lanes());
+    (record.label() / LINE) as u32..end.div_ceil(LINE) as u32
 }

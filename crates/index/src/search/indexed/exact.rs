@@ -3,14 +3,13 @@
 //! The score takes pairs greedily, each peak at most once. But most query peaks have their library
 //! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
 
-use std::hint::select_unpredictable;
-
 use super::pairs::{Pairs, Tag, room_for};
 use super::plan::Plan;
 use super::query_runs::{PADDED_PEAKS, QueryRuns};
 use super::vectors::{VECTOR, Vectors, first, parts_of};
 use crate::sheet::axis::LAST_POSITION;
 use crate::sheet::posting::{Length, Posting, SLOTS};
+use crate::sheet::record::Record;
 use crate::sheet::{LANES, Sheet, ones};
 
 /// Holds one group at a time.
@@ -34,7 +33,7 @@ struct Peak {
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
     pub sheet: Sheet<'a>,
-    pub group: usize,
+    pub record: &'a Record<'a>,
     pub number: usize,
     pub squared_norm: u32,
 }
@@ -73,21 +72,23 @@ impl GroupScorer {
     pub fn score(
         &mut self,
         vectors: impl Vectors,
-        Lane { sheet, group, number: lane, squared_norm }: Lane<'_>,
+        Lane { sheet, record, number: lane, squared_norm }: Lane<'_>,
         (query, plan): (&QueryRuns, &Plan),
     ) -> (u32, u8) {
-        let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
+        let (mut heaviest, mut contested, mut dot, mut matched) = ([0u8; PADDED_PEAKS], 0, 0, 0);
         let mut add = |(position, weight): (u32, u8), run: usize| {
             let peak = usize::from(query.peaks[run]) % PADDED_PEAKS;
             if query.overlapping >> peak & 1 == 0 {
                 let is_near = position.wrapping_sub(query.lowest[peak]) <= query.spans[peak];
-                heaviest[peak] = heaviest[peak].max(select_unpredictable(is_near, weight, 0));
+                let before = heaviest[peak];
+                heaviest[peak] = before.max(weight & u8::from(is_near).wrapping_neg());
+                dot += u32::from(heaviest[peak] - before) * u32::from(query.weights[peak]);
+                matched += u32::from((before == 0) & (heaviest[peak] > 0));
             } else {
                 self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
                 contested += usize::from(weight > 0);
             }
         };
-        let record = sheet.record(&sheet.heads()[group]);
         let (peaks, column_of, ions) =
             (record.lane(lane), record.columns(), &sheet.entry().dense_ions);
         for ion in ones(record.head.dense_ions & plan.dense_ions) {
@@ -116,14 +117,12 @@ impl GroupScorer {
             }
         }
 
-        let (mut dots, mut matched) = (vectors.splat(0), 0);
-        for (library, query) in heaviest.as_chunks().0.iter().zip(query.weights.as_chunks().0) {
-            dots = dots + vectors.widen(library).times(vectors.widen(query));
-            matched += vectors.widen(library).at_least(1).count_ones();
+        if contested == 0 {
+            return (dot, matched as u8);
         }
         let contested = &self.contested[..contested.min(PADDED_PEAKS)];
         let (more_dot, more_matched) = settle(vectors, contested, query, &mut self.rivals);
-        (dots.words().iter().sum::<u32>() + more_dot, (matched + more_matched) as u8)
+        (dot + more_dot, (matched + more_matched) as u8)
     }
 }
 

@@ -5,8 +5,6 @@
 //! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
 //! which lets their look-ups overlap, before any of the lines is asked for.
 
-use std::ops::Range;
-
 use super::pairs::{room_for, vector_at};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
@@ -65,7 +63,11 @@ impl PrefetchQueue {
         }
         let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
         if let Some(lines) = self.lines.get(self.asked..end) {
-            lines.iter().for_each(|&line| ask_for(self.origin, line));
+            let (eights, rest) = lines.as_chunks::<8>();
+            eights
+                .iter()
+                .for_each(|eight| eight.iter().for_each(|&line| ask_for(self.origin, line)));
+            rest.iter().for_each(|&line| ask_for(self.origin, line));
             self.asked = end;
         }
     }
@@ -122,12 +124,6 @@ impl PrefetchQueue {
     #[inline(always)]
     pub fn push_run<T>(&mut self, vectors: impl Vectors, value: &[T], first: usize, count: usize) {
         self.back(value, 0).push_first(vectors.load(&PLACES) + first as u32, count);
-    }
-
-    #[inline(always)]
-    pub fn push_bytes(&mut self, vectors: impl Vectors, value: &[u8], bytes: Range<usize>) {
-        let (first, end) = (bytes.start / LINE, bytes.end.div_ceil(LINE));
-        self.push_run(vectors, value, first, VECTOR.min(end - first));
     }
 }
 

@@ -64,7 +64,9 @@ impl<'a> TopHits<'a> {
         candidate: &mut Candidate,
     ) -> Result<(u32, u32), Damaged> {
         let (sheet, options, scorer) = (range.sheet, search.options, &mut search.scratch.scorer);
-        let (group, label) = (candidate.group.into(), sheet.label(candidate.group.into())?);
+        let group = usize::from(candidate.group);
+        let record = &sheet.record(&sheet.heads()[group]);
+        let label = sheet.label_of(group, record)?;
         let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
         let is_wanted = |lane: usize| {
             let deposit = range.segment.deposit_of(label.deposit(lane)?);
@@ -73,32 +75,30 @@ impl<'a> TopHits<'a> {
         while candidate.highest >= query.bound_for(needed) {
             let highest = candidate.reaching(vectors, candidate.highest);
             let number = highest.trailing_zeros() as usize % LANES;
-            candidate.remove(vectors, 1 << number);
+            candidate.remove(vectors, number);
             if !is_wanted(number)? {
                 // Where one is not, many are not, and that is quicker to find out at once.
-                let mut unwanted = 0u16;
                 for lane in ones(candidate.reaching(vectors, query.bound_for(needed)).into()) {
-                    unwanted |= u16::from(!is_wanted(lane)?) << lane;
+                    candidate.bounds[lane] *= u16::from(is_wanted(lane)?);
                 }
-                candidate.remove(vectors, unwanted);
+                candidate.remove(vectors, number);
                 search.refusals += 1;
                 continue;
             }
             search.refusals -= 1;
             let squared_norm = label.key_and_norm(number).1;
             // Unless it was foreseen, this arrives while the group is loaded.
-            prefetch::whole(sheet.record(&sheet.heads()[group]).lane(number).usual_offsets());
+            prefetch::whole(record.lane(number).usual_offsets());
             if scored == 0 {
                 scorer.load(vectors, &shortlist.pairs, group);
             }
             scored += 1;
             search.prefetch_queue.ask::<16>();
-            let lane = Lane { sheet, group, number, squared_norm };
+            let lane = Lane { sheet, record, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || scorer.score(vectors, lane, (query, plan)),
             );
-            search.prefetch_queue.ask::<12>();
             let millionths = score::millionths(dot, query.squared_norm, squared_norm);
             if millionths >= needed {
                 let no_peaks = &Peaks::default();
