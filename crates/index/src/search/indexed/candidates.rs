@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use spectra::{Distinct, SearchOptions};
 
+use super::admission::Admission;
 use super::pairs::room_for;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::vectors::{PLACES, ShortVectors, Shorts, VECTOR, Vectors};
 use crate::prefetch::LINE;
 use crate::sheet::record::Record;
-use crate::sheet::{GroupLabel, LANES};
+use crate::sheet::{Damaged, GroupLabel, LANES, ones};
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
@@ -98,6 +99,32 @@ impl Candidates {
     #[inline(always)]
     pub fn contests(&mut self) -> (&[Contest], &mut [Candidate]) {
         (&self.contests[..self.contest_count], &mut self.all[..self.count])
+    }
+
+    /// Keeps only the lanes that are admitted, and whose bound is at least `least`.
+    #[inline(always)]
+    pub fn admit(
+        &mut self,
+        vectors: impl Vectors,
+        range: &SheetRange<'_>,
+        least: u16,
+        admission: &mut Admission<'_>,
+    ) -> Result<(), Damaged> {
+        let mut count = 0;
+        for place in 0..self.count {
+            let (candidate, mut bounds, mut highest) = (self.all[place], Shorts::default(), 0);
+            let label = range.sheet.label(candidate.group.into())?;
+            for lane in ones(candidate.reaching(vectors, least).into()) {
+                if admission.admits(range, &label, lane)? {
+                    bounds[lane] = candidate.bounds[lane];
+                    highest = highest.max(bounds[lane]);
+                }
+            }
+            self.all[count] = Candidate { bounds, highest, ..candidate };
+            count += usize::from(highest > 0);
+        }
+        self.count = count;
+        Ok(())
     }
 
     #[inline(always)]

@@ -15,6 +15,7 @@
 //!
 //! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
+mod admission;
 mod bounds;
 mod candidates;
 mod exact;
@@ -35,6 +36,7 @@ use std::collections::VecDeque;
 
 use spectra::SearchOptions;
 
+use admission::Admission;
 use locate::Locator;
 use prefetch_queue::PrefetchQueue;
 use query_state::QueryState;
@@ -83,8 +85,8 @@ impl Kernel {
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());
-        let search =
-            &mut Search { scope, options, cancel_check, prefetch_queue, scratch, refusals: 0 };
+        let admission = Admission::new(scope);
+        let search = &mut Search { admission, options, cancel_check, prefetch_queue, scratch };
         let states = &mut buffers[..under_way].iter_mut().map(QueryState::new).collect::<Vec<_>>();
         let queries = (index_queries, Locator::new(snapshot, options, index_queries));
         match *cpu {

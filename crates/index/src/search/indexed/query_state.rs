@@ -27,6 +27,7 @@ enum Step {
     BoundGroups,
     ReadHeads,
     BoundLanes,
+    Admit,
     Rank,
 }
 
@@ -116,19 +117,19 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                     vectors,
                     sums.find(vectors, (range, plan), wanted, candidates, prefetch_queue)
                 );
-                if candidates.is_empty() {
-                    self.after_round(vectors, search);
+                if search.admission.is_strict() && !candidates.is_empty() {
+                    with!(vectors, candidates.prefetch_all_labels(vectors, range, prefetch_queue));
+                    *step = Step::Admit;
                 } else {
-                    *step = Step::Rank;
-                    with!(vectors, {
-                        candidates.form_contests(search.options);
-                        let most = 2 * usize::from(search.options.k);
-                        match search.refusals > 0 {
-                            true => candidates.prefetch_all_labels(vectors, range, prefetch_queue),
-                            false => candidates.prefetch(vectors, range, most, prefetch_queue),
-                        }
-                    });
+                    self.start_contests(vectors, search);
                 }
+            }
+            Step::Admit => {
+                search.cancel_check.spend(shortlist.groups().len() as u32 / 4)?;
+                let (least, admission) = (query.bound_for(best.threshold), &mut search.admission);
+                with!(vectors, candidates.admit(vectors, range, least, admission))
+                    .map_err(|damaged| range.report(damaged))?;
+                self.start_contests(vectors, search);
             }
             Step::Rank => {
                 with!(vectors, best.rank(vectors, search, range, buffers))?;
@@ -136,6 +137,22 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             }
         }
         Ok(())
+    }
+
+    fn start_contests(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>) {
+        let (Some((range, step)), candidates) = (&mut self.current, &mut self.buffers.candidates)
+        else {
+            return;
+        };
+        if candidates.is_empty() {
+            return self.after_round(vectors, search);
+        }
+        *step = Step::Rank;
+        with!(vectors, {
+            candidates.form_contests(search.options);
+            let most = 2 * usize::from(search.options.k);
+            candidates.prefetch(vectors, range, most, search.prefetch_queue);
+        });
     }
 
     fn after_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>) {

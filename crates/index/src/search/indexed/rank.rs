@@ -12,7 +12,7 @@ use super::shortlist::Shortlist;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
 use crate::search::ranking::Ranking;
-use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared, ones};
+use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared};
 use crate::{Stopped, prefetch};
 
 /// A query's hits so far.
@@ -68,24 +68,13 @@ impl<'a> TopHits<'a> {
         let record = &sheet.record(&sheet.heads()[group]);
         let label = sheet.label_of(group, record)?;
         let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
-        let is_wanted = |lane: usize| {
-            let deposit = range.segment.deposit_of(label.deposit(lane)?);
-            Ok(range.holds(label.key_and_norm(lane).0) & search.scope.holds(deposit))
-        };
         while candidate.highest >= query.bound_for(needed) {
             let highest = candidate.reaching(vectors, candidate.highest);
             let number = highest.trailing_zeros() as usize % LANES;
             candidate.remove(vectors, number);
-            if !is_wanted(number)? {
-                // Where one is not, many are not, and that is quicker to find out at once.
-                for lane in ones(candidate.reaching(vectors, query.bound_for(needed)).into()) {
-                    candidate.bounds[lane] *= u16::from(is_wanted(lane)?);
-                }
-                candidate.remove(vectors, number);
-                search.refusals += 1;
+            if !search.admission.admits(range, &label, number)? {
                 continue;
             }
-            search.refusals -= 1;
             let squared_norm = label.key_and_norm(number).1;
             // Unless it was foreseen, this arrives while the group is loaded.
             prefetch::whole(record.lane(number).usual_offsets());
@@ -125,7 +114,10 @@ impl<'a> TopHits<'a> {
             let decoded = block.decode(|spectrum| {
                 outcome = outcome.and_then(|()| search.cancel_check.spend(8));
                 let deposit = range.segment.deposit_of(spectrum.deposit);
-                if outcome.is_ok() && range.holds(spectrum.key) && search.scope.holds(deposit) {
+                if outcome.is_ok()
+                    && range.holds(spectrum.key)
+                    && search.admission.scope.holds(deposit)
+                {
                     let found = score::cosine(query, spectrum.peaks, search.options.fragment);
                     if found.millionths >= self.threshold {
                         self.offer(range, spectrum, found, search.options);

@@ -2,6 +2,7 @@
 
 use spectra::{Peaks, SearchOptions};
 
+use super::admission::Admission;
 use super::bounds::{GroupBounds, Sums};
 use super::candidates::Candidates;
 use super::exact::GroupScorer;
@@ -11,20 +12,16 @@ use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::shortlist::Shortlist;
-use crate::Scope;
 use crate::search::cancel_check::CancelCheck;
 use crate::sheet::posting::SLOTS;
 
 /// What the queries of one search share.
 pub(super) struct Search<'call, 'cancel_check> {
-    pub scope: Scope<'call>,
+    pub admission: Admission<'call>,
     pub options: &'call SearchOptions,
     pub cancel_check: &'call mut CancelCheck<'cancel_check>,
     pub prefetch_queue: &'call mut PrefetchQueue,
     pub scratch: &'call mut Scratch,
-    /// The lanes that were passed over for their deposit or key, less those that were scored. If they
-    /// are most, a contest's favourite says little about which labels will be read.
-    pub refusals: isize,
 }
 
 /// What one query keeps from step to step.
