@@ -321,7 +321,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
   [contexts.md](contexts.md#what-the-simulation-found) says why. Checked by somebody else: **it is looser than the test that failed, but only after a double loss.**
   The operator acts only if the lab has lost a disk and the directory was restored, only after 45 s, and under 30 times in the usual schedules. Every other lab must recover alone, which is how F970 was still found.
   `may_have_lost_contexts` is wider than it need be. It ignores the order of the two losses, and whether a peer had the context, and it excuses stale contexts too. The promise check has no such excuse.
-- The promise check's new rule CON-5 failed in its first two runs, and was then corrected: see [promise-check.md](promise-check.md#contexts-a-lost-region-and-the-read-beside-the-search). Not yet checked.
+- The promise check's new rule CON-5 failed in its first two runs, and was then corrected: see [promise-check.md](promise-check.md#contexts-a-lost-region-and-the-read-beside-the-search). Checked by somebody else, by reading: it allows only an empty context, at a lab whose count the answer shows anyway.
 
 ## Copies known by their spectra (F840, F930)
 
@@ -347,7 +347,7 @@ All keep their names, unless the table says otherwise.
 | `the_second_leaf_is_first_while_the_first_is_gone` | It moved from the lab's `leaf_preference.rs`, which is gone, to `directory/src/tree/tests.rs` | Checked by reading: the same three costs. It no longer shows that the link is told of the change |
 | The directory's test cluster, `catching_up.rs` and `recovering.rs` | They follow `ReplicaConfig`. The cluster's replicas announce no address, so that its relays still cut them | Checked by reading: as strict, since only the set-up changed |
 | `every_aggregator_and_replica_moves`, which is new | Its first form failed, since it emptied the disk of a node whose file named no address that still existed. A moved node's own file now names one replica rightly | Checked by reading: the first form demanded what no node can know, and the guide states that limit |
-| `lab_at_other_leaves_keeps_its_secrets`, `a_lab_dials_only_what_it_allows_…` | They write an allowed region as `region:NAME` (F1010). The second also demands that its bare name allows nothing | Not yet checked |
+| `lab_at_other_leaves_keeps_its_secrets`, `a_lab_dials_only_what_it_allows_…` | They write an allowed region as `region:NAME` (F1010). The second also demands that its bare name allows nothing | As strict, by reading |
 
 ## The read beside the search
 
@@ -441,3 +441,8 @@ We did not keep that file, so the cause is inferred. `await_saved` now waits unt
 |---|---|---|
 | The links of `search/tests/simulation`, under the same names | Each has its own `DownEncoder` and `DownDecoder`, as a real link has, where each frame stood alone | As strict, read by somebody who did not write it. This change touches no scene, seed or check, and a frame that cannot be read still panics. Overtaking frames are tested in `known_pins.rs` |
 | `testbed/src/hostile_lab.rs` | It keeps one `DownDecoder` for its link, or it could not read a named pin | As strict, read by the same person. It forges the same replies |
+
+## The probes' own lab
+
+`one_lab_gets_every_search_refused` and `one_lab_says_that_it_differs` failed on 3e10f370, because their stand-in for a lab (`member_wire.py`) could not read the new frames. It now reads them, and names its state as a lab does today, only in a request that allows it.
+Their scenes and limits are unchanged, and each then passed once, on busy cores. Not yet checked.

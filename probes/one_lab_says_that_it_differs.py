@@ -10,7 +10,7 @@ from long_service import AsLab, leader_of, record, together
 from member_wire import OwnLab, credentials, keys_of, leaves_of, number, take_number
 from scene import noise, staged, until
 
-RETIRED, SEARCHES, BEHIND, AHEAD = 150_000, 400, b"\x02\x04", b"\x02\x07" + number(1) + bytes(8)
+RETIRED, SEARCHES, BEHIND, AHEAD = 150_000, 400, b"\x02\x04", b"\x02\x07"
 
 
 class RefusingLab(OwnLab):
@@ -25,7 +25,8 @@ class RefusingLab(OwnLab):
         super().read_request(frame)
         due, reply = self.replies.pop()
         ordinal_ends = take_number(reply, take_number(reply, 1)[1] + 1)[1]
-        self.replies.append((due, reply[:ordinal_ends] + self.outcome + bytes(3) + self.tail))
+        tail = self.tail if self.may_name_its_state else self.tail and bytes(2)
+        self.replies.append((due, reply[:ordinal_ends] + self.outcome + bytes(3) + tail))
 
 
 def cpu_ms(node):
@@ -57,6 +58,6 @@ with staged("--labs", 4, "--spectra-per-lab", 1000) as mesh:
         return found
 
     usual_ms = cost("overloaded", b"\x02\x03")[0]
-    ahead_ms = cost("unproven", AHEAD, b"\x01\x03\x01" + number(numbers[0]))[0]
+    ahead_ms = cost("unproven", AHEAD, b"\x01\x03" + number(1) + bytes(8) + b"\x01" + number(numbers[0]) + bytes(3))[0]
     behind_bytes = cost("behind", BEHIND)[1]
 sys.exit(ahead_ms > 2 * usual_ms + 1 or behind_bytes > 100_000)
