@@ -1,0 +1,72 @@
+# The wait and the highest rate of 0.3, beside 0.2.0
+
+We wanted a shorter wait, and twice the batches among 2,000 labs. **The wait fell by over a quarter among 200 labs and among dense ones, but by less than a tenth among 2,000.
+We saw no gain in the highest rate.**
+
+## How we measured
+
+08a89b51 (0.2.0) and 88f93d96 ran by turns on 32 cores of a virtual AMD EPYC (family 25, model 1), which the nodes shared with the load. Each was built by
+`cargo build --profile quick -p spectramesh`, so without link-time optimisation, and ran its own benchmark. The seed was new, and the same in all runs.
+
+```sh
+S="--seed 61873 --researchers 3000 --wan global --guarded --set lab.daily_budget=1000000000"
+
+spectramesh up --dir 2000 --labs 2000 --spectra-per-lab 20000 $S &    # wait for 2000/mesh.json
+spectramesh bench mesh --json --mesh 2000 --batches-per-s 400 --mean-batch 10 --warm-up 10 --seconds 15 --check 20
+kill $!
+
+spectramesh up --dir 200 --labs 200 --spectra-per-lab 100000 $S &     # wait for 200/mesh.json
+spectramesh bench mesh --json --mesh 200 --batches-per-s 40 --warm-up 10 --seconds 6 --check 20
+spectramesh bench mesh --json --mesh 200 --batches-per-s 480 --warm-up 3 --seconds 10 --check 20
+kill $!
+
+spectramesh bench mesh --json $S --labs 32 --spectra-per-lab 4000000 --mass-slice 0.05 --batches-per-s 40 --warm-up 10 --seconds 8 --check 20
+```
+
+A gateway [guesses thresholds](guessed-thresholds.md) only after 2,000 spectra, so each mesh had a warm-up of 10 s. The run at 480 followed on the same gateways, and had only 3 s more.
+
+## Every run
+
+Each run had 20 spectra checked against the oracle, 300 in all. No answer was wrong. Waits are in ms, and the cores are those that all nodes used.
+
+| Mesh, and batches a second | Version | Pair | Median | 99th percentile | Good | Refused | Batches that lacked a healthy lab | Cores | Machine busy |
+|---|---|---|---|---|---|---|---|---|---|
+| 2,000 of 20,000, at 400 | 0.2.0 | 1, disturbed | 805 | 979 | 47.70% | 44.45% | 471 | 16.18 | 68% |
+| | 0.2.0 | 2 | 739 | 972 | 99.98% | 0 | 1 | 20.14 | 66% |
+| | 0.3 | 1 | 698 | 972 | 99.63% | 0 | 22 | 19.49 | 64% |
+| | 0.3 | 2 | 668 | 972 | 99.72% | 0 | 17 | 19.08 | 63% |
+| 200 of 100,000, at 40 | 0.2.0 | 1 | 562 | 684 | 100% | 0 | 0 | 3.17 | 10% |
+| | 0.2.0 | 2 | 571 | 687 | 100% | 0 | 0 | 3.21 | 10% |
+| | 0.3 | 1 | 408 | 824 | 100% | 0 | 0 | 3.09 | 10% |
+| | 0.3 | 2 | 406 | 709 | 100% | 0 | 0 | 3.38 | 11% |
+| 200 of 100,000, at 480 | 0.2.0 | 1 | 687 | 970 | 74.44% | 21.40% | 200 | 22.26 | 71% |
+| | 0.2.0 | 2 | 683 | 963 | 89.31% | 9.96% | 35 | 23.57 | 75% |
+| | 0.3 | 1 | 555 | 955 | 85.06% | 14.52% | 20 | 22.51 | 72% |
+| | 0.3 | 2 | 558 | 970 | 73.96% | 25.75% | 14 | 20.26 | 65% |
+| 32 dense, at 40 | 0.2.0 | 2 | 559 | 652 | 100% | 0 | 0 | 2.22 | 7% |
+| | 0.3 | 1 | 408 | 685 | 100% | 0 | 0 | 2.49 | 8% |
+| | 0.3 | 2 | 411 | 689 | 100% | 0 | 0 | 2.60 | 8% |
+
+In the disturbed run, `machine_stolen` was 22% and the simulator lagged, so we compare nothing with it. In all others it was 0.4% or less.
+
+## Against the goals
+
+| Goal | Measured | Verdict |
+|---|---|---|
+| 0.72 of the median wait among 200 labs | 0.73 and 0.71 | On the line |
+| A median of 500 ms among 2,000 labs | 698 and 668 ms | **Missed** |
+| Twice the highest rate there | Nothing over 400 was run | Not measured. [It was missed before thresholds were guessed](tier-costs.md#against-020), and 400 still takes 19 of 32 cores |
+| 1.5 times the highest rate among 200 labs, or about 600 | Both versions fail at 480 | **Missed** |
+| 0.85 of the median wait among dense labs, for no more CPU | 0.73 and 0.74, for 12 and 17% more | The wait is met, and the CPU **missed** |
+
+Two more figures look worse, on these few runs. Among 2,000 labs, 17 and 22 batches of about 6,000 lacked a healthy lab, against one. Under a light load, the 99th percentile rose by 22 to 140 ms.
+A guess that is too high needs a second trip, which could explain both. We did not test that.
+
+## What failed
+
+We had planned three pairs, each run within 173 s, and had allowed too little for filling the labs. Two thousand took 34 to 40 s to start, and 69 s on the disturbed host.
+
+- **The third pair gave nothing,** because the disk was full. Our script allowed 4 s for deleting a run's meshes, which was too short. Both versions stopped with "No space left on device".
+- 520 batches a second among 2,000 labs were skipped for lack of time.
+- The first dense run of 0.2.0 reached the time limit before it had a report.
+- So did both runs of 0.3 with [`--starve 0.45`](../docs/reference/bench-mesh.md#slow-labs). The figures for [a starved machine](fewer-rules.md) are still those of 0.2.0.
