@@ -104,7 +104,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 | Records of runs | |
 |---|---|
-| [results-0.3.md](results-0.3.md) | The wait and the highest rate of 0.3, beside 0.2.0 |
+| [results-0.3.md](results-0.3.md) | The wait and the highest rate of 0.3, beside 0.2.0; a starved machine; a lost region among 2,000 labs |
 | [results-0.1.md](results-0.1.md) | Version 0.1 against each of its goals |
 | [performance-0.1.md](performance-0.1.md) | Version 0.1 on one machine, and what each technique saves |
 | [scale.md](scale.md) | Runs on up to 128 machines, with their commands |

@@ -69,4 +69,59 @@ We had planned three pairs, each run within 173 s, and had allowed too little fo
 - **The third pair gave nothing,** because the disk was full. Our script allowed 4 s for deleting a run's meshes, which was too short. Both versions stopped with "No space left on device".
 - 520 batches a second among 2,000 labs were skipped for lack of time.
 - The first dense run of 0.2.0 reached the time limit before it had a report.
-- So did both runs of 0.3 with [`--starve 0.45`](../docs/reference/bench-mesh.md#slow-labs). The figures for [a starved machine](fewer-rules.md) are still those of 0.2.0.
+- So did both runs of 0.3 with [`--starve 0.45`](../docs/reference/bench-mesh.md#slow-labs). We repeated them in a second benchmark, below.
+
+## A starved machine
+
+We wanted 99% good batches at a rate that keeps 0.2.0 55% busy. **We did not show that. At 130 batches a second, 0.3 had 29 to 37%, and 0.2.0 had 23 to 30%.**
+
+In a second benchmark, the nodes of 08a89b51 and bc651c98 ran by turns, with the same build command and kind of processor as above. The load was always that of bc651c98, since 0.2.0 has no `--starve`. Each run had a new mesh.
+
+```sh
+taskset -c 0-8 spectramesh up --dir m --labs 32 --spectra-per-lab 4000000 --mass-slice 0.04 --fan-out 2 --seed 7 \
+    --researchers 3000 --wan global --guarded --set lab.daily_budget=1000000000 &    # wait for m/mesh.json
+RAYON_NUM_THREADS=9 taskset -c 9 spectramesh bench mesh --mesh m --batches-per-s 130 --starve 0.45 --seconds 20 --check 200 --json
+```
+
+| Version | Pair | Good | Refused | Late batches | Batches that lacked a healthy lab | Coverage | Median | 99th percentile | Cores, of nine | Busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 1 | 22.81% | 0.77% | 12 | 1,975 | 91.37% | 911 | 994 | 6.99 | 78.0% |
+| 0.2.0 | 2 | 28.31% | 0.50% | 5 | 1,846 | 91.54% | 837 | 989 | 6.86 | 76.6% |
+| 0.2.0 | 3 | 29.54% | 0.08% | 4 | 1,826 | 94.37% | 857 | 981 | 6.43 | 71.8% |
+| 0.3 | 1 | 29.38% | 4.04% | 7 | 1,724 | 89.68% | 799 | 991 | 6.85 | 76.5% |
+| 0.3 | 2 | 37.15% | 0.62% | 12 | 1,606 | 94.14% | 747 | 995 | 6.70 | 74.8% |
+| 0.3 | 3 | 34.69% | 3.35% | 10 | 1,601 | 90.91% | 790 | 991 | 6.86 | 76.5% |
+
+Each run offered 2,600 batches and had 200 spectra checked. No answer was wrong, the real host took no CPU, and the simulator did not lag.
+
+0.3 had 5 to 9 points more good batches in each pair, and a median wait that was 67 to 112 ms shorter. But it refused more in each pair, covered less in two of three, and used as much CPU.
+
+**Our mistake was to take the rate from another processor.** On the Zen 5 of [the earlier runs](fewer-rules.md#a-starved-machine), 130 batches a second kept 0.2.0 56% busy when undisturbed, and 79.6% were good when starved.
+Here the same version was 72 to 78% busy while starved, so this is a harder test than the goal's. We made no undisturbed run, and so cannot say how much of the loss the stops caused.
+The next run should first find the rate at which 0.2.0 is 55% busy under `--starve 0`. Filling was quicker than we feared: 17 to 20 s on nine cores.
+
+## A lost region among 2,000 labs
+
+We wanted the region's labs to be covered again within 15 s, without harm to the others. **They were reachable again after 4.2 s. But neither run passed, with 98.84 and 98.67% good batches against the 99% required.**
+Only bc651c98 ran, twice, on all 32 cores and with the default seed. Six nodes were killed each time.
+
+```sh
+spectramesh bench mesh --labs 2000 --spectra-per-lab 10000 --wan global --batches-per-s 100 --mean-batch 10 \
+    --seconds 45 --kill-at 15 --kill-region 5 --check 200 --json
+```
+
+| Run | Unreachable for | Good | Refused | Batches that lacked a healthy lab | Coverage | Median | Cores | Busy | Checked | Wrong |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 4,233 ms | 98.84% | 0 | 52 | 99.91% | 726 | 10.04 | 34% | 200 | 0 |
+| 2 | 4,157 ms | 98.67% | 0 | 60 | 99.95% | 717 | 10.03 | 34% | 200 | 0 |
+
+Each cell below has both runs. The 99th percentile was 972 ms in every part of both.
+
+| Time | Batches | Covered all other healthy labs | Covered all of the region's | Median |
+|---|---|---|---|---|
+| Before the kill | 1,373, 1,361 | 99.78%, 99.85% | 100%, 100% | 634, 635 |
+| The next 15 s | 1,662, 1,675 | 99.22%, 99.28% | 66.73%, 68.96% | 762, 751 |
+| The last 15 s | 1,465, 1,464 | 99.66%, 99.59% | 97.54%, 96.93% | 774, 773 |
+
+After the 15 s, 2.5 and 3.1% of the batches still lacked a lab of the region, against 0.8 and 0.4% [among 240 and 400 labs](healing-tree.md). None of those labs was `unreachable`.
+Their longer path may make them late, but we did not keep the answers' reasons. The other labs paid a little too: the batches that lacked one rose from 0.2% to 0.7 or 0.8% for 15 s, and the median wait stayed 140 ms longer.
