@@ -451,3 +451,17 @@ so nothing leaked. The rule now allows just that, and the kept records were judg
 - Nine deposits or withdrawals took about 10 s or failed, one batch was refused under a light load, and after the storm of 91002 only 49% of the batches were complete.
 
 The check does not count how many batches started from guesses, so it may say little about their repairs.
+
+## The whole check after the tree, the guesses and the new sheets
+
+It ran once on 3e10f370, with 10 to 12 cores for each part. No answer had a wrong or stale hit, and no deposit was lost.
+
+| Part, seed | Mesh | Faults | Answers | Violations |
+|---|---|---|---|---|
+| 1, 92101 | lan | 105 | 160,285 | CON-4 7 times ([F1000](bugs/F1000-withdrawn-context-stays-on-a-disk.md)). 12 late answers of a frozen gateway (F31) |
+| 2, 92102 | global, five replicas | 81 | 28,753 | 333 slow or failed changes, 197 `behind` and 12 `deadline` ([F1001](bugs/F1001-slow-deposits-and-behind-on-far-links.md)) |
+| 3, 92103 | lan, TLS | 102 | 125,250 | CON-4 4 times. 14 late answers (F31). 6 `deadline` |
+
+In part 2 the checker missed one of its 51 planted breaches, one of EXA-1. So that part's verdict on exactness is weaker than the others'. We did not count how many batches had guessed thresholds.
+
+Of the 102 runs of probes that CI leaves out, 94 passed and 6 failed as expected of open bugs. Two could not read the new frames, and passed once [their stand-in was mended](changed-tests.md#the-probes-own-lab).
