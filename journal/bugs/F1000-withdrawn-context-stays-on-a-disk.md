@@ -5,7 +5,7 @@ Found by the promise check's rule CON-4, on seeds 92101 (7 times) and 92103 (4 t
 ## How it shows
 
 After the time allowed for erasing, a node's files still had the contexts of some withdrawn deposits. The rules for their log and index found nothing, and no answer showed those contexts.
-The first case of each run was at the same lab, `lab-0008`. We do not know whether they are erased later, or whether the new rule overlooks a fault there.
+On one node they were still there 78 s later, and more had joined them. So we would look for an old copy of the ledger, such as one that was set aside or left by a failed write.
 
 ## Where to look
 
