@@ -14,6 +14,7 @@ mod peaks;
 mod policy;
 mod problem;
 mod question;
+mod refusal;
 mod renumbering;
 mod request;
 mod retired;
@@ -41,6 +42,7 @@ pub use peaks::{HitPeaks, PeaksRequest};
 pub use policy::{BlockSpread, LabPolicy, Permission, PolicyChange, PolicyVersion};
 pub use problem::Problem;
 pub use question::{Answer, DepositName, Question, Replace};
+pub use refusal::Refusal;
 pub use renumbering::{Renumbered, RenumberedRequest};
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,

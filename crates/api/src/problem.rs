@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Question;
+use crate::{Question, Refusal};
 
 /// Why a request was not served, and what to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -26,6 +26,9 @@ pub struct Problem {
     /// With a 409 for a deposit: what the curator must decide.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub question: Option<Box<Question>>,
+    /// For the node's own metrics. It is not sent.
+    #[serde(skip)]
+    pub refusal: Refusal,
 }
 
 impl Problem {
@@ -40,6 +43,7 @@ impl Problem {
             detail: detail.into(),
             retry_after: is_refusal.then_some(1),
             question: None,
+            refusal: Refusal::Other,
         }
     }
 
@@ -70,7 +74,7 @@ impl Problem {
 
     /// 429: this caller asks for more than its share.
     pub fn too_many_requests(detail: impl Into<String>) -> Self {
-        Self::new(StatusCode::TOO_MANY_REQUESTS, detail)
+        Self::new(StatusCode::TOO_MANY_REQUESTS, detail).because(Refusal::OverShare)
     }
 
     /// 503: nobody can be served here just now.
@@ -81,6 +85,11 @@ impl Problem {
     #[must_use]
     pub fn with_retry_after(self, seconds: u32) -> Self {
         Self { retry_after: Some(seconds), ..self }
+    }
+
+    #[must_use]
+    pub fn because(self, refusal: Refusal) -> Self {
+        Self { refusal, ..self }
     }
 
     /// Whether the same request may succeed later, or at another node.

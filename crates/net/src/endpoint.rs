@@ -119,7 +119,13 @@ impl Endpoint {
     /// What every node's `/metrics` starts with.
     pub fn metrics(&self) -> Metrics {
         let mut metrics = Metrics::default();
-        metrics.build_info(self.0.versions);
+        let build = vec![
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+            ("oldest_wire", self.0.versions.oldest.to_string()),
+            ("newest_wire", self.0.versions.newest.to_string()),
+        ];
+        let help = "The release, and the wire versions that it speaks.";
+        metrics.gauges("build_info", help, std::iter::once((build, 1)));
         self.traffic().measure(&mut metrics);
         let expiry = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate ends.", expiry);

@@ -46,7 +46,7 @@ pub use endpoint::{Endpoint, Listener};
 pub use error::{NetError, Result};
 pub use file::replace_file;
 pub use identity::{Identity, Revoked, Role, Service};
-pub use metrics::Metrics;
+pub use metrics::{Histogram, Labels, Metrics};
 pub use receiver::{FrameReceiver, Received};
 pub use sender::{FrameSender, SendError};
 pub use signed::Signed;

@@ -1,60 +1,106 @@
-//! Prometheus's text format, in which every node serves `/metrics`.
+//! One page of `/metrics`.
+//!
+//! A page is gathered when it is asked for, from the counts that the node keeps anyway. So a node
+//! that nobody scrapes holds no registry, and spends no time on one.
 
-use std::fmt::Display;
+use std::fmt::{self, Debug};
 
-use crate::WireVersions;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::{
+    EncodeGaugeValue, EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text,
+};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+pub use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::{MetricType, TypedMetric};
+use prometheus_client::registry::{Metric, Registry};
 
-#[derive(Default)]
-pub struct Metrics(String);
+/// Every value of a label makes a series, so a client's own text must never become one.
+pub type Labels = Vec<(&'static str, String)>;
+
+pub struct Metrics(Registry);
+
+impl Default for Metrics {
+    fn default() -> Metrics {
+        Metrics(Registry::with_prefix("spectramesh"))
+    }
+}
 
 impl Metrics {
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
-        let name = format!("{name}_total");
-        self.describe(&name, "counter", help);
-        self.sample(&name, value);
+        self.add(name, help, ConstCounter::new(value));
     }
 
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.describe(name, "gauge", help);
-        self.sample(name, value);
+    pub fn gauge<Value>(&mut self, name: &str, help: &str, value: Value)
+    where
+        Value: EncodeGaugeValue + Debug + Send + Sync + 'static,
+    {
+        self.add(name, help, ConstGauge::new(value));
     }
 
-    pub(crate) fn build_info(&mut self, WireVersions { oldest, newest }: WireVersions) {
-        self.describe("build_info", "gauge", "The release, and the wire versions that it speaks.");
-        let version = env!("CARGO_PKG_VERSION");
-        let labels =
-            format!(r#"version="{version}",oldest_wire="{oldest}",newest_wire="{newest}""#);
-        self.sample(&format!("build_info{{{labels}}}"), 1);
+    pub fn counters(&mut self, name: &str, help: &str, all: impl Iterator<Item = (Labels, u64)>) {
+        let series = all.map(|(labels, value)| (labels, ConstCounter::new(value)));
+        self.add(name, help, Labelled(series.collect()));
     }
 
-    /// `counts` has one for each bound, and then one for all beyond.
-    pub(crate) fn histogram(
+    pub fn gauges<Value>(
         &mut self,
         name: &str,
         help: &str,
-        bounds: &[f64],
-        counts: &[u64],
-        sum: f64,
-    ) {
-        self.describe(name, "histogram", help);
-        let mut total = 0;
-        for (bound, count) in bounds.iter().map(f64::to_string).chain(["+Inf".into()]).zip(counts) {
-            total += count;
-            self.sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), total);
-        }
-        self.sample(&format!("{name}_sum"), sum);
-        self.sample(&format!("{name}_count"), total);
+        all: impl Iterator<Item = (Labels, Value)>,
+    ) where
+        Value: EncodeGaugeValue + Debug + Send + Sync + 'static,
+    {
+        let series = all.map(|(labels, value)| (labels, ConstGauge::new(value)));
+        self.add(name, help, Labelled(series.collect()));
+    }
+
+    pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
+        // The registry adds a full stop of its own.
+        self.0.register(name, help.trim_end_matches('.'), metric);
     }
 
     pub fn into_text(self) -> String {
-        self.0
+        let mut page = String::new();
+        prometheus_text::encode(&mut page, &self.0).expect("a string takes any text");
+        page
+    }
+}
+
+impl IntoResponse for Metrics {
+    fn into_response(self) -> Response {
+        ([(header::CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], self.into_text()).into_response()
+    }
+}
+
+#[derive(Debug)]
+struct Labelled<Kind>(Vec<(Labels, Kind)>);
+
+impl<Kind: EncodeMetric + TypedMetric> EncodeMetric for Labelled<Kind> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(labels, value)| value.encode(encoder.encode_family(labels)?))
     }
 
-    fn describe(&mut self, name: &str, kind: &str, help: &str) {
-        self.0 += &format!("# HELP spectramesh_{name} {help}\n# TYPE spectramesh_{name} {kind}\n");
+    fn metric_type(&self) -> MetricType {
+        Kind::TYPE
+    }
+}
+
+/// A histogram whose counts are kept elsewhere. Each bucket has its upper bound and its own count.
+#[derive(Debug)]
+pub(crate) struct Counted {
+    pub buckets: Vec<(f64, u64)>,
+    pub sum: f64,
+}
+
+impl EncodeMetric for Counted {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let count = self.buckets.iter().map(|(_, count)| count).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.sum, count, &self.buckets, None)
     }
 
-    fn sample(&mut self, series: &str, value: impl Display) {
-        self.0 += &format!("spectramesh_{series} {value}\n");
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::Metrics;
+use crate::metrics::Counted;
 
 /// Totals since the node started. Wire bytes include TLS, and leave out TCP and IP headers.
 #[derive(Clone, Debug, Default)]
@@ -44,7 +45,8 @@ impl Traffic {
         let SimulatorLag { buckets, total, max } = &self.simulator_lag;
         let bounds = SimulatorLag::BOUNDS_MS.map(|bound_ms| bound_ms as f64 / 1e3);
         let help = "How late the WAN simulator handed frames on.";
-        metrics.histogram("wan_lateness_seconds", help, &bounds, buckets, total.as_secs_f64());
+        let buckets = bounds.into_iter().chain([f64::INFINITY]).zip(*buckets).collect();
+        metrics.add("wan_lateness_seconds", help, Counted { buckets, sum: total.as_secs_f64() });
         metrics.gauge("wan_lateness_max_seconds", "The worst of those.", max.as_secs_f64());
     }
 }

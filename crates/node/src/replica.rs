@@ -37,7 +37,7 @@ impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Monitored for StatusRe
     fn measure(&self, metrics: &mut Metrics) {
         let status = self.0();
         let is_leading = status.phase == Phase::Leading;
-        metrics.gauge("directory_leading", "1 at the leader.", u8::from(is_leading));
+        metrics.gauge("directory_leading", "1 at the leader.", u32::from(is_leading));
         metrics.gauge("directory_term", "The Raft term.", status.term);
         metrics.gauge("directory_applied", "The last log entry applied.", status.applied_index);
     }

@@ -7,6 +7,7 @@ mod held_files;
 mod hostile_labs;
 mod joining;
 mod lost_keys;
+mod metrics;
 mod operator;
 mod restored_folder;
 mod revoking;

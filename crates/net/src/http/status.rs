@@ -34,7 +34,7 @@ pub fn status_router(endpoint: Endpoint, status: Arc<impl Monitored>) -> Router 
     let metrics = async move || {
         let mut metrics = endpoint.metrics();
         status.measure(&mut metrics);
-        metrics.into_text()
+        metrics
     };
     Router::new().route("/healthz", get(health)).route("/metrics", get(metrics))
 }

@@ -9,6 +9,7 @@ use search::{Answer, Batch, BatchParams, PackedBatch, Pinning, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::answer::ViewFacts;
+use super::batch_counts::AnswerFacts;
 use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
@@ -111,6 +112,7 @@ pub(super) async fn search(
     };
     let (answer, is_fresh) = pinner.follow(id, footing, search).await?;
     let (answer, is_stale) = (answer?, !is_fresh);
+    caller.facts = Some(AnswerFacts::of(&answer, is_stale, caller.arrival));
     lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use api::Problem;
+use api::{Problem, Refusal};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::Request;
@@ -14,6 +14,7 @@ use net::http::{Arrival, Disconnect, Expiry, MemoryGuard, Outlet};
 use search::Priority;
 use tokio_util::sync::CancellationToken;
 
+use super::batch_counts::AnswerFacts;
 use super::deadline::{Deadline, refuse_after, too_late};
 use super::fair_share::Claim;
 use super::gzip::{self, Gzip};
@@ -31,6 +32,8 @@ pub(super) struct Caller {
     gzip: Gzip,
     /// That of its batch, once it has been admitted.
     pub priority: Priority,
+    /// Once its batch has been searched.
+    pub facts: Option<AnswerFacts>,
     pub memory: Claim,
     /// Cancelled when one of the request's claims goes to another researcher.
     pub taken_back: CancellationToken,
@@ -57,6 +60,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         outlet,
         gzip: Gzip::of(&head.headers)?,
         priority: Priority::default(),
+        facts: None,
         disconnect,
     };
     let check_token = || authenticate(gateway, &head.headers).map(drop);
@@ -145,7 +149,9 @@ impl Caller {
         self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
         let guard = Extension(MemoryGuard(Arc::new(self.memory)));
         let coding = is_gzip.then_some([(header::CONTENT_ENCODING, "gzip")]);
-        Ok(([(header::CONTENT_TYPE, "application/json")], coding, guard, body).into_response())
+        let facts = self.facts.map(Extension);
+        Ok(([(header::CONTENT_TYPE, "application/json")], coding, guard, facts, body)
+            .into_response())
     }
 }
 
@@ -157,7 +163,8 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
     if !directory_cache.freshness.is_ready() {
         return Err(Problem::unavailable(
             "this gateway has not yet heard from the directory; try again, or use another gateway",
-        ));
+        )
+        .because(Refusal::Directory));
     }
     directory_cache.researcher(token).ok_or_else(|| {
         Problem::unauthorized(
@@ -199,6 +206,7 @@ mod tests {
             outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
             gzip: Gzip::default(),
             priority: Priority::default(),
+            facts: None,
             taken_back,
             disconnect: CancellationToken::new(),
         };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use api::Problem;
+use api::{Problem, Refusal};
 use net::http::Outlet;
 
 /// An answer is not begun with less than this left: the scheduler alone may take as much.
@@ -59,6 +59,7 @@ pub(super) fn too_late() -> Problem {
         "the deadline passed before the answer was ready; try again, or raise deadline_ms \
          (--deadline-ms)",
     )
+    .because(Refusal::Deadline)
 }
 
 #[cfg(test)]

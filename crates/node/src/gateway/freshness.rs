@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::Problem;
+use api::{Problem, Refusal};
 use directory::Census;
 use net::DualClockInstant;
 use search::{Batch, BatchId, Members, Pinned, Pinning, PinningStep, TICK};
@@ -150,4 +150,5 @@ pub(super) fn refuse_if_waking(cache: &DirectoryCache) -> Result<(), Problem> {
 
 fn is_waking() -> Problem {
     Problem::unavailable("this gateway was paused, and has not yet read the directory; try again")
+        .because(Refusal::Directory)
 }

@@ -35,7 +35,7 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
         let json = gateway.shares.parse(&caller.researcher, 0, assess).await;
         caller.reply_by(deadline, json)
     });
-    gateway.count_batch(answering.await)
+    gateway.batches.count(answering.await)
 }
 
 /// The search of the spectra and their decoys, what is needed to assess it, and its deadline.

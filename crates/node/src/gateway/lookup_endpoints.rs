@@ -83,7 +83,7 @@ pub(super) async fn one(
         let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
-    gateway.count_batch(answering.await)
+    gateway.batches.count(answering.await)
 }
 
 pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
@@ -109,7 +109,7 @@ pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) 
         let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
-    gateway.count_batch(answering.await)
+    gateway.batches.count(answering.await)
 }
 
 pub(super) async fn digest(

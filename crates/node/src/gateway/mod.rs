@@ -1,6 +1,7 @@
 //! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
 
 mod answer;
+mod batch_counts;
 mod batch_search;
 mod caller;
 mod cancel_on_hangup;
@@ -32,7 +33,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use api::Problem;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::tree::{self, Parents, Seeker, Tree, Uplink, Wishes};
@@ -46,6 +46,7 @@ use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
 use tokio::sync::watch;
 
+use self::batch_counts::BatchCounts;
 use self::directory_cache::DirectoryCache;
 use self::directory_reads::DirectoryReads;
 use self::renumbering::History;
@@ -71,8 +72,7 @@ struct Gateway {
     shares: ResourceShares,
     top_hit_counts: TopHitCounts,
     roll_calls: RollCalls,
-    answered: AtomicU64,
-    refused: AtomicU64,
+    batches: BatchCounts,
     lease_refreshes: AtomicU64,
 }
 
@@ -101,8 +101,7 @@ pub async fn run(
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
         roll_calls: RollCalls::default(),
-        answered: AtomicU64::new(0),
-        refused: AtomicU64::new(0),
+        batches: BatchCounts::default(),
         lease_refreshes: AtomicU64::new(0),
     });
     tokio::spawn(renumbering::follow(
@@ -201,15 +200,6 @@ impl Gateway {
         check_in::forever_with_hooks(endpoint, directory, revocations, report, changed, on_reply)
             .await;
     }
-
-    /// The response to a batch, counted as answered or refused.
-    fn count_batch(&self, outcome: Result<Response, Problem>) -> Response {
-        match &outcome {
-            Ok(_) => self.answered.fetch_add(1, Relaxed),
-            Err(problem) => self.refused.fetch_add(problem.is_transient().into(), Relaxed),
-        };
-        outcome.into_response()
-    }
 }
 
 impl Monitored for Gateway {
@@ -239,8 +229,7 @@ impl Monitored for Gateway {
         metrics.gauge("request_memory_bytes", help, self.shares.memory.held());
         let help = "Costly searches under way, in full batches of the widest kind.";
         metrics.gauge("costly_batches_in_flight", help, self.shares.costly_batches_in_flight());
-        metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
-        metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
+        self.batches.measure(metrics);
         let help = "Times that all labs were asked for their counts, for want of a directory.";
         metrics.counter("lease_refreshes", help, self.lease_refreshes.load(Relaxed));
     }

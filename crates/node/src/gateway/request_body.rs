@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{MAX_SEARCH_BODY_BYTES, Problem};
+use api::{MAX_SEARCH_BODY_BYTES, Problem, Refusal};
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
 use tokio::time::error::Elapsed;
@@ -38,6 +38,7 @@ pub(super) async fn discard(body: Body) -> Result<(), Problem> {
 
 fn too_slow(_: Elapsed) -> Problem {
     Problem::unavailable("the request took too long to arrive; resend it")
+        .because(Refusal::SlowRequest)
 }
 
 async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {

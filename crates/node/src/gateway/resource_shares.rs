@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use api::Problem;
+use api::{Problem, Refusal};
 use parking_lot::Mutex;
 use search::{Batch, Work};
 use tokio::sync::Semaphore;
@@ -78,7 +78,8 @@ impl ResourceShares {
                  send fewer at once",
             )),
             Err(Shortage::Shared) if batch.params.work.is_lookup() => {
-                Err(Problem::unavailable("this gateway has no room for another look-up; try again"))
+                Err(Problem::unavailable("this gateway has no room for another look-up; try again")
+                    .because(Refusal::GatewayFull))
             }
             Err(Shortage::Own) => Err(Problem::too_many_requests(
                 "you have as many costly searches under way as one researcher may; send fewer at \
@@ -87,7 +88,8 @@ impl ResourceShares {
             Err(Shortage::Shared) => Err(Problem::unavailable(
                 "this gateway has no room for another costly search; try again, or use a narrower \
                  precursor tolerance and a k of at most 20",
-            )),
+            )
+            .because(Refusal::GatewayFull)),
         }
     }
 
@@ -137,7 +139,8 @@ pub fn out_of_memory(shortage: Shortage) -> Problem {
             "your unfinished requests and unread answers take as much memory as one researcher may; \
              send fewer batches at once (--parallel)",
         ),
-        Shortage::Shared => Problem::unavailable("too many requests are under way; try again"),
+        Shortage::Shared => Problem::unavailable("too many requests are under way; try again")
+            .because(Refusal::GatewayFull),
     }
 }
 

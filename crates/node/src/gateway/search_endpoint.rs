@@ -20,7 +20,7 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         caller.reply_by(deadline, answer::to_json(&answer, &ids, view))
     });
-    gateway.count_batch(answering.await)
+    gateway.batches.count(answering.await)
 }
 
 /// The search, and its deadline.

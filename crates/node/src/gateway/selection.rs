@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use api::{Problem, SearchRequest};
+use api::{Problem, Refusal, SearchRequest};
 use search::Selection;
 use tokio::time::timeout_at;
 
@@ -44,5 +44,6 @@ pub async fn check(
     Err(Problem::unavailable(format!(
         "{option} names {lab:.64}, which this gateway does not know yet; check the spelling, and \
          try again or use another gateway"
-    )))
+    ))
+    .because(Refusal::Directory))
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use api::Problem;
+use api::{Problem, Refusal};
 use net::Metrics;
 use search::{
     AdmissionError, Answer, Batch, BatchId, CatchUpHint, Coordinator, ParentNode, PeaksFetch,
@@ -99,7 +99,8 @@ fn explain(refusal: AdmissionError) -> Problem {
             "the mesh is busy and you have sent more than your share lately; send fewer batches at \
              once (--parallel)",
         ),
-        AdmissionError::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
+        AdmissionError::Busy => Problem::unavailable("the mesh is at its limit; try again shortly")
+            .because(Refusal::MeshBusy),
     }
 }
 
