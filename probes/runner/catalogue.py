@@ -51,11 +51,10 @@ class Catalogue:
         return [Probe(name, tuple(bugs), name in failing, name in self.timed, tuple(self.earlier.get(name, ()))) for name, bugs in shown.items()]
 
     def disagreements(self) -> Iterator[str]:
-        """Where bugs.toml, the probes' files, the README's known issues and the journal contradict each other."""
-        known_issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-        listed = set(re.findall(r"(?m)^\| ([A-Z]\d+) \|", known_issues))
-        yield from (f"{bug} is open, and not among the README's known issues" for bug in sorted(self.open - listed))
-        yield from (f"{bug} is among the README's known issues, and not open" for bug in sorted(listed - self.open))
+        """Where bugs.toml, the probes' files, the known issues and the journal contradict each other."""
+        listed = set(re.findall(r"journal/bugs/([A-Z]\d+)-", (ROOT / "docs/known-issues.md").read_text()))
+        yield from (f"{bug} is open, and not in docs/known-issues.md" for bug in sorted(self.open - listed))
+        yield from (f"{bug} is in docs/known-issues.md, and not open" for bug in sorted(listed - self.open - (unfixed_in_journal() - self.bugs.keys())))
         for bug, entry in self.bugs.items():
             yield from (f"{key} stands inside the table of {bug}" for key in entry.keys() - {"open", "probes", "mended"})
             if bug in self.open and not entry["probes"]:
@@ -72,3 +71,9 @@ class Catalogue:
         for name in sorted((named & sources.keys()) - self.earlier.keys()):
             if "SPECTRAMESH_OLD" in sources[name]:
                 yield f"{name}.py needs an earlier binary, and [earlier] names no commit for it"
+
+
+def unfixed_in_journal() -> set[str]:
+    """Some of these have no probe."""
+    index = (ROOT / "journal/bugs/README.md").read_text()
+    return set(re.findall(r"(?m)^\| ([A-Z]\d+) \|", index[:index.index("\n## Fixed")]))

@@ -33,7 +33,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--promises", choices=["short", "whole"], help="run the promise check too; the whole one takes new seeds")
     parser.add_argument("--alone", action="store_true", help="give every probe four cores of its own, as those that rest on timing always get")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
-    parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the README and the journal")
+    parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal")
     return parser.parse_args()
 
 
