@@ -50,7 +50,7 @@ First waves spare slow labs ([slow-labs.md](slow-labs.md)). The rest of the effo
 ## The result
 
 At 128 labs of 4 million, b6e3f60 and b58e5a5 both pass at 550 batches a second and fail at 650, in each of three alternating runs
-([all runs](../docs/evaluation/full-size.md#a-smaller-mesh-128-labs-of-4-million)). **The goal of 1.5 times is missed.** Labs take over four fifths of the CPU, at 9 µs a query,
+([all runs](earlier-large-runs.md#a-smaller-mesh-128-labs-of-4-million)). **The goal of 1.5 times is missed.** Labs take over four fifths of the CPU, at 9 µs a query,
 and the compact index is smaller than the old one but hardly quicker.
 
 ### At 200 labs of 100,000
