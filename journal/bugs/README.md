@@ -8,7 +8,6 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | Id | What happened |
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
-| F1000 | [A withdrawn deposit's context stays on a node's disk](F1000-withdrawn-context-stays-on-a-disk.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1030 | [A heavy load that begins with a fault gets 429 for long after it](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) |
 | F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
@@ -383,3 +382,4 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
 | F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
 | F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
+| F1000 | [A withdrawn deposit's context stays on a node's disk](F1000-withdrawn-context-stays-on-a-disk.md) |

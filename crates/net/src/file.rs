@@ -24,11 +24,43 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     write().map_err(|error| NetError::file(path, error))
 }
 
+/// A [`replace_file`] that fails or is killed leaves its text beside the file, as `.NAME.XXXXXX`.
+/// Only the file's one writer may call this, since it would break another's write.
+pub fn remove_unfinished_copies(path: &Path) -> Result<()> {
+    let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+    let remove = || {
+        for entry in fs::read_dir(path.with_file_name("."))? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if name.to_string_lossy().strip_prefix(&prefix).is_some_and(|rest| rest.len() == 6) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        std::io::Result::Ok(())
+    };
+    remove().map_err(|error| NetError::file(path, error))
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn what_a_killed_write_has_left_is_removed_and_nothing_else() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("ledger");
+        for name in ["ledger", "ledger.backup", ".ledger.swp"] {
+            replace_file(&folder.path().join(name), "kept", 0o600).unwrap();
+        }
+        std::mem::forget(AtomicWriteFile::open(&path).unwrap());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 4);
+
+        remove_unfinished_copies(&path).unwrap();
+        let files = fs::read_dir(folder.path()).unwrap().map(|it| fs::read(it.unwrap().path()));
+        assert_eq!(Vec::from_iter(files.flatten()), [b"kept"; 3]);
+    }
 
     #[test]
     fn a_key_does_not_inherit_the_permissions_of_the_file_that_it_replaces() {

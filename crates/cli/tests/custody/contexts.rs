@@ -149,3 +149,19 @@ async fn only_the_labs_ledgers_hold_a_context_and_a_withdrawal_erases_it() {
     assert!(lab.curator(NODES[1]).list().await.deposits[0].context.is_empty());
     assert_humans(&lab, &[2]).await;
 }
+
+#[tokio::test]
+async fn a_withdrawn_context_does_not_stay_in_a_ledger_that_was_never_renamed() {
+    let mut lab = lab_of(1).await;
+    let copy = lab.data(LAB).join(".ledger.a1B2c3");
+    let ledger = fs::read(lab.data(LAB).join("ledger")).unwrap();
+    fs::write(&copy, &ledger).unwrap();
+    lab.curator(LAB).client().withdraw(1, None).await.unwrap();
+    assert_eq!(traces(&lab.root()), [] as [PathBuf; 0], "after a write that failed");
+
+    lab.mesh.kill(LAB);
+    fs::write(&copy, &ledger).unwrap();
+    lab.mesh.restart(LAB).unwrap();
+    assert_humans(&lab, &[2]).await;
+    assert_eq!(traces(&lab.root()), [] as [PathBuf; 0], "after a write that was killed");
+}

@@ -66,8 +66,17 @@ impl LedgerFile {
 
     /// Durable when it returns.
     pub fn replace(&self, facts: &[Fact]) -> io::Result<()> {
-        net::replace_file(&self.path, &lines(facts), 0o600).map_err(io::Error::other)?;
+        let replaced = net::replace_file(&self.path, &lines(facts), 0o600);
+        self.erase_unfinished_copies();
+        replaced.map_err(io::Error::other)?;
         self.mark_departure(facts)
+    }
+
+    /// They may hold the contexts of withdrawn deposits. Only for the node that has locked `data_dir`.
+    pub fn erase_unfinished_copies(&self) {
+        if let Err(error) = net::remove_unfinished_copies(&self.path) {
+            tracing::warn!(%error, "cannot delete the unfinished copies of the ledger, .ledger.*");
+        }
     }
 
     fn mark_departure(&self, facts: &[Fact]) -> io::Result<()> {

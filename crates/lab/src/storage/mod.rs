@@ -68,6 +68,7 @@ impl Storage {
         let certificate = &endpoint.config().certificate;
         let policy_file = PolicyFile::of(config, certificate, data_dir);
         let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
+        ledger_file.erase_unfinished_copies();
         let names = EncryptedNames::of_node(&key);
         Ok(Storage {
             library,
