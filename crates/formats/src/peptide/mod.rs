@@ -57,6 +57,11 @@ pub enum PeptideError {
     Brackets,
     #[error("\"{0}\" is unexpected; write it in ProForma, like PEM[Oxidation]K")]
     Unexpected(String),
+    #[error(
+        "ProForma's {0}, are not read; give each modification by itself, at its residue or \
+         like [Phospho]?PEPSTK"
+    )]
+    Unsupported(&'static str),
     #[error("the listed modification \"{0}\" does not fit its sequence")]
     Site(String),
 }

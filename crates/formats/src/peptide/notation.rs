@@ -89,6 +89,9 @@ impl<'a> Scanner<'a> {
     fn read_front(&mut self) -> Result<(), PeptideError> {
         while self.rest.starts_with('<') {
             let (rule, rest) = bracketed(self.rest)?;
+            if !rule.contains(['[', '@']) {
+                return Err(PeptideError::Unsupported("isotope labels, like <15N>"));
+            }
             let tag =
                 rule.rsplit_once("]@").and_then(|(tag, to)| Some((tag.strip_prefix('[')?, to)));
             self.fixed.push(tag.ok_or_else(|| self.unexpected())?);
@@ -114,6 +117,9 @@ impl<'a> Scanner<'a> {
             self.rest = rest;
         }
         self.read_tags(Site::NTerminus)?;
+        if !self.tags.is_empty() && self.rest.starts_with('^') {
+            return Err(PeptideError::Unsupported("counts, like [Phospho]^2?"));
+        }
         if !self.tags.is_empty() && self.skip("?") {
             self.tags.iter_mut().for_each(|(site, _)| *site = Site::Unlocalised);
             self.read_tags(Site::NTerminus)?;
@@ -159,7 +165,7 @@ impl<'a> Scanner<'a> {
             let is_range =
                 rest.starts_with('[') && tag.bytes().all(|byte| byte.is_ascii_uppercase());
             if self.rest.starts_with("(?") || (self.rest.starts_with('(') && is_range) {
-                return Err(self.unexpected());
+                return Err(PeptideError::Unsupported("ranges, like (ST)[Phospho] or (?DQ)"));
             }
             self.tags.push((site, tag));
             self.rest = rest;

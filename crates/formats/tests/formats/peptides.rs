@@ -195,6 +195,20 @@ fn what_is_not_one_peptide_is_refused() {
 }
 
 #[test]
+fn valid_proforma_that_is_not_read_is_refused_by_its_name() {
+    for (text, part) in [
+        ("PR(ST)[Phospho]K", "ranges"),
+        ("(ST)[Phospho]K", "ranges"),
+        ("[Phospho]^2?PRSTK", "counts"),
+        ("<15N>PRSTK", "isotope labels"),
+    ] {
+        let message = Peptide::parse(text).unwrap_err().to_string();
+        assert!(message.starts_with(&format!("ProForma's {part}")), "{message}");
+    }
+    assert!(Peptide::parse("[Phospho][Phospho]?PRSTK").is_ok());
+}
+
+#[test]
 fn a_rule_may_not_stand_for_more_text_than_could_be_written_out() {
     let tag = [".111"; 166].join("|");
     let everywhere = format!("<[{tag}|Oxidation]@A>{}", "A".repeat(80));
