@@ -37,4 +37,9 @@ Neither was built. Sending half of the requests without credentials should give 
 
 ## Left
 
-`web/tables.js` still writes the two tables itself, since the Rust writers need temporary files. The page has no search for variants.
+`web/tables.js` still writes the two tables itself, since the Rust writers need temporary files.
+
+## Variants
+
+The page's search for variants is the command's `VariantSearch`, in the same worker, and Rust writes its table. A test holds that to the command's `variants.tsv`, byte for byte.
+The FASTA file never leaves the browser. The guessing has one thread there, where the command uses every core.

@@ -12,6 +12,7 @@ import { Run } from "./run.js";
 import { forgetSavedRun, unfinishedRun } from "./saved-run.js";
 import { SpectrumList } from "./spectrum-list.js";
 import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
+import { showVariants } from "./variants.js";
 
 const REDRAW_MS = 300;
 
@@ -55,7 +56,7 @@ function forget() {
   list.show([]);
   say("notice", "");
   byId("notice").classList.remove("warning");
-  byId("result").hidden = byId("spectra-card").hidden = true;
+  byId("result").hidden = byId("variants").hidden = byId("spectra-card").hidden = true;
   byId("list-controls").reset();
 }
 
@@ -126,6 +127,7 @@ async function goOn(signal) {
   const mine = run;
   let drawn = -Infinity;
   mine.isWorking = true;
+  byId("variants").hidden = true;
   showRun();
   try {
     await mine.goOn(token(), signal, () => {
@@ -159,6 +161,7 @@ function showRun() {
   byId("download-matches").hidden = isWorking || !isFinished || !results[0].assessment;
   byId("download-table").title = `The table of: ${commandOf(run, "search")}`;
   byId("download-matches").title = `psms.tsv of: ${commandOf(run, "identify")}`;
+  byId("variants-hint").hidden = byId("download-matches").hidden;
   byId("isotope-hint").hidden = byId("download-matches").hidden || String(run.options.isotope_errors) !== "0";
   list.draw();
   if (results.length === 0) return;
@@ -232,6 +235,12 @@ byId("with-isotopes").onclick = () => {
   searchAgain();
 };
 offerLookups(byId("lookup-form"), byId("found"), () => ({ token: token(), deadline_ms: chosenOptions().deadline_ms, where: chosenOptions().where }));
+byId("find-variants").onclick = () => byId("variants-fasta").click();
+byId("variants-fasta").onchange = ({ target }) => {
+  const [fasta] = target.files;
+  if (fasta) attend((signal) => showVariants(byId("variants"), run, fasta, { token: token(), signal }));
+  target.value = "";
+};
 byId("go-on").onclick = () => attend(goOn);
 byId("stop").onclick = () => attend(() => {
   run.isWorking = false;

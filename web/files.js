@@ -31,11 +31,18 @@ export function fileOfPasted({ peaks, precursor, charge }) {
 
 /**
  * The browser's own decompressor fails at a second member, which `cat a.gz b.gz` and bgzip make.
- * @param {Blob} blob
+ * @param {File} file Gzipped or not.
+ * @returns {Promise<Blob>}
  */
-export async function gunzip(blob) {
+export async function unzipped(file) {
+  const [first, second] = new Uint8Array(await file.slice(0, 2).arrayBuffer());
+  if (first !== 0x1f || second !== 0x8b) return file;
   /** @type {ArrayBuffer[]} */
   const parts = [];
-  await withEngine({ bytes: (_, body) => parts.push(body) }, undefined, (ask) => ask("gunzip", blob));
+  try {
+    await withEngine({ bytes: (_, body) => parts.push(body) }, undefined, (ask) => ask("gunzip", file));
+  } catch (error) {
+    throw new Error(`${file.name} is cut off or damaged (${error}).`, { cause: error });
+  }
   return new Blob(parts);
 }

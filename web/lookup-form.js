@@ -1,7 +1,7 @@
 // The form that looks up a peptide or some proteins, with no spectrum. It leaves a search alone.
 
 import { grouped, html } from "./dom.js";
-import { gunzip } from "./files.js";
+import { unzipped } from "./files.js";
 import { lookUp } from "./gateway.js";
 import { describe } from "./lookup.js";
 import { lookUpProteins } from "./protein-lookup.js";
@@ -68,12 +68,4 @@ async function answerTo(form, how, title, progress) {
 }
 
 /** @param {File} file */
-async function textOf(file) {
-  const [first, second] = new Uint8Array(await file.slice(0, 2).arrayBuffer());
-  if (first !== 0x1f || second !== 0x8b) return file.text();
-  try {
-    return await (await gunzip(file)).text();
-  } catch (error) {
-    throw new Error(`${file.name} is cut off or damaged (${error}).`, { cause: error });
-  }
-}
+const textOf = async (file) => (await unzipped(file)).text();

@@ -3,14 +3,11 @@
 import { qValuesOf } from "./gateway.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { forgetSavedRun, SavedRun } from "./saved-run.js";
-import { searchBatches } from "./searching.js";
+import { batchesOf, searchBatches } from "./searching.js";
 
 /** @import { Answer, Options, Result, Source } from "./types.js" */
 /** @typedef {{first: number, answer: Answer}} Batch */
 /** @typedef {{options: Options, token: string, signal: AbortSignal, onProgress: () => void}} How */
-
-/** With their decoys, so many fill a request. */
-const BATCH_SPECTRA = 100;
 
 export class Run {
   /** @type {Result[]} For the file's first so many spectra. */
@@ -65,9 +62,7 @@ export class Run {
       this.#append(answer, how);
       this.restored += answer.results.length;
     }
-    const batches = [];
-    for (let first = this.results.length; first < spectra.length; first += BATCH_SPECTRA) batches.push(spectra.slice(first, first + BATCH_SPECTRA));
-    await searchBatches(batches, how, (answer) => {
+    await searchBatches(batchesOf(spectra.slice(this.results.length)), how, (answer) => {
       saved.keep(this.results.length, answer);
       this.#append(answer, how);
       const isHopeless = labsOf(answer) === 0 && Object.values(answer.coverage.missing).every((why) => why === "declined");

@@ -2,9 +2,19 @@
 
 import { packed, withEngine } from "./engine.js";
 
+/** @import { Ask, Listeners } from "./engine.js" */
 /** @import { Answer, Options, Spectrum } from "./types.js" */
 /** @typedef {{ticket: number, url: string, timeout_ms: number, is_gzip: boolean}} Request */
 /** @typedef {{note: object, body?: ArrayBuffer}} Outcome */
+/** @typedef {{options: Options, token: string, signal: AbortSignal}} How */
+/** @typedef {(batches: Spectrum[][], onProgress?: (share: number) => void) => Promise<void>} SearchAll */
+
+/** With their decoys, so many fill a request. */
+const BATCH_SPECTRA = 100;
+
+/** @param {Spectrum[]} spectra */
+export const batchesOf = (spectra) =>
+  Array.from({ length: Math.ceil(spectra.length / BATCH_SPECTRA) }, (_, i) => spectra.slice(i * BATCH_SPECTRA, (i + 1) * BATCH_SPECTRA));
 
 /** Browsers open six connections of HTTP/1. A further request would use up its deadline in their queue. */
 function mostInFlight() {
@@ -14,11 +24,24 @@ function mostInFlight() {
 
 /**
  * @param {Spectrum[][]} batches
- * @param {{options: Options, token: string, signal: AbortSignal}} how
+ * @param {How} how
  * @param {(answer: Answer) => void} onAnswer In the order of the spectra. A batch may come in several parts.
  */
-export async function searchBatches(batches, { options, token, signal }, onAnswer) {
+export async function searchBatches(batches, how, onAnswer) {
   if (batches.length === 0) return;
+  await withRunClient(how, { answer: onAnswer }, async ({ ask, settings, searchAll }) => {
+    await ask({ start: settings });
+    await searchAll(batches);
+  });
+}
+
+/**
+ * Gives `work` an engine whose requests are sent. It starts that with the `settings`.
+ * @param {How} how
+ * @param {Listeners} listeners
+ * @param {(client: {ask: Ask, settings: object, searchAll: SearchAll}) => Promise<void>} work
+ */
+export async function withRunClient({ options, token, signal }, listeners, work) {
   const ended = new AbortController();
   const stop = AbortSignal.any([signal, ended.signal]);
   /** @type {Outcome[]} */
@@ -31,9 +54,8 @@ export async function searchBatches(batches, { options, token, signal }, onAnswe
     outcomes.push(await post(request, body, token, stop));
     wake();
   };
-  await withEngine({ request: send, answer: onAnswer }, signal, async (ask) => {
-    const request = JSON.stringify({ ...options, context: true, spectra: [] });
-    await ask({ start: { request, gateway: new URL(".", location.href).href, parallel: mostInFlight() } });
+  /** @type {(ask: Ask) => SearchAll} */
+  const searchingBy = (ask) => async (batches, onProgress) => {
     for (let added = 0; ; ) {
       const outcome = outcomes.shift();
       if (outcome) await ask({ note: outcome.note }, outcome.body);
@@ -41,6 +63,7 @@ export async function searchBatches(batches, { options, token, signal }, onAnswe
       if (has_room && added < batches.length) {
         const [outlines, peaks] = packed(batches[added++]);
         await ask({ add: outlines }, peaks);
+        onProgress?.(added / batches.length);
       } else if (is_idle) {
         return;
       } else if (outcomes.length === 0 && wait_ms !== 0) {
@@ -50,7 +73,10 @@ export async function searchBatches(batches, { options, token, signal }, onAnswe
         });
       }
     }
-  }).finally(() => ended.abort());
+  };
+  const request = JSON.stringify({ ...options, context: true, spectra: [] });
+  const settings = { request, gateway: new URL(".", location.href).href, parallel: mostInFlight() };
+  await withEngine({ ...listeners, request: send }, signal, (ask) => work({ ask, settings, searchAll: searchingBy(ask) })).finally(() => ended.abort());
 }
 
 /**

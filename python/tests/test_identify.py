@@ -1,5 +1,6 @@
 """The command line, the package and the page give the same identifications, in files that other tools read."""
 
+import gzip
 import os
 import random
 import subprocess
@@ -176,6 +177,35 @@ def test_mzidentml_and_skylines_list_hold_the_identified_matches(study):
     listed = pandas.read_csv(folder / "results.ssl", sep="\t")
     assert list(listed.sequence) == list(identified.peptide) and set(listed.file) == {str(folder / "run.mgf")}
     assert list(listed.scan) == [f"index={place:.0f}" for place in identified.retention_time_s]
+
+
+def test_the_page_finds_the_same_variants_as_the_command(study, browser, tmp_path):
+    mesh, folder, psms = study
+    chance, held = random.Random(3), list(psms[psms.identified].peptide[:130])
+    peptides = held[120:] + [it[:5] + "W" + it[6:] for it in held[:120]]
+    run, fasta = tmp_path / "run.mgf", tmp_path / "proteins.fasta.gz"
+    run.write_text("".join(mgf_entry(measured(it, chance), TITLE=f"<b>{it}") for it in peptides))
+    fasta.write_bytes(gzip.compress((folder / "proteins.fasta").read_bytes()))
+    mesh.run("identify", run, "-o", tmp_path, "--variants", "--fasta", fasta, "--deadline-ms", PATIENT)
+    expected = (tmp_path / "variants.tsv").read_text().replace(str(run), "run.mgf")
+    assert expected.count("->W") >= 100
+
+    with browser.new_page() as page:
+        page.goto(f"{mesh.url}/#token={mesh.token}")
+        page.click("#settings summary")
+        page.fill("[name=deadline_ms]", str(PATIENT))
+        page.fill("[name=isotope_errors]", "0, 1, 2")
+        page.set_input_files("#file", run)
+        for file, words in (run, "not a FASTA file"), (fasta, "Complete: "):
+            with page.expect_file_chooser() as chooser:
+                page.click("#find-variants", timeout=120_000)
+            chooser.value.set_files(file)
+            expect(page.locator("#variants")).to_contain_text(words, timeout=120_000)
+        expect(page.locator("#variants tbody tr")).to_have_count(expected.count("\n") - 1)
+        expect(page.locator("#variants tbody td").first).to_contain_text("<b>")
+        with page.expect_download() as table:
+            page.click("#download-variants")
+        assert (table.value.suggested_filename, table.value.path().read_text()) == ("run.variants.tsv", expected)
 
 
 def test_the_package_finds_the_same_variants_as_the_command(study, tmp_path):

@@ -37,10 +37,11 @@ pub mod run;
 #[cfg(feature = "native")]
 mod sequences;
 mod summary;
-#[cfg_attr(target_family = "wasm", allow(dead_code))]
+mod tables;
 mod text;
 #[cfg(feature = "native")]
 mod variant_run;
+mod variants;
 #[cfg(feature = "native")]
 mod whole_run;
 
@@ -60,5 +61,6 @@ pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 pub use sequences::SequenceRun;
 pub use summary::RunSummary;
 pub use text::printable;
+pub use variants::{Variant, VariantSearch};
 #[cfg(feature = "native")]
 pub use whole_run::{BATCHES_READ_AHEAD, runtime};

@@ -10,8 +10,7 @@ use rayon::prelude::*;
 use spectra::SearchOptions;
 use tokio::sync::mpsc;
 
-use crate::identification::VariantSearch;
-use crate::{Error, Gateways, RunPlan};
+use crate::{Error, Gateways, RunPlan, VariantSearch};
 
 const GUESSED_AT_ONCE: usize = 1000;
 

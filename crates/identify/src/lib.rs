@@ -30,7 +30,7 @@ pub use digest::{digest, mark_background};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;
-pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};
+pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
 pub use q_value::{error_of_confident, q_values};
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
 pub use warnings::warnings;

@@ -49,7 +49,22 @@ pub struct Proteins {
     pub groups: Vec<ProteinGroup>,
 }
 
+/// The residues of a peptide in ProForma, as [`Proteins`] spells them.
+pub fn sequence_of(peptide: &str) -> Option<String> {
+    formats::Composition::of(peptide).ok().map(|parts| crate::peptide_key(&parts.sequence))
+}
+
 impl Proteins {
+    pub fn occurrences_of(&self, peptide: &str) -> &[Occurrence] {
+        let found = sequence_of(peptide).and_then(|each| self.occurrences.get(&each));
+        found.map_or(&[], Vec::as_slice)
+    }
+
+    pub fn accessions_of(&self, peptide: &str) -> Vec<&str> {
+        let places = self.occurrences_of(peptide).iter();
+        places.map(|each| self.proteins[each.protein].accession.as_str()).collect()
+    }
+
     /// Finds each of `sequences` anywhere in a protein, whatever the enzyme. Only those that map to
     /// `true` are accepted, and so count towards groups and coverage.
     pub fn infer(fasta: impl BufRead, sequences: &BTreeMap<String, bool>) -> io::Result<Proteins> {

@@ -8,6 +8,7 @@
 mod browser;
 mod reading;
 mod searching;
+mod variants;
 
 use std::io::Read;
 use std::time::Duration;
@@ -32,6 +33,10 @@ enum Order {
     Read(String),
     Gunzip,
     Start(Settings),
+    /// As `Start`, for the variants of the peptides in the body, which is a FASTA file.
+    StartVariants(Settings),
+    /// Asks for the variants that were found in the file of this name.
+    ReportVariants(String),
     /// A batch. The body has its peaks.
     Add(Vec<Outline>),
     /// How a request ended. The body is that of its reply.
@@ -70,7 +75,11 @@ impl Engine {
             (Order::Gunzip, _) => {
                 tell(host, "bytes", &(), &all_of(flate2::read::MultiGzDecoder::new(host))?);
             }
-            (Order::Start(settings), search) => *search = Some(Search::new(settings)?),
+            (Order::Start(settings), search) => *search = Some(Search::new(settings, None)?),
+            (Order::StartVariants(settings), search) => {
+                *search = Some(Search::new(settings, Some(all_of(host)?))?);
+            }
+            (Order::ReportVariants(file), Some(search)) => search.report_variants(host, &file)?,
             (Order::Add(outlines), Some(search)) => search.add(outlines, &all_of(host)?),
             (Order::Note(outcome), Some(search)) => {
                 search.note(outcome, all_of(host)?, host.now())?;

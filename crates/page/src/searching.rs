@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use spectra::SearchOptions;
 
 use crate::reading::Outline;
+use crate::variants::Variants;
 use crate::{Failure, Host, tell};
 
 /// Both are shorter than the command's, since somebody is watching and one click goes on.
@@ -40,31 +41,59 @@ enum End {
     Unreachable(String),
 }
 
+enum Purpose {
+    /// The options would hide a match's rivals, so no decoys are searched.
+    Hits,
+    Verdicts(SearchOptions),
+    Variants(Box<Variants>),
+}
+
 pub struct Search {
     run: Run,
-    /// None if the options would hide a match's rivals. Then no decoys are searched.
-    judged_by: Option<SearchOptions>,
+    purpose: Purpose,
     in_flight: std::collections::BTreeMap<u64, Box<Request>>,
 }
 
 impl Search {
-    pub fn new(Settings { request, gateway, parallel }: Settings) -> Result<Search, Failure> {
-        let options = api::parse_search(request.as_bytes()).map_err(|problem| problem.detail)?;
+    /// With a `fasta` file, it is a search for the variants of its peptides.
+    pub fn new(settings: Settings, fasta: Option<Vec<u8>>) -> Result<Search, Failure> {
+        let Settings { request, gateway, parallel } = settings;
+        let mut options =
+            api::parse_search(request.as_bytes()).map_err(|problem| problem.detail)?;
         options.options().map_err(|problem| problem.detail)?;
-        let judged_by = identify::search_options(&mut options.clone()).ok();
+        let judged_by = identify::search_options(&mut options.clone());
+        let purpose = match fasta {
+            None => judged_by.map_or(Purpose::Hits, Purpose::Verdicts),
+            Some(fasta) => {
+                options = identify::shift_request(&options).map_err(|problem| problem.detail)?;
+                let judged_by = judged_by.map_err(|problem| problem.detail)?;
+                Purpose::Variants(Box::new(Variants::new(fasta, judged_by)?))
+            }
+        };
         let plan = RunPlan { parallel, time_limit: WAIT_FOR_BUSY_LAB, ..RunPlan::new(options) };
         let run = Run::new(&plan, Nodes::new(&[gateway], WAIT_FOR_GATEWAY));
-        Ok(Search { run, judged_by, in_flight: Default::default() })
+        Ok(Search { run, purpose, in_flight: Default::default() })
     }
 
     pub fn add(&mut self, outlines: Vec<Outline>, body: &[u8]) {
         let mut numbers = body.as_chunks().0.iter().copied().map(f64::from_le_bytes);
-        let mut batch =
-            if self.judged_by.is_some() { Batch::with_decoys(0) } else { Batch::default() };
-        for (outline, place) in outlines.into_iter().zip(0..) {
-            batch.push(place, String::new(), outline.with_peaks(&mut numbers));
-        }
+        let spectra = outlines.into_iter().map(|outline| outline.with_peaks(&mut numbers));
+        let mut batch = match &mut self.purpose {
+            Purpose::Hits => Batch::default(),
+            Purpose::Verdicts(_) => Batch::with_decoys(0),
+            Purpose::Variants(variants) => {
+                return variants.batches_of(spectra).into_iter().for_each(|it| self.run.add(it));
+            }
+        };
+        spectra.zip(0..).for_each(|(spectrum, place)| batch.push(place, String::new(), spectrum));
         self.run.add(batch);
+    }
+
+    pub fn report_variants(&self, host: impl Host, file: &str) -> Result<(), Failure> {
+        match &self.purpose {
+            Purpose::Variants(variants) => variants.report(host, file),
+            _ => Err("this is no search for variants".into()),
+        }
     }
 
     pub fn note(&mut self, outcome: Outcome, body: Vec<u8>, now: Duration) -> Result<(), Failure> {
@@ -91,9 +120,15 @@ impl Search {
     pub fn turn(&mut self, host: impl Host) -> Value {
         let mut wake = self.send_what_is_due(host);
         if let Some(answered) = self.run.next_answer() {
-            match &self.judged_by {
-                Some(options) => tell(host, "answer", &answered.assess(options).1, &[]),
-                None => tell(host, "answer", &answered.answer, &[]),
+            match &mut self.purpose {
+                Purpose::Hits => tell(host, "answer", &answered.answer, &[]),
+                Purpose::Verdicts(options) => {
+                    tell(host, "answer", &answered.assess(options).1, &[])
+                }
+                Purpose::Variants(variants) => {
+                    tell(host, "answer", &answered.answer, &[]);
+                    variants.note(answered.answer);
+                }
             }
             wake = Some(Duration::ZERO);
         }

@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 
 use super::histogram::Histogram;
-use super::{Identification, Psm, Variant, VariantSearch};
+use super::{Identification, Psm};
+use crate::{Variant, VariantSearch};
 
 const PEPTIDES_SHOWN: usize = 200;
 const HEAD: &str = r#"<!doctype html>

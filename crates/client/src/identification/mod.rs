@@ -10,7 +10,6 @@ mod pin;
 mod settings;
 mod ssl;
 mod tsv;
-mod variants;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -19,8 +18,8 @@ use std::path::Path;
 
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
 use atomic_write_file::AtomicWriteFile;
-use formats::{Acquisition, Composition};
-use identify::{Occurrence, Proteins, peptide_key};
+use formats::Acquisition;
+use identify::{Occurrence, Proteins, peptide_key, sequence_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -28,8 +27,7 @@ pub use self::checkpoint::{BatchKey, Checkpoint};
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
 pub use self::settings::Settings;
-pub use self::variants::{Variant, VariantSearch};
-use crate::RunSummary;
+use crate::{RunSummary, VariantSearch};
 
 const PROTEINS_FILE: &str = "proteins.tsv";
 const VARIANTS_FILE: &str = "variants.tsv";
@@ -219,8 +217,8 @@ impl Identification {
                 *sequences.entry(sequence).or_default() |= is_accepted;
             }
         }
-        for variant in self.variants.iter().flat_map(|it| &it.found) {
-            sequence_of(&variant.candidate.hit.peptide).map(|it| sequences.entry(it).or_default());
+        for sequence in self.variants.iter().flat_map(VariantSearch::sequences) {
+            sequences.entry(sequence).or_default();
         }
         self.proteins = Proteins::infer(fasta, &sequences)?;
         if !has_identified && !self.proteins.groups.is_empty() {
@@ -296,7 +294,7 @@ impl Identification {
             // The format has no way to say that nothing was found.
             (self.identified().next().is_some(), "results.mzid", mzidentml::write),
             (self.settings.fasta.is_some(), PROTEINS_FILE, tsv::proteins),
-            (self.variants.is_some(), VARIANTS_FILE, variants::write),
+            (self.variants.is_some(), VARIANTS_FILE, Self::write_variants),
         ];
         outputs.extend(optional.iter().filter(|it| it.0).map(|&(_, name, write)| (name, write)));
         let draft = |(name, write): (&str, Writer)| {
@@ -319,6 +317,11 @@ impl Identification {
             }
         }
         drafts.into_iter().try_for_each(AtomicWriteFile::commit)
+    }
+
+    fn write_variants(&self, out: &mut dyn Write) -> io::Result<()> {
+        let write = |it: &VariantSearch| it.write(&self.settings.files, &self.proteins, out);
+        self.variants.iter().try_for_each(write)
     }
 
     fn spectra(&self) -> impl Iterator<Item = AssessedScan> {
@@ -359,8 +362,7 @@ impl Identification {
     }
 
     fn occurrences(&self, peptide: &str) -> &[Occurrence] {
-        let found = sequence_of(peptide).and_then(|each| self.proteins.occurrences.get(&each));
-        found.map_or(&[], Vec::as_slice)
+        self.proteins.occurrences_of(peptide)
     }
 
     fn accessions(&self, proteins: impl IntoIterator<Item = usize>) -> Vec<&str> {
@@ -368,7 +370,7 @@ impl Identification {
     }
 
     fn proteins_of(&self, peptide: &str) -> Vec<&str> {
-        self.accessions(self.occurrences(peptide).iter().map(|each| each.protein))
+        self.proteins.accessions_of(peptide)
     }
 }
 
@@ -385,9 +387,4 @@ fn group_by_peptide(winners: Vec<api::Winner>, places: &[u32]) -> Vec<Vec<u32>> 
         peptides[number].push(place);
     }
     peptides
-}
-
-/// As [`Proteins`] spells it.
-fn sequence_of(peptide: &str) -> Option<String> {
-    Composition::of(peptide).ok().map(|parts| peptide_key(&parts.sequence))
 }

@@ -10,9 +10,10 @@ use std::path::Path;
 use identify::{Occurrence, ProteinGroup};
 use url::Url;
 
-use super::tsv::{TableColumn, best_peptide_q_value, groups, table};
+use super::tsv::{best_peptide_q_value, groups};
 use super::{Identification, Psm};
 use crate::report::mztab::{Modifications, SOFTWARE, labs_text, or_null, take_apart};
+use crate::tables::{TableColumn, table};
 use crate::text::printable;
 
 struct Row<'a> {

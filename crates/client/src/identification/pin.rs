@@ -10,8 +10,8 @@ use api::PeptideMatch;
 use formats::{Composition, PinId, run_stem};
 use identify::{DECOY_SHIFT, neutral_mass};
 
-use super::tsv::{TableColumn, table};
 use super::{AssessedScan, Identification, Scan};
+use crate::tables::{TableColumn, table};
 use crate::text::inert;
 
 struct Row {

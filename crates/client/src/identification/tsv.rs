@@ -3,28 +3,10 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 
-use identify::ProteinGroup;
+use identify::{ProteinGroup, sequence_of};
 
-use super::{Identification, Peptide, Psm, sequence_of};
-use crate::report::tsv::{cell, labs_cell};
-
-/// A column's name, and how to fill its cell.
-pub(super) type TableColumn<'a, Row> = (&'a str, &'a dyn Fn(&Row) -> String);
-
-/// Each line starts with its prefix, as mzTab's do.
-pub(super) fn table<Row>(
-    out: &mut dyn Write,
-    [head_prefix, row_prefix]: [&str; 2],
-    columns: &[TableColumn<Row>],
-    rows: impl IntoIterator<Item = Row>,
-) -> io::Result<()> {
-    writeln!(out, "{head_prefix}{}", Vec::from_iter(columns.iter().map(|each| each.0)).join("\t"))?;
-    for row in rows {
-        let cells: Vec<_> = columns.iter().map(|(_, fill)| fill(&row)).collect();
-        writeln!(out, "{row_prefix}{}", cells.join("\t"))?;
-    }
-    Ok(())
-}
+use super::{Identification, Peptide, Psm};
+use crate::tables::{TableColumn, cell, labs_cell, table};
 
 fn retention_time(psm: &Psm) -> String {
     let seconds = psm.spectrum.scan.acquisition.retention_time_s;

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::SequenceRun;
 use crate::contexts::shares_cell;
-use crate::report::tsv::{cell, labs_cell};
+use crate::tables::{cell, labs_cell};
 
 /// A digest, and the look-up of all its sequences.
 pub struct ProteinReport {

@@ -3,13 +3,12 @@
 //! Comment lines would trip spreadsheets and `read_csv`, so the coverage is in columns: every row
 //! names the labs it missed, and the first row of each batch spells out the whole coverage.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
 
 use context::Field;
 
-use super::{Layout, Run, missing_labs, printable};
-use crate::text::inert;
+use super::{Layout, Run, missing_labs};
+use crate::tables::{cell, labs_cell};
 use crate::{AnsweredBatch, context_of};
 
 pub struct Tsv;
@@ -85,15 +84,4 @@ impl Layout for Tsv {
         }
         Ok(())
     }
-}
-
-/// For text that a lab chose. The researcher's own ids stay as they are, for joining tables.
-pub fn labs_cell(text: &str) -> String {
-    cell(&inert(text)).into_owned()
-}
-
-/// Readers take a quote at the start of a cell, and only there, as quoting.
-pub fn cell(text: &str) -> Cow<'_, str> {
-    let text = printable(text);
-    if text.starts_with('"') { format!("\"{}\"", text.replace('"', "\"\"")).into() } else { text }
 }

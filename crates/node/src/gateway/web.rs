@@ -57,6 +57,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "searching.js",
         "spectrum-list.js",
         "tables.js",
+        "variants.js",
         "verdict.js",
         "worker.js"
     ];

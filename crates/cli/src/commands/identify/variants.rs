@@ -5,8 +5,8 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::bail;
 use api::QuerySpectrum;
-use client::identification::{Identification, VariantSearch};
-use client::{Credentials, Gateways, RunPlan};
+use client::identification::Identification;
+use client::{Credentials, Gateways, RunPlan, VariantSearch};
 use identify::Parents;
 use indicatif::ProgressBar;
 

@@ -1,0 +1,141 @@
+//! The search for variants among a run's unidentified spectra, and its table. No sockets.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, Write};
+use std::path::PathBuf;
+
+use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult};
+use identify::{Candidate, Proteins, ShiftTrial, sequence_of};
+use serde_json::{Value, json};
+
+use crate::tables::{TableColumn, cell, labs_cell, table};
+use crate::{Batch, RunSummary};
+
+/// A spectrum that may be a variant of a library's peptide.
+#[derive(Clone, Debug)]
+pub struct Variant {
+    /// Which of the run's files, from 0.
+    pub file: usize,
+    pub id: String,
+    pub candidate: Candidate,
+    /// In Da. No other was searched.
+    pub shifts_tried: Vec<f64>,
+}
+
+#[derive(Default)]
+pub struct VariantSearch {
+    /// The trials whose spectra have been sent, each with its file and id, and their results so far.
+    open: VecDeque<(usize, String, ShiftTrial)>,
+    results: Vec<SpectrumResult>,
+    /// In the order of the run.
+    pub found: Vec<Variant>,
+    /// It counts each shift that was tried as a spectrum.
+    pub summary: RunSummary,
+}
+
+/// A spectrum's file and id, its trial, and the spectra that this wants searched.
+pub type Guess = (usize, String, ShiftTrial, Vec<QuerySpectrum>);
+
+impl VariantSearch {
+    /// The batches to search. Their answers must come to [`VariantSearch::note`] in order.
+    pub fn batches_of(&mut self, guesses: Vec<Guess>) -> Vec<Batch> {
+        let mut batches = Vec::<Batch>::new();
+        for (file, id, trial, spectra) in guesses {
+            if batches.last().is_none_or(|it| it.spectra.len() + spectra.len() > MAX_BATCH_SPECTRA)
+            {
+                batches.push(Batch::default());
+            }
+            let batch = batches.last_mut().expect("one was added");
+            spectra.into_iter().for_each(|spectrum| batch.push(0, String::new(), spectrum));
+            self.open.push_back((file, id, trial));
+        }
+        batches
+    }
+
+    pub fn note(&mut self, answer: SearchAnswer) {
+        self.summary.add(&answer);
+        self.results.extend(answer.results);
+        while let Some((file, id, trial)) =
+            self.open.pop_front_if(|(.., trial)| trial.shifts.len() <= self.results.len())
+        {
+            let candidate = trial.judge(self.results.drain(..trial.shifts.len()).as_slice());
+            let shifts_tried = trial.shifts;
+            self.found.extend(candidate.map(|candidate| Variant {
+                file,
+                id,
+                candidate,
+                shifts_tried,
+            }));
+        }
+    }
+
+    pub fn confident(&self) -> usize {
+        self.found.iter().filter(|it| it.candidate.is_confident).count()
+    }
+
+    pub fn to_json(&self) -> Value {
+        let mut object = json!(self.summary);
+        object["candidates"] = self.found.len().into();
+        object["confident"] = self.confident().into();
+        object
+    }
+
+    pub fn best_first(&self) -> Vec<&Variant> {
+        let mut all = Vec::from_iter(&self.found);
+        all.sort_by(|Variant { candidate: a, .. }, Variant { candidate: b, .. }| {
+            b.is_confident.cmp(&a.is_confident).then(b.margin.total_cmp(&a.margin))
+        });
+        all
+    }
+
+    /// Those of the libraries' peptides, as [`Proteins`] spells them.
+    pub fn sequences(&self) -> impl Iterator<Item = String> {
+        self.found.iter().filter_map(|it| sequence_of(&it.candidate.hit.peptide))
+    }
+
+    /// The table for one `file` of spectra, without the rest of an identification.
+    pub fn write_alone(
+        &self,
+        file: &str,
+        fasta: impl BufRead,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
+        let proteins = Proteins::infer(fasta, &self.sequences().map(|it| (it, false)).collect())?;
+        self.write(&[file.into()], &proteins, out)
+    }
+
+    pub(crate) fn write(
+        &self,
+        files: &[PathBuf],
+        proteins: &Proteins,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
+        let listed =
+            |shifts: &[f64]| Vec::from_iter(shifts.iter().map(|it| format!("{it:.3}"))).join(", ");
+        let columns: &[TableColumn<&Variant>] = &[
+            ("file", &|it| cell(&files[it.file].to_string_lossy()).into()),
+            ("id", &|it| cell(&it.id).into()),
+            ("peptide", &|it| labs_cell(&it.candidate.hit.peptide)),
+            ("charge", &|it| it.candidate.hit.charge.to_string()),
+            ("delta_mass", &|it| format!("{:.4}", it.candidate.delta_mass)),
+            ("site", &|it| it.candidate.site.to_string()),
+            ("explanation", &|it| labs_cell(&it.candidate.explanations.join("; "))),
+            ("confident", &|it| it.candidate.is_confident.to_string()),
+            ("first_site", &|it| it.candidate.sites.0.to_string()),
+            ("last_site", &|it| it.candidate.sites.1.to_string()),
+            ("shifted_ions", &|it| it.candidate.shifted_ions.to_string()),
+            ("margin", &|it| format!("{:.2}", it.candidate.margin)),
+            ("score", &|it| format!("{:.6}", it.candidate.hit.score)),
+            ("isotope_error", &|it| it.candidate.isotope_error.to_string()),
+            ("proteins", &|it| {
+                labs_cell(&proteins.accessions_of(&it.candidate.hit.peptide).join(";"))
+            }),
+            ("fasta_peptide", &|it| it.candidate.unshifted.clone().unwrap_or_default()),
+            ("lab", &|it| labs_cell(&it.candidate.hit.lab)),
+            ("deposit", &|it| it.candidate.hit.deposit.to_string()),
+            ("index", &|it| it.candidate.hit.index.to_string()),
+            ("shifts_tried", &|it| format!("[{}]", listed(&it.shifts_tried))),
+        ];
+        table(out, ["", ""], columns, self.best_first())
+    }
+}

@@ -1,0 +1,94 @@
+// The search for variants among a run's spectra, as `spectramesh identify --variants` makes it.
+
+import { counted, grouped, html } from "./dom.js";
+import { saveTable } from "./download.js";
+import { unzipped } from "./files.js";
+import { gapsOf, tableOf } from "./lookup.js";
+import { RunCoverage, whyUnanswered } from "./run-coverage.js";
+import { batchesOf, withRunClient } from "./searching.js";
+import { fileNameOf } from "./tables.js";
+import { isConfident } from "./verdict.js";
+
+/** @import { Run } from "./run.js" */
+/** @import { Answer, Hit } from "./types.js" */
+/** @typedef {{id: string, hit: Hit, delta_mass: number, site: number, sites: [number, number], explanations: string[], confident: boolean}} Variant */
+/** @typedef {{variants: Variant[], table: ArrayBuffer, tried: number, coverage: RunCoverage}} Found */
+
+const MOST_ROWS = 500;
+
+/**
+ * It leaves the run alone, and fails only with words in the `card`.
+ * @param {HTMLElement} card
+ * @param {Run} run A finished one, with verdicts.
+ * @param {File} fasta
+ * @param {{token: string, signal: AbortSignal}} how
+ */
+export async function showVariants(card, run, fasta, { token, signal }) {
+  const [closed, close] = [new AbortController(), html("button", { class: "link" }, "Close")];
+  const outcome = html("div", { role: "status" }, `Reading ${fasta.name}…`);
+  close.onclick = () => {
+    closed.abort();
+    card.hidden = true;
+  };
+  card.replaceChildren(html("div", { class: "heading" }, html("h2", {}, `Variants of ${fasta.name} in ${run.source.name}`), close), outcome);
+  card.hidden = false;
+  card.scrollIntoView({ block: "nearest" });
+  try {
+    const found = await search(run, fasta, { token, signal: AbortSignal.any([signal, closed.signal]) }, outcome);
+    outcome.replaceChildren(...describe(found, run));
+  } catch (error) {
+    const why = error instanceof Error ? error.message : String(error);
+    outcome.replaceChildren(html("p", { class: "warning" }, signal.aborted ? "The search for variants was stopped." : why));
+  }
+}
+
+/**
+ * @param {Run} run
+ * @param {File} fasta
+ * @param {{token: string, signal: AbortSignal}} how
+ * @param {HTMLElement} progress
+ */
+async function search(run, fasta, how, progress) {
+  const spectra = run.results.filter((result) => !isConfident(result)).map(({ spectrum }) => spectrum);
+  /** @type {Found} */
+  const found = { variants: [], table: new ArrayBuffer(0), tried: spectra.length, coverage: new RunCoverage() };
+  let whyNone = "";
+  /** @type {(answer: Answer) => void} */
+  const answer = (each) => {
+    found.coverage.add(each, each.results.length);
+    whyNone = found.coverage.unanswered === found.coverage.spectra ? whyUnanswered(each) : "";
+  };
+  /** @type {(variants: Variant[], table: ArrayBuffer) => void} */
+  const variants = (all, table) => Object.assign(found, { variants: all, table });
+  await withRunClient({ ...how, options: run.options }, { answer, variants }, async ({ ask, settings, searchAll }) => {
+    await ask({ start_variants: settings }, await unzipped(fasta));
+    await searchAll(batchesOf(spectra), (share) => progress.replaceChildren(`Trying ${counted(spectra.length, "spectrum", "spectra")}: ${Math.floor(100 * share)}%…`));
+    await ask({ report_variants: run.source.name });
+  });
+  if (whyNone) throw new Error(`No lab answered. ${whyNone}`);
+  return found;
+}
+
+/**
+ * @param {Found} found
+ * @param {Run} run
+ */
+function describe({ variants, table, tried, coverage }, run) {
+  const summary = [
+    `${counted(variants.length, "candidate")}, ${grouped(variants.filter(({ confident }) => confident).length)} of them confident,`,
+    `among ${counted(tried, "spectrum", "spectra")} that had no confident match.`,
+    coverage.spectra > 0 ? `${coverage.isComplete ? "Complete" : "Partial"}: ${grouped(coverage.covered.size)} of ${counted(coverage.covered.size + coverage.missing.size, "lab")}.` : "",
+    gapsOf([...coverage.missing].map(([lab, { why }]) => [lab, why]), coverage.hasStaleMembers),
+    ...[...coverage.declined.values()].map(({ detail }) => detail),
+    run.coverage.isComplete ? "" : "The first search lacked labs, which may hold these spectra with no shift.",
+  ];
+  const download = html("button", { id: "download-variants", class: "link" }, "Download all candidates as TSV");
+  download.onclick = () => saveTable(fileNameOf(run, "variants"), [table]);
+  const rows = variants.slice(0, MOST_ROWS).map(({ id, hit, delta_mass, site, sites: [first, last], explanations, confident }) =>
+    [id, hit.peptide, delta_mass.toFixed(4), first === last ? String(site) : `${site} (${first}–${last})`, explanations.join("; "), confident ? "yes" : "no", hit.lab]);
+  return [
+    html("p", { class: coverage.isComplete && run.coverage.isComplete ? "" : "warning" }, summary.filter(Boolean).join(" "), " ", download),
+    tableOf(["Spectrum", "Library's peptide", "Shift, Da", "Site", "Explanations", "Confident", "Lab"], rows),
+    html("p", { class: "footnote" }, variants.length > MOST_ROWS ? `These are the best ${MOST_ROWS}. ` : "", "Candidates have no error rate. Confirm one before you report it."),
+  ];
+}
