@@ -1,8 +1,21 @@
 # F1001: Across regions, healthy labs are slow to take deposits, or are `behind`
 
-Found by the promise check with `--wan global`, on seeds 91002 and 92102. It is open, and not traced. Nothing was wrong or lost. We have not run that on 0.2.0, so it may be older.
+Found by the promise check with `--wan global`, on seeds 91002 and 92102. It is open. Nothing was wrong or lost. We have not run that on 0.2.0, so it may be older.
 
 ## How it shows
 
 On seed 92102, with five replicas on 12 cores, 333 deposits, withdrawals and corrections at healthy labs failed or took too long. Those that we read took 10.2 to 12.4 s, and succeeded.
 In one spell, a lab of three nodes was `behind` 197 times, at least a minute after its last fault. On seed 91002, two labs were `behind` until 9 s after a restore, and healthy labs were `unproven` at the cut-off 7 times.
+
+## What we traced
+
+Seed 92102 was played again, at 60 batches a second on four cores of a busy machine.
+
+**The slow deposits were those with a context.** Their median was 7.6 s, against 3.0 s without one. A deposit takes three trips to the directory, one after the other.
+Its context took one before those and three after them, and a busy node has only one read or write of each kind under way, so each may wait for the last.
+The context is now confirmed beside the publication, which leaves five. Among eight idle labs on `global`, the mean fell from 2.43 to 1.96 s. Without a context it is 1.0 s.
+
+The first trip still holds one of the node's two parsers, since their number bounds its memory. The record already carries the context, so the last three trips are nearly always needless.
+But the reply does not say whether the record is this request's or a twin's, and we did not change the directory's protocol for half a second.
+
+**Labs were `behind` only just after the directory had been restored or had lost its majority,** for up to 9 s where the check allows 5. An election, the wait for revocations and each lab's confirmation all cross the world. That part is not mended.

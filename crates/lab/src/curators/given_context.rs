@@ -32,10 +32,14 @@ impl GivenContext {
         Ok(())
     }
 
-    /// Returns the context that the saved deposit has, and what its curator should know of that.
+    /// Waits for the deposit's number. Returns the context that it then has, and what its curator should know of that.
     pub async fn confirm(&self, digest: Digest) -> Result<(ContextFields, Vec<String>), Refusal> {
         if self.context.is_empty() {
             return Ok((self.held(&digest).unwrap_or_default().to_map(), Vec::new()));
+        }
+        let mut changes = self.driver.status();
+        while self.driver.query(|machine| machine.record_of(&digest).is_none()) {
+            changes.changed().await.expect("the driver is alive");
         }
         let kept = set(&self.driver, ContextOf::Upload(digest), self.context.clone()).await?;
         let mut warnings = unknown_terms(&kept);

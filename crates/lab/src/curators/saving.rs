@@ -31,7 +31,11 @@ pub async fn save(
     let is_new = known != Some(digest);
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
     let described = driver.storage().describe(digest, manifest);
-    let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
+    // Each takes three round trips to the directory, and the context needs only the first to be over.
+    let confirming = async { Ok(given.confirm(digest).await) };
+    let (saved, confirmed) =
+        tokio::try_join!(driver.request(Request::Deposit(described)), confirming)?;
+    let Response::Saved(deposit) = saved else {
         unreachable!("a deposit is answered with its number")
     };
     // This node may not have known of the record. Sent again, the file is compared with it.
@@ -45,7 +49,7 @@ pub async fn save(
         None => None,
     };
     let ParseReport { decoys, skipped, problems, mut warnings } = report;
-    let (context, doubts) = given.confirm(digest).await?;
+    let (context, doubts) = confirmed?;
     warnings.extend(doubts);
     let (lab, digest) = (api.lab.clone(), library::hex(&digest));
     let receipt = DepositReceipt {
