@@ -67,6 +67,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | The mesh's speed | |
 |---|---|
 | [baseline.md](baseline.md) | The commit that version 0.1 was timed against |
+| [proxies.md](proxies.md) | How a hospital gets out, and how a node notices a dead tunnel without a ping |
 | [healing-tree.md](healing-tree.md) | How nodes find their parents, and other ones when a region is lost |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |

@@ -374,6 +374,8 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1020 | [`--preset massive-kb` saved a hidden carbamyl as an acetyl](F1020-hidden-carbamyl-read-as-acetyl.md) |
 | F970 | [A node waited for an unconfirmed context that a restore had lost](F970-node-waits-for-a-lost-unconfirmed-context.md) |
 | F960 | [A run fails on a home uplink](F960-run-fails-on-a-home-uplink.md) |
+| F1160 | [Nodes and `join` ignored the proxy](F1160-hospital-cannot-join.md) |
+| F1161 | [A lab behind a dead tunnel called itself well](F1161-lab-behind-a-dead-tunnel.md) |
 | F910 | [A lab that outgrew its memory died again and again](F910-full-memory-takes-a-lab-down.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |

@@ -73,7 +73,7 @@ class Launcher:
         with log.open("w") as output, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
             # A probe that is killed cannot clear up, and some look at their mesh as another user.
             os.chmod(scratch, 0o755)
-            environment = {**os.environ, **job.environment, "TMPDIR": scratch, "PYTHONUNBUFFERED": "1"}
+            environment = {**os.environ, "no_proxy": "*", **job.environment, "TMPDIR": scratch, "PYTHONUNBUFFERED": "1"}
             process = subprocess.Popen(command, cwd=ROOT, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
             self.running.add(process.pid)
             (alarm := threading.Timer(job.time_limit_s, end_group, [process.pid])).start()

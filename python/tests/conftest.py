@@ -16,6 +16,7 @@ import pytest
 from playwright.sync_api import sync_playwright
 from pyteomics import mass
 
+os.environ["no_proxy"] = "*"  # The tests talk only to their own meshes.
 BINARY = os.environ.get("SPECTRAMESH_BINARY", str(Path(__file__).parents[2] / "target/debug/spectramesh"))
 ODD_FOLDER = Path(__file__).parents[2] / "testdata/odd-files"
 ODD_FILES = json.loads((ODD_FOLDER / "expected.json").read_text())

@@ -1,6 +1,5 @@
 //! Where a client connects, as whom, and whom it trusts.
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,10 +57,12 @@ impl Credentials {
             .user_agent(concat!("spectramesh/", env!("CARGO_PKG_VERSION")))
             .connect_timeout(Duration::from_secs(10))
             .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
             .tls_backend_preconfigured(self.tls_config(needs_tls)?);
-        if !needs_tls {
-            // A proxy named in the environment would see the token.
-            builder = builder.no_proxy();
+        for url in self.urls.iter().filter_map(|url| Url::parse(url).ok()) {
+            if let Some(route) = crate::proxied::route_to(&url)? {
+                builder = builder.proxy(route);
+            }
         }
         builder.build().map_err(|error| Error::Tls(error.to_string()))
     }
@@ -89,8 +90,8 @@ impl Credentials {
 
 fn uses_tls(address: &str) -> Result<bool, Error> {
     let url = Url::parse(address).map_err(|_| Error::BadAddress(address.to_owned()))?;
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    // No proxy is used for these, which would see the token.
+    let is_loopback = url.host_str().is_some_and(proxy::is_this_machine);
     match url.scheme() {
         "https" => Ok(true),
         "http" if is_loopback => Ok(false),

@@ -19,6 +19,8 @@ pub enum Error {
     Tls(String),
     #[error("cannot trust {url}: {reason}; give the mesh's certificate authority with --ca")]
     Untrusted { url: String, reason: String },
+    #[error("{0}")]
+    Proxy(String),
     /// The node understood the request, and asking again would not help.
     #[error(transparent)]
     Rejected(#[from] api::Problem),

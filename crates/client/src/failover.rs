@@ -79,7 +79,10 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
 pub(crate) async fn send(request: RequestBuilder) -> Result<Reply, AttemptError> {
     let sent = Instant::now();
     let request = request.header(ACCEPT_ENCODING, "gzip");
-    let mut response = request.send().await.map_err(|error| lost(&error))?;
+    let mut response = match request.send().await {
+        Ok(response) => response,
+        Err(error) => return Err(lost(error).await),
+    };
     let mut body = Vec::new();
     let broken = |error: reqwest::Error| match error.is_timeout() {
         true => AttemptError::TimedOut,
@@ -111,18 +114,26 @@ fn check_length(bytes: usize) -> Result<(), AttemptError> {
     }
 }
 
-fn lost(error: &reqwest::Error) -> AttemptError {
+async fn lost(error: reqwest::Error) -> AttemptError {
     if error.is_timeout() {
         return AttemptError::TimedOut;
     }
-    let mut cause: &dyn std::error::Error = error;
-    while let Some(deeper) = cause.source() {
-        cause = deeper;
-    }
     // The TLS error arrives inside an `io::Error`, which hides its type.
-    let reason = cause.to_string();
+    let reason = root_cause(&error);
     if reason.starts_with("invalid peer certificate") {
         return AttemptError::Untrusted(reason);
     }
+    if let Some(node) = error.url().filter(|_| error.is_connect())
+        && let Some(fault) = crate::proxied::fault_on_the_way_to(node).await
+    {
+        return fault;
+    }
     AttemptError::Unreachable(reason)
+}
+
+fn root_cause(mut cause: &dyn std::error::Error) -> String {
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    cause.to_string()
 }

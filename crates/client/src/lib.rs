@@ -27,6 +27,8 @@ mod lab;
 #[cfg(feature = "native")]
 pub mod proteins;
 #[cfg(feature = "native")]
+mod proxied;
+#[cfg(feature = "native")]
 mod renumbering;
 #[cfg(not(target_family = "wasm"))]
 pub mod report;

@@ -54,6 +54,8 @@ pub struct Attempt {
 pub enum AttemptError {
     Refused(Problem),
     Unreachable(String),
+    /// The proxy on this side does not let the request out.
+    Barred(String),
     /// Its certificate is not valid, so nothing was sent.
     Untrusted(String),
     /// It claimed success, but what came is no answer to the request. A proxy's own page is such.
@@ -117,6 +119,9 @@ impl Nodes {
         let last = match failure {
             AttemptError::Final(error) => return Err(error),
             AttemptError::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
+            AttemptError::Barred(reason) => {
+                rule_out(Error::Proxy(format!("cannot reach {url}: {reason}")))?
+            }
             AttemptError::Untrusted(reason) => {
                 rule_out(Error::Untrusted { url: url.clone(), reason })?
             }

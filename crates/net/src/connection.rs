@@ -1,6 +1,6 @@
 //! A connection to a known peer.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 use crate::identity::hosts_of;
 use crate::link::{Link, LinkEnd};
 use crate::silence::SilenceWatch;
-use crate::{FrameReceiver, FrameSender, Identity, Result, Service};
+use crate::{FrameReceiver, FrameSender, Identity, Pulse, Result, Service};
 
 pub struct Connection {
     pub(crate) socket: TcpStream,
@@ -34,6 +34,17 @@ impl Connection {
     /// The address that this end dialled, if it did.
     pub fn dialled_at(&self) -> Option<&str> {
         self.dialled_at.as_deref()
+    }
+
+    /// What that address stood for, unless the connection goes through a proxy.
+    pub fn direct_address(&self) -> Option<SocketAddr> {
+        let is_direct = matches!(proxy::Proxy::for_target(self.dialled_at()?), Ok(None));
+        self.socket.peer_addr().ok().filter(|_| is_direct)
+    }
+
+    /// Only the end that dialled keeps it up.
+    pub fn pulse(&self) -> Arc<Pulse> {
+        self.link.pulse.clone()
     }
 
     pub fn peer_ip(&self) -> Result<IpAddr> {

@@ -9,7 +9,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use proxy::{Proxy, TunnelError};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::{NetError, Result, socket};
+
+pub(crate) const NO_ADDRESS: &str = "it has no address";
+pub(crate) const NO_ANSWER: &str = "it did not answer in time";
 
 /// After this, a name's last known addresses are used, while the look-up goes on.
 const LOOK_UP_PATIENCE: Duration = Duration::from_millis(500);
@@ -20,9 +27,62 @@ const HEAD_START: Duration = Duration::from_millis(250);
 #[derive(Clone, Default)]
 pub(crate) struct KnownHosts(Arc<Mutex<HashMap<String, Vec<SocketAddr>>>>);
 
+pub(crate) fn unreachable(address: &str, problem: impl ToString) -> NetError {
+    NetError::Dial { address: address.into(), problem: problem.to_string() }
+}
+
 impl KnownHosts {
+    /// Connects to `address`, through its proxy if it has one, and `secure`s the connection. Also
+    /// says when the `limit` ends, which begins once the name has been looked up.
+    pub async fn reach<T, Securing: Future<Output = Result<T>>>(
+        &self,
+        address: &str,
+        limit: Duration,
+        secure: impl Fn(TcpStream) -> Securing,
+    ) -> Result<(T, Instant)> {
+        let at_proxy = |problem| NetError::Proxy { address: address.into(), problem };
+        let proxy = &Proxy::for_target(address).map_err(|error| at_proxy(error.to_string()))?;
+        let failed = |error: io::Error| match proxy {
+            Some(proxy) => at_proxy(format!("{proxy} {}", TunnelError::from(error))),
+            None if error.kind() == io::ErrorKind::ConnectionRefused => {
+                NetError::NotListening(address.into())
+            }
+            None => unreachable(address, error),
+        };
+        let first_hop = proxy.as_ref().map_or(address, Proxy::address);
+        let (found, secure) = (self.resolve(first_hop).await.map_err(failed)?, &secure);
+        let attempt = |each| async move {
+            let mut socket = socket::connect(each).await.map_err(failed)?;
+            if let Some(proxy) = proxy
+                && let Err(error) = proxy.tunnel(&mut socket, address).await
+            {
+                let problem = format!("{proxy} {error}");
+                let is_beyond = matches!(error, TunnelError::Failed(_));
+                return Err(if is_beyond {
+                    unreachable(address, problem)
+                } else {
+                    at_proxy(problem)
+                });
+            }
+            secure(socket).await.map_err(|error| match (proxy, error) {
+                (Some(proxy), NetError::Tls(error @ rustls::Error::InvalidCertificate(_))) => {
+                    at_proxy(format!(
+                        "{error}; if {proxy} inspects TLS, ask its operator to exempt this host"
+                    ))
+                }
+                (_, error) => error,
+            })
+        };
+        let deadline = Instant::now() + limit;
+        let first = timeout_at(deadline, race(found, attempt)).await.map_err(|_| match proxy {
+            Some(proxy) => unreachable(address, format!("{NO_ANSWER} through {proxy}")),
+            None => unreachable(address, NO_ANSWER),
+        })?;
+        Ok((first.ok_or_else(|| unreachable(address, NO_ADDRESS))??, deadline))
+    }
+
     /// The system's resolver has its own time limits, and waits 5 s for each silent server.
-    pub async fn resolve(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
+    async fn resolve(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
         let name = host.to_owned();
         self.resolve_by(host, async { Ok(tokio::net::lookup_host(name).await?.collect()) }).await
     }
@@ -48,7 +108,7 @@ impl KnownHosts {
 }
 
 /// The first attempt that succeeds, or the last failure. `None` if there is no address.
-pub(crate) async fn race<T, E, Attempt: Future<Output = Result<T, E>>>(
+async fn race<T, E, Attempt: Future<Output = Result<T, E>>>(
     addresses: Vec<SocketAddr>,
     attempt: impl Fn(SocketAddr) -> Attempt,
 ) -> Option<Result<T, E>> {
@@ -76,8 +136,6 @@ pub(crate) async fn race_with<To, T, E, Attempt: Future<Output = Result<T, E>>>(
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     fn at(ports: &[u16]) -> Vec<SocketAddr> {

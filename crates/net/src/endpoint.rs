@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
-use crate::dialling::{KnownHosts, race, race_with};
+use crate::dialling::{KnownHosts, NO_ADDRESS, NO_ANSWER, race_with, unreachable};
 use crate::handshake::{Hello, Secured, Welcome};
 use crate::identity::der_of;
 use crate::link::{Link, LinkEnd};
@@ -280,19 +280,10 @@ impl Endpoint {
 
     /// Sets TLS up, and says by when the greetings must be over.
     async fn secure<'a>(&self, address: &'a str) -> Result<(&'a str, Secured, Instant)> {
-        let found =
-            self.0.hosts.resolve(address).await.map_err(|error| unreachable(address, error))?;
-        let secure = |each| async move {
-            let socket = socket::connect(each).await.map_err(|error| match error.kind() {
-                std::io::ErrorKind::ConnectionRefused => NetError::NotListening(address.into()),
-                _ => unreachable(address, error),
-            })?;
-            Secured::establish(socket, Session::dialer(&self.tls())?).await
-        };
-        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        let first = timeout_at(deadline, race(found, secure)).await;
-        let first = first.map_err(|_| unreachable(address, NO_ANSWER))?;
-        Ok((address, first.ok_or_else(|| unreachable(address, NO_ADDRESS))??, deadline))
+        let secure =
+            |socket| async { Secured::establish(socket, Session::dialer(&self.tls())?).await };
+        let (secured, deadline) = self.0.hosts.reach(address, HANDSHAKE_TIMEOUT, secure).await?;
+        Ok((address, secured, deadline))
     }
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
@@ -428,13 +419,6 @@ impl Endpoint {
             early_plaintext: secured.plaintext,
         })
     }
-}
-
-const NO_ADDRESS: &str = "it has no address";
-const NO_ANSWER: &str = "it did not answer in time";
-
-fn unreachable(address: &str, problem: impl ToString) -> NetError {
-    NetError::Dial { address: address.into(), problem: problem.to_string() }
 }
 
 /// Handshakes run in the background, so a slow or hostile dialer holds nobody up.

@@ -13,6 +13,9 @@ pub enum NetError {
     Listen { address: String, problem: String },
     #[error("cannot reach {address}: {problem}")]
     Dial { address: String, problem: String },
+    /// The fault is on this side, and says nothing of the node that was dialled.
+    #[error("cannot reach {address}: {problem}")]
+    Proxy { address: String, problem: String },
     #[error("cannot reach {0}: the connection was refused, so nothing listens there")]
     NotListening(String),
     #[error("bad certificate: {0}")]

@@ -8,16 +8,17 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::Identity;
 use crate::session::Session;
 use crate::traffic::Counters;
 use crate::wan::Route;
+use crate::{Identity, Pulse};
 
 pub(crate) struct Link {
     pub peer: Identity,
     pub session: Mutex<Session>,
     pub counters: Arc<Counters>,
     pub route: Route,
+    pub pulse: Arc<Pulse>,
     /// The latest [`LinkEnd`], or 0 while the link is open.
     end: AtomicU8,
     /// One for each [`Direction`]. Both look for the end at every frame, so that takes no lock.
@@ -42,7 +43,8 @@ pub(crate) enum Direction {
 impl Link {
     pub fn new(peer: Identity, session: Session, counters: Arc<Counters>, route: Route) -> Self {
         let (end, wakers, has_ended) = Default::default();
-        Self { peer, session: Mutex::new(session), counters, route, end, wakers, has_ended }
+        let pulse = Arc::new(Pulse::new());
+        Self { peer, session: Mutex::new(session), counters, route, pulse, end, wakers, has_ended }
     }
 
     pub fn end(&self, end: LinkEnd) {

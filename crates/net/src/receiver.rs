@@ -128,6 +128,9 @@ impl FrameReceiver {
         let has_read = self.read_ahead(context);
         loop {
             let now = Instant::now();
+            if has_read && self.silence.is_some() {
+                self.link.pulse.note_received(now);
+            }
             if let Some(arrival) = self.line.pop(now, &self.link.counters) {
                 return Poll::Ready(arrival.map(|frame| frame.map(Received::Frame)));
             }

@@ -243,6 +243,9 @@ impl Writer {
             taken += header.len() + length;
             counters.frames_sent.fetch_add(1, Relaxed);
         }
+        if taken > 0 {
+            self.outbox.link.pulse.note_sent(now);
+        }
         (queue.line.next_wake(), queue.finished)
     }
 

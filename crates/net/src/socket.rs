@@ -74,7 +74,16 @@ fn socket_for(address: SocketAddr, time_limit: SocketTimeouts) -> io::Result<Tcp
         // Loss-based congestion control collapses on long, lossy paths, so ask for BBR. Loopback
         // loses nothing, and there BBR's pacing only costs timers. The kernel may say no.
         let algorithm: &[u8] = if address.ip().is_loopback() { b"reno" } else { b"bbr" };
-        let _ = options.set_tcp_congestion(algorithm);
+        if let Err(error) = options.set_tcp_congestion(algorithm) {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    %error,
+                    "the kernel does not grant BBR, so far links that lose packets will be slow; \
+                     run `modprobe tcp_bbr` as root, and restart the node"
+                )
+            });
+        }
     }
     Ok(socket)
 }

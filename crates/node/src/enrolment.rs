@@ -21,6 +21,7 @@ pub async fn apply(
     let client = rpc::Client::new(endpoint.clone(), registrar, Service::Enrolment, MAX_MESSAGE);
     let decision: SignReply = match client.call(&SignRequest { request }, TIMEOUT).await {
         Err(NetError::Refused(reason)) => Err(reason),
+        Err(error @ NetError::Proxy { .. }) => return Err(error.into()),
         reply => {
             reply.context("no answer from the registrar; is `spectramesh admin serve` running?")?
         }

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Tree;
+use super::liveness::Watch;
 use super::ranking::Candidate;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -25,7 +26,7 @@ pub trait Parents: Send + Sync + 'static {
     /// Serves a link until it fails or is closed.
     fn serve(&self, link: Uplink) -> impl Future<Output = anyhow::Result<()>> + Send;
 
-    /// Says why no connection came about.
+    /// Says why no connection came about, or why one was given up for dead.
     fn note_failure(&self, _: &NetError) {}
 }
 
@@ -87,6 +88,7 @@ async fn redial<P: Parents>(
                     (Instant::now(), Vec::from_iter(stripes.iter().map(Connection::closer)));
                 set_up(true);
                 let is_chosen = tree.wishes.has_chosen(&candidate);
+                let watch = Watch::of(&stripes);
                 let mut served =
                     Box::pin(parents.serve(Uplink { stripes, cost: cost.subscribe(), is_chosen }));
                 let outcome = tokio::select! {
@@ -97,6 +99,13 @@ async fn redial<P: Parents>(
                         closers.into_iter().for_each(|close| close());
                         let _ = served.await;
                         return tracing::info!(aggregator, "left an aggregator");
+                    }
+                    death = watch.until_dead(&tree, candidates.clone()) => {
+                        closers.into_iter().for_each(|close| close());
+                        let _ = served.await;
+                        let error = NetError::Dial { address: aggregator.clone(), problem: death.to_string() };
+                        parents.note_failure(&error);
+                        Err(error.into())
                     }
                 };
                 set_up(false);

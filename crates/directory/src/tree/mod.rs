@@ -6,6 +6,7 @@
 
 mod known;
 mod link;
+mod liveness;
 mod messages;
 mod plan;
 mod ranking;

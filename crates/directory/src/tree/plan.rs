@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use super::liveness::Hearsay;
 use super::ranking::{Candidate, Class};
 
 /// An aggregator has so long to answer, or to restart, before another is dialled as well.
@@ -14,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const PATIENCE_AT_THE_START: Duration = Duration::from_secs(6);
 /// The directory's word may be over a second old, so it must say twice that a link is not heard.
 const DOUBT_LASTS: Duration = Duration::from_millis(2500);
-/// Then the connection is replaced, since a tunnel may have lost its far side.
+/// Then the connection is replaced, since it may work in one direction only.
 const UNHEARD_TOO_LONG: Duration = Duration::from_secs(30);
 /// A link that is no longer needed stays for the requests that are on their way.
 const LINGER: Duration = Duration::from_secs(3);
@@ -25,6 +26,8 @@ const MOST_UNHEARD: usize = 4;
 pub(super) struct Plan {
     /// By the candidate's key.
     pub links: BTreeMap<String, Link>,
+    /// When a link was last given up for dead.
+    pub last_replaced: Option<Instant>,
     started: Instant,
     /// Until then, a link at home may come up without help.
     stays_home_until: Instant,
@@ -34,6 +37,7 @@ pub(super) struct Link {
     pub candidate: Candidate,
     /// How many better links work.
     pub cost: u8,
+    pub hearsay: Hearsay,
     /// Since when, and what the directory says.
     up: Option<(Instant, Word)>,
     hopeful_until: Instant,
@@ -61,7 +65,12 @@ impl Link {
 
 impl Plan {
     pub fn new(now: Instant) -> Plan {
-        Plan { links: BTreeMap::new(), started: now, stays_home_until: now + PATIENCE_AT_THE_START }
+        Plan {
+            links: BTreeMap::new(),
+            last_replaced: None,
+            started: now,
+            stays_home_until: now + PATIENCE_AT_THE_START,
+        }
     }
 
     pub fn is_up(&self, key: &str) -> bool {
@@ -83,13 +92,17 @@ impl Plan {
     /// Takes the directory's word on who hears the node, and says whether that is news.
     pub fn hear(&mut self, heard_by: &[String], now: Instant) -> bool {
         let mut is_news = false;
-        for Link { candidate, up, .. } in self.links.values_mut() {
+        for Link { candidate, up, hearsay, .. } in self.links.values_mut() {
             let (Some((_, word)), Some(station)) = (up, &candidate.station) else { continue };
             let next = match *word {
                 _ if heard_by.contains(&station.name) => Word::Heard,
                 Word::None | Word::Heard => Word::Doubted(now),
                 Word::Doubted(since) if now - since >= DOUBT_LASTS => Word::Unheard(now),
                 same => same,
+            };
+            *hearsay = match next {
+                Word::Heard => Hearsay { heard_at: Some(now), unheard_at: None },
+                _ => Hearsay { unheard_at: Some(now), ..*hearsay },
             };
             is_news |= std::mem::replace(word, next) != next;
         }
@@ -185,6 +198,7 @@ impl Plan {
                 let new = || Link {
                     candidate: candidate.clone(),
                     cost: 0,
+                    hearsay: Hearsay::default(),
                     up: None,
                     hopeful_until,
                     spare_since: None,

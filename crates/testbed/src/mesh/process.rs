@@ -69,6 +69,8 @@ pub(super) fn spawn(
 
     let log = File::options().create(true).append(true).open(log)?;
     let mut command = Command::new(&argv[0]);
+    // A trial's nodes dial each other directly, whatever proxy the user has for the internet.
+    command.env("no_proxy", "*");
     command.args(&argv[1..]).env(LAUNCHER, std::process::id().to_string());
     command.env(NICENESS, niceness.to_string());
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
