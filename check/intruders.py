@@ -13,7 +13,7 @@ class Intruders:
     def __init__(self, mesh, record, shared):
         self.mesh, self.record, self.shared = mesh, record, shared
         self.guests, self.serials, self.digests = iter(mesh.guests), itertools.count(), {}
-        self.is_eager, self.replication_version = False, None
+        self.is_eager = False
         # A lab of two nodes has the key of a third that never runs.
         self.robbed = [lab for lab, about in mesh.layout["labs"].items() if len(about["nodes"]) == 2]
 
@@ -58,14 +58,8 @@ class Intruders:
     def lab_key(self, lab):
         """It reads the lab's records at every replica, and fetches the lab's first deposit from each of its nodes."""
         (name, folder), = self.mesh.spare_keys[lab].items()
-        credentials, versions = member.credentials(folder), itertools.cycle(range(8, 14))
-
-        def fetch(link):
-            version = self.replication_version or next(versions)
-            if worked := link.fetch(version, self.digests[lab]):
-                self.replication_version = version
-            return worked
-
+        credentials = member.credentials(folder)
+        fetch = lambda link: link.fetch(self.digests[lab])
         read = lambda link: link.call(member.records_after(1 << 30))
         attempts = {node: self.over_a_link(self.mesh.setting(node, "listen")[0], credentials, member.DIRECTORY, read) for node in self.mesh.named("directory")}
         for node in self.mesh.layout["labs"][lab]["nodes"]:

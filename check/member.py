@@ -73,10 +73,10 @@ class Link:
         self.send(b"\x01" + request)
         return self.receive()[1] == 0
 
-    def fetch(self, version, digest):
+    def fetch(self, digest):
         """Whether a lab's node hands out any of a deposit's file."""
-        self.send(bytes([version, FETCH]) + bytes.fromhex(digest))
+        self.send(bytes([FETCH]) + bytes.fromhex(digest))
         has_bytes = False
-        while (kind := self.receive()[1]) != END:
+        while (kind := self.receive()[0]) != END:
             has_bytes |= kind == CHUNK
         return has_bytes

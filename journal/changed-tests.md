@@ -446,3 +446,13 @@ We did not keep that file, so the cause is inferred. `await_saved` now waits unt
 
 `one_lab_gets_every_search_refused` and `one_lab_says_that_it_differs` failed on 3e10f370, because their stand-in for a lab (`member_wire.py`) could not read the new frames. It now reads them, and names its state as a lab does today, only in a request that allows it.
 Their scenes and limits are unchanged, and each then passed once, on busy cores. Not yet checked.
+
+## Levels
+
+None of these is checked yet.
+
+| Old | New | Why |
+|---|---|---|
+| `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Not yet checked |
+| `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Not yet checked |
+| `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Not yet checked |

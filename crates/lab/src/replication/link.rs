@@ -1,6 +1,7 @@
 //! A connection between two nodes of one lab, and what they say on it.
 //!
 //! The node that dialled asks, the other answers, and then the link is free for the next question.
+//! The messages are those of the link's wire version.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -19,7 +20,6 @@ use crate::storage::disk_watch::DiskHangs;
 use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
-const VERSION: u8 = 10;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the digests of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 48 << 20;
@@ -61,15 +61,11 @@ pub enum Message {
 
 impl Message {
     fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![VERSION]).expect("a Vec takes any message").into()
+        postcard::to_stdvec(self).expect("a Vec takes any message").into()
     }
 
     pub fn decode(frame: &[u8]) -> Result<Message, LinkError> {
-        match frame.split_first() {
-            Some((&VERSION, body)) => postcard::from_bytes(body).map_err(|_| LinkError::Unexpected),
-            Some((&version, _)) => Err(LinkError::Version(version)),
-            None => Err(LinkError::Unexpected),
-        }
+        postcard::from_bytes(frame).map_err(|_| LinkError::Unexpected)
     }
 }
 
@@ -83,8 +79,6 @@ pub enum LinkError {
     Busy,
     #[error("{0} is not another node of this lab; correct the list of peers")]
     Stranger(String),
-    #[error("the peer speaks version {0} and this node {VERSION}; run one release on both")]
-    Version(u8),
     #[error("the peer sent an unexpected message")]
     Unexpected,
     #[error("the deposit may have been withdrawn, or too many are waiting for the directory")]
@@ -235,15 +229,6 @@ mod tests {
             Message::Offer([1; 32], Some(Provenance::default())),
             Message::Chunk(vec![200; 40].into()),
         ]
-    }
-
-    #[test]
-    fn another_version_is_named() {
-        let mut frame = Message::End.encode().to_vec();
-        frame[0] += 1;
-        assert!(
-            matches!(Message::decode(&frame), Err(LinkError::Version(named)) if named == VERSION + 1)
-        );
     }
 
     proptest! {

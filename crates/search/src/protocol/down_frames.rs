@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spectra::{FragmentTolerance, LabId, PrecursorTolerance, SearchOptions};
 
-use super::framing::{VERSION, WireError, append, body};
+use super::framing::{MESSAGES, WireError, append, body};
 use super::known_pins::{PinsHeard, PinsSent, WirePins};
 use crate::{
     BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, Priority, QuerySubset, Request,
@@ -21,7 +21,7 @@ const MAX_FRAME_TARGETS: usize = 1 << 22;
 const MAX_BUDGET_MS: u32 = 120_000;
 const MAX_K: u16 = 1000;
 
-/// A [`Down`] as it is written. A frame has its version, the length of all heads in four bytes, the
+/// A [`Down`] as it is written. A frame has its kind, the length of all heads in four bytes, the
 /// heads, and then the query entries of all its requests.
 #[derive(Serialize, Deserialize)]
 enum Head<'a, BatchParams, PeaksFetch> {
@@ -69,7 +69,7 @@ impl DownEncoder {
     /// The parts of one frame. Query entries are shared with their packed batch, and not copied.
     pub fn encode(&mut self, messages: &[Down]) -> Vec<Bytes> {
         let mut heads = Vec::with_capacity(2 * USUAL_HEAD_BYTES * messages.len());
-        heads.extend([VERSION, 0, 0, 0, 0]);
+        heads.extend([MESSAGES, 0, 0, 0, 0]);
         let mut parts = Vec::with_capacity(3 * messages.len());
         parts.push(Bytes::new());
         let (mut previous, mut ping) = (None, None);

@@ -2,14 +2,13 @@
 
 use serde::Serialize;
 
-pub(super) const VERSION: u8 = 24;
+/// How a frame of messages begins, unlike a piece or a notice. Its version is that of its link.
+pub(super) const MESSAGES: u8 = 24;
 /// In a lab's frame, beside its hits and its outline. An honest message takes about 12 of them.
 pub(super) const MAX_LAB_FIELD_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
-    #[error("the peer speaks search protocol {0} and this node {VERSION}; upgrade the older one")]
-    Version(u8),
     #[error("the peer sent a malformed frame")]
     Malformed,
     #[error("a lab's frame may hold {MAX_LAB_FIELD_BYTES} bytes beside its hits and its outline")]
@@ -27,9 +26,5 @@ pub(super) fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn body(frame: &[u8]) -> Result<&[u8], WireError> {
-    match frame.split_first() {
-        Some((&VERSION, body)) => Ok(body),
-        Some((&other, _)) => Err(WireError::Version(other)),
-        None => Err(WireError::Malformed),
-    }
+    frame.strip_prefix(&[MESSAGES]).ok_or(WireError::Malformed)
 }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 
-/// It stands where other frames have their version.
+/// A frame's first byte says what kind it is.
 const TAG: u8 = 0xFC;
 
 pub fn encode(notice: &[u8]) -> Bytes {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use super::wire::{FULL_FRAME_BYTES, WireError};
 
-/// The whole of a frame from a leaf. These three bytes stand where other frames have their version.
+/// The whole of a frame from a leaf. A frame's first byte says what kind it is.
 pub const TAKEN: &[u8] = &[0xFD];
 const MORE: u8 = 0xFE;
 const LAST: u8 = 0xFF;

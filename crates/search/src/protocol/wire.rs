@@ -1,11 +1,11 @@
-//! Messages as bytes. A frame upward is a version byte and any number of messages, end to end.
+//! Messages as bytes. A frame upward is a byte for its kind and any number of messages, end to end.
 
 use bytes::Bytes;
 
 use super::count::form_bytes;
 pub use super::down_frames::{DownDecoder, DownEncoder};
 pub use super::framing::WireError;
-use super::framing::{MAX_LAB_FIELD_BYTES, VERSION, append, body};
+use super::framing::{MAX_LAB_FIELD_BYTES, MESSAGES, append, body};
 use super::metered::Metered;
 use crate::{Down, Outcome, Reason, Reply, Up};
 
@@ -57,7 +57,7 @@ pub fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
 
 pub fn encode_up(messages: &[Up]) -> Bytes {
     let mut frame = Vec::with_capacity(1 + messages.iter().map(rough_size).sum::<usize>());
-    frame.push(VERSION);
+    frame.push(MESSAGES);
     messages.iter().fold(frame, append_up).into()
 }
 
