@@ -2,6 +2,7 @@
 // missing ones are always named, grouped by their reason.
 
 import { byId, counted, grouped, html } from "./dom.js";
+import { ADVICE } from "./run-coverage.js";
 
 const MOST_NAMED = 48;
 const MOST_CONTACTS = 10;
@@ -80,6 +81,7 @@ function exceptions(coverage) {
   const byReason = Map.groupBy(missing, ([, { why }]) => why);
   const describe = ([lab, { spectra }]) => `${lab} is missing${shareOf(spectra, coverage)}.`;
   const notes = [...byReason].map(([why, labs]) => note(`${grouped(labs.length)} missing: ${why}`, ...labs.map(describe)));
+  if (byReason.has("outdated")) notes.push(note("Why labs are outdated", ADVICE.outdated));
   for (const { detail, labs } of declined.values()) {
     const asked = labs.slice(0, MOST_CONTACTS).map((lab) => `For ${lab}, ask ${contacts[lab] ?? "the mesh's administrator"}.`);
     notes.push(note(`Why ${counted(labs.length, "lab")} declined`, detail, ...asked));

@@ -61,8 +61,9 @@ export class RunCoverage {
 }
 
 /** @type {Record<string, string>} */
-const ADVICE = {
+export const ADVICE = {
   deadline: "The deadline was too short for them. Raise it in the settings.",
+  outdated: "Their release is too old for one of the settings. Search without it, or ask them to upgrade.",
   overloaded: "They are busy. Try again in a moment.",
 };
 

@@ -65,7 +65,7 @@ export class Run {
     await searchBatches(batchesOf(spectra.slice(this.results.length)), how, (answer) => {
       saved.keep(this.results.length, answer);
       this.#append(answer, how);
-      const isHopeless = labsOf(answer) === 0 && Object.values(answer.coverage.missing).every((why) => why === "declined");
+      const isHopeless = labsOf(answer) === 0 && Object.values(answer.coverage.missing).every((why) => why === "declined" || why === "outdated");
       if (isHopeless && this.results.length < spectra.length) throw unanswered(answer);
     });
   }

@@ -9,6 +9,7 @@ mod invitation;
 mod join;
 mod overview;
 mod registrar;
+mod releases;
 mod researchers;
 mod retiring;
 mod revoking;
@@ -19,6 +20,7 @@ pub use invitation::{Invitation, InvitationTerms};
 pub use join::{JoinOutcome, Joined, Placement, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
 pub use registrar::serve;
+pub use releases::{NodeRelease, Releases};
 
 /// A bearer token, of which only the hash is ever stored.
 pub struct Token {

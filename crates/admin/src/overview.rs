@@ -24,6 +24,7 @@ pub struct Overview {
     /// Nothing while the directory has no majority.
     pub labs: Option<Vec<LabLine>>,
     pub researchers: Option<u64>,
+    pub releases: crate::Releases,
     /// What the administrator must know, though nothing is out of order now.
     pub warning: Option<String>,
 }
@@ -81,6 +82,8 @@ impl AdminFolder {
         revoked.merge(self.known_revoked()?);
         last_check_ins.retain(|seen| !revoked.covers(&seen.node));
 
+        let releases = self.releases(&statuses, roster.as_ref(), &last_check_ins, SILENT_AFTER)?;
+
         let directory: Vec<_> =
             self.replicas.in_use().iter().zip(statuses).map(replica_line).collect();
         let mut nodes: Vec<_> = last_check_ins.iter().filter_map(node_line).collect();
@@ -104,7 +107,7 @@ impl AdminFolder {
         let found_by = roster.as_ref().and_then(|roster| roster.loss_reported_by.as_ref());
         let warning = found_by.map(|finder| directory::loss_warning(finder));
         let researchers = roster.map(|roster| roster.researchers);
-        Ok(Overview { healthy, directory, nodes, labs, researchers, warning })
+        Ok(Overview { healthy, directory, nodes, labs, researchers, releases, warning })
     }
 }
 

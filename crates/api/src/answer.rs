@@ -85,7 +85,10 @@ impl Status {
 pub struct Coverage {
     /// Lab to N: the answer is exact over that lab's deposits 1 to N.
     pub covered: BTreeMap<String, u32>,
-    /// Lab to the reason why none of its spectra are in the answer.
+    /// Lab to the reason why none of its spectra are in the answer: `stalled`, `unreachable`,
+    /// `deadline`, `overloaded`, `behind`, `damaged`, `unproven`, `invalid`, `declined`, `excluded`,
+    /// `suspended`, or `outdated` if its release is too old for an option of the search. A later
+    /// release may add reasons.
     pub missing: BTreeMap<String, String>,
     /// Lab to the deposits among 1 to N that it has withdrawn, which were not searched.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -111,6 +114,8 @@ impl Coverage {
     pub const DECLINED: &str = "declined";
     /// The reason of a lab that the search's own options left out.
     pub const EXCLUDED: &str = "excluded";
+    /// The reason of a lab whose release is too old for an option of the search.
+    pub const OUTDATED: &str = "outdated";
     /// The reason of a lab that had no capacity for the batch.
     pub const OVERLOADED: &str = "overloaded";
     /// The reason of a lab that the administrator has taken out of searches.
@@ -159,7 +164,9 @@ impl Coverage {
 
     /// Whether a lab is missing that asking again would not bring back.
     pub fn is_final(&self) -> bool {
-        let is_final = |reason: &String| [Self::DECLINED, Self::SUSPENDED].contains(&&**reason);
+        let is_final = |reason: &String| {
+            [Self::DECLINED, Self::OUTDATED, Self::SUSPENDED].contains(&&**reason)
+        };
         self.missing.values().any(is_final)
     }
 

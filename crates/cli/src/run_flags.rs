@@ -10,7 +10,7 @@ pub struct RunFlags {
     /// Wait also for labs that are down, and exit with 3 if --time-limit passes first.
     ///
     /// Labs that are only busy are asked again in any case. Labs that you excluded do not count. A
-    /// lab that declines or is suspended fails it at once.
+    /// lab that declines, or is suspended or outdated, fails it at once.
     // With two labs of the mesh stalled, it mended the top 10 of 1,847 spectra in 20,000. It is off
     // because it waits for the stalls: that run took 40 s. Turn it on when a missing lab could
     // change a conclusion. See journal/whole-runs.md.

@@ -52,7 +52,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     let (mut cursor, mut has_failed) = (None::<Cursor>, false);
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
-        let mut report = report();
+        let mut report = NodeStatus { build: endpoint.build(), ..report() };
         report.problem = report.problem.or_else(|| certificate_problem(&endpoint));
         // So that the end of a problem is soon told.
         let wait = if report.problem.is_some() { WAIT } else { wait };

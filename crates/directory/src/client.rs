@@ -147,7 +147,12 @@ impl DirectoryClient {
     pub async fn give_back(&self, all: &[SealedRevocation]) -> Result<(), DirectoryError> {
         let (retirements, others): (Vec<_>, Vec<_>) = (all.iter().cloned())
             .partition(|one| matches!(one.revocation, Revocation::Retirement(..)));
-        for some in others.chunks(MAX_REVOCATIONS_AT_ONCE) {
+        // The levels go first and by themselves, since the others may need them.
+        let (levels, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|one| matches!(one.revocation, Revocation::Level(_)));
+        for some in
+            levels.chunks(MAX_REVOCATIONS_AT_ONCE).chain(others.chunks(MAX_REVOCATIONS_AT_ONCE))
+        {
             self.call(Request::GiveBack(some.to_vec())).await?;
         }
         // A retirement may have to wait for a file of its lab's records, and must hold up no other.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use net::{Endpoint, Revoked};
 use spectra::LabId;
 
-use crate::revocation::{Seal, expiry_of, in_force};
+use crate::revocation::{Seal, expiry_of, in_force, level_of};
 use crate::storage::file;
 use crate::{Era, Exclusion, Hearing, Replicas, Revocation, SealedRevocation};
 
@@ -52,6 +52,7 @@ impl HeldRevocations {
         let contents =
             KnownSeals { seals: seals.unwrap_or_default(), heard, ..KnownSeals::default() };
         endpoint.shut_out(contents.shut_out());
+        endpoint.level().hear(level_of(&contents.seals));
         endpoint.suspect(contents.heard.clone());
         let hearing = Hearing::new(endpoint, replicas);
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
@@ -78,6 +79,7 @@ impl HeldRevocations {
             tracing::info!(new, "heard of revocations");
             contents.is_unsaved = true;
             self.endpoint.shut_out(contents.shut_out());
+            self.endpoint.level().hear(level_of(&contents.seals));
         }
     }
 

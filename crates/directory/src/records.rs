@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use net::{Identity, Revoked};
+use net::{Build, Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, History, LabId};
 
@@ -200,6 +200,7 @@ pub struct NodeStatus {
     /// At a gateway that has just held one.
     pub roll_call: Option<RollCall>,
     pub tree: TreeQuery,
+    pub build: Build,
 }
 
 /// What a gateway got when it asked every lab, as for a search without spectra.
@@ -248,6 +249,8 @@ pub struct Roster {
     pub revoked_names: BTreeMap<String, u32>,
     /// Each one's serial number, and the hash of the request that used it.
     pub used_invitations: Vec<(u64, [u8; 32])>,
+    /// The mesh's [level](net::Level).
+    pub level: u16,
 }
 
 impl Roster {
@@ -289,6 +292,7 @@ pub struct ReplicaStatus {
     pub revision: u64,
     /// What it waits for, in words, unless it is leading or following.
     pub waiting_for: String,
+    pub build: Build,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use net::{Revoked, Role};
+use net::{Level, Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -41,6 +41,9 @@ pub enum Revocation {
     Expiry([u8; 32], u64),
     /// The token of this hash ended only because its owner got another, so they keep their groups.
     Replaced([u8; 32]),
+    /// The mesh has reached this [level](net::Level), so its nodes can no longer go back to a release
+    /// that lacks it.
+    Level(u16),
 }
 
 /// A removal that the administrator can undo.
@@ -61,6 +64,7 @@ impl Revocation {
     pub(crate) fn concerns(&self, role: Role) -> bool {
         match self {
             Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Lab(_) => true,
+            Revocation::Level(_) => true,
             Revocation::Departure(_) => matches!(role, Role::Gateway | Role::Aggregator),
             _ => role == Role::Gateway,
         }
@@ -107,6 +111,14 @@ pub(crate) fn expiry_of<T>(all: &BTreeMap<Revocation, T>, token: [u8; 32]) -> Op
     match all.range(Revocation::Expiry(token, 0)..=Revocation::Expiry(token, u64::MAX)).next() {
         Some((Revocation::Expiry(_, time), _)) => Some(*time),
         _ => None,
+    }
+}
+
+/// The highest level among `all`.
+pub(crate) fn level_of<T>(all: &BTreeMap<Revocation, T>) -> u16 {
+    match all.range(Revocation::Level(Level::FIRST)..=Revocation::Level(u16::MAX)).next_back() {
+        Some((Revocation::Level(level), _)) => *level,
+        _ => Level::FIRST,
     }
 }
 

@@ -14,7 +14,6 @@ pub struct Connection {
     pub(crate) socket: TcpStream,
     pub(crate) link: Arc<Link>,
     pub(crate) service: Service,
-    pub(crate) version: u16,
     /// At the end that dialled, which must notice a dead path and dial again.
     pub(crate) dialled_at: Option<String>,
     /// What arrived together with the greeting.
@@ -63,7 +62,7 @@ impl Connection {
 
     /// The highest wire version that both ends speak.
     pub fn version(&self) -> u16 {
-        self.version
+        self.link.version
     }
 
     /// A received frame over `max_frame` bytes ends the connection.

@@ -13,11 +13,12 @@ use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::dialling::{KnownHosts, NO_ADDRESS, NO_ANSWER, race_with, unreachable};
 use crate::handshake::{Hello, Secured, Welcome};
 use crate::identity::der_of;
+use crate::level::Level;
 use crate::link::{Link, LinkEnd};
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
-use crate::versions::WireVersions;
+use crate::versions::{Build, WireVersions};
 use crate::wan::{Route, Wan};
 use crate::{
     Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Signed,
@@ -47,6 +48,7 @@ enum Purpose {
 struct Shared {
     config: NetConfig,
     versions: WireVersions,
+    level: Level,
     identity: Identity,
     tls: Mutex<Arc<Tls>>,
     wan: Option<Wan>,
@@ -89,12 +91,14 @@ impl Endpoint {
         Self::speaking(WireVersions::SPOKEN, config)
     }
 
-    pub(crate) fn speaking(versions: WireVersions, config: &NetConfig) -> Result<Self> {
+    /// For tests, in which one process stands for several releases.
+    pub fn speaking(versions: WireVersions, config: &NetConfig) -> Result<Self> {
         let tls = Tls::load(config)?;
         let wan = config.wan.as_ref().map(|wan| Wan::new(wan, &tls.identity.name)).transpose()?;
         let shared = Shared {
             config: config.clone(),
             versions,
+            level: Level::default(),
             identity: tls.identity.clone(),
             tls: Mutex::new(Arc::new(tls)),
             wan,
@@ -109,6 +113,14 @@ impl Endpoint {
     /// As of the node's start.
     pub fn identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    pub fn build(&self) -> Build {
+        Build { versions: self.0.versions, release: env!("CARGO_PKG_VERSION").into() }
+    }
+
+    pub fn level(&self) -> &Level {
+        &self.0.level
     }
 
     /// When the certificate in use ends.
@@ -126,6 +138,11 @@ impl Endpoint {
         ];
         let help = "The release, and the wire versions that it speaks.";
         metrics.gauges("build_info", help, std::iter::once((build, 1)));
+        metrics.gauge(
+            "level",
+            "The mesh's level, as this node knows it.",
+            u32::from(self.level().heard()),
+        );
         self.traffic().measure(&mut metrics);
         let expiry = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate ends.", expiry);
@@ -402,11 +419,17 @@ impl Endpoint {
         route: Route,
         list: fn(&mut Peers) -> &mut Vec<Weak<Link>>,
     ) -> Result<Connection> {
+        // Only labs may lag. Any other such node is about to stop, once it hears the directory.
+        let has_lab = [peer.role, self.identity().role].contains(&Role::Lab);
+        if service == Service::Search && !has_lab && version < self.level().heard() {
+            return Err(NetError::Refused(format!("{peer} is too old for the mesh's level")));
+        }
         let mut peers = self.0.peers.lock();
         if peers.turns_away(&peer, self.1) {
             return Err(NetError::Revoked(peer.to_string()));
         }
-        let link = Arc::new(Link::new(peer, secured.session, self.0.counters.clone(), route));
+        let link =
+            Arc::new(Link::new(peer, version, secured.session, self.0.counters.clone(), route));
         let links = list(&mut peers);
         links.retain(|link| link.strong_count() > 0);
         links.push(Arc::downgrade(&link));
@@ -414,7 +437,6 @@ impl Endpoint {
             socket: secured.socket,
             link,
             service,
-            version,
             dialled_at: None,
             early_plaintext: secured.plaintext,
         })

@@ -15,6 +15,7 @@ use crate::{Identity, Pulse};
 
 pub(crate) struct Link {
     pub peer: Identity,
+    pub version: u16,
     pub session: Mutex<Session>,
     pub counters: Arc<Counters>,
     pub route: Route,
@@ -41,10 +42,26 @@ pub(crate) enum Direction {
 }
 
 impl Link {
-    pub fn new(peer: Identity, session: Session, counters: Arc<Counters>, route: Route) -> Self {
+    pub fn new(
+        peer: Identity,
+        version: u16,
+        session: Session,
+        counters: Arc<Counters>,
+        route: Route,
+    ) -> Self {
         let (end, wakers, has_ended) = Default::default();
         let pulse = Arc::new(Pulse::new());
-        Self { peer, session: Mutex::new(session), counters, route, pulse, end, wakers, has_ended }
+        Self {
+            peer,
+            version,
+            session: Mutex::new(session),
+            counters,
+            route,
+            pulse,
+            end,
+            wakers,
+            has_ended,
+        }
     }
 
     pub fn end(&self, end: LinkEnd) {

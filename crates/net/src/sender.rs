@@ -65,6 +65,11 @@ struct Queue {
 }
 
 impl FrameSender {
+    /// The link's wire version. Send nothing that a later one has added.
+    pub fn version(&self) -> u16 {
+        self.0.0.link.version
+    }
+
     pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>) -> Self {
         let queue = Queue {
             line: link.route.outward.line(),

@@ -105,6 +105,11 @@ impl PendingStripes {
 }
 
 impl StripedSender {
+    /// See [`FrameSender::version`].
+    pub fn version(&self) -> u16 {
+        self.stripes[0].version()
+    }
+
     pub fn set_doubled(&self, is_doubled: bool) {
         self.is_doubled.store(is_doubled, Relaxed);
     }

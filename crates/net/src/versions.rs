@@ -1,22 +1,25 @@
 //! Which version of the messages a link carries.
 //!
 //! The dialer names its newest version. The acceptor answers with the lower of that and its own
-//! newest, and each end refuses a version that is older than it can speak.
+//! newest, and each end refuses a version that is older than it can speak. The same numbers name the
+//! mesh's [levels](crate::Level).
 
 use std::fmt;
+
+use serde::{Deserialize, Serialize};
 
 use crate::{NetError, Result};
 
 /// The versions that a node speaks. One number covers every message between nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WireVersions {
     pub oldest: u16,
     pub newest: u16,
 }
 
 impl WireVersions {
-    /// Raise `newest` when a release changes any message. Raise `oldest` with it, unless the
-    /// senders of that message look at [`Connection::version`](crate::Connection::version).
+    /// Raise `newest` when a release changes any message or file. A version may be dropped only a
+    /// year after the next one was released, since labs may lag by so much.
     pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 15 };
 
     /// The highest version that this node has in common with one whose newest is `theirs`, as far
@@ -43,6 +46,25 @@ impl fmt::Display for WireVersions {
             true => write!(out, "{}", self.newest),
             false => write!(out, "{} to {}", self.oldest, self.newest),
         }
+    }
+}
+
+/// What a node runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build {
+    pub versions: WireVersions,
+    pub release: String,
+}
+
+impl Build {
+    pub fn supports(&self, level: u16) -> bool {
+        level <= self.versions.newest
+    }
+}
+
+impl fmt::Display for Build {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} (level {})", self.release, self.versions)
     }
 }
 

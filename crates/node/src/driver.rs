@@ -139,6 +139,7 @@ impl<M: Machine> Driver<M> {
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.node().add_child(kind, now);
+            state.machine.node().set_version(child, sender.version());
             let encoder = wire::DownEncoder::default();
             let mut link = Downlink { node: peer.name.clone(), kind, sender, encoder };
             self.notices.all().iter().for_each(|posted| link.pass_on(posted));

@@ -6,6 +6,7 @@ mod data_dir;
 mod driver;
 pub mod enrolment;
 mod gateway;
+mod level;
 mod replica;
 
 use std::time::{Duration, Instant};
@@ -67,9 +68,18 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
     let identity = endpoint.identity().clone();
     anyhow::ensure!(identity.role == role, "a {role} cannot run on the certificate of {identity}");
 
+    level::resume(&config.data_dir, &endpoint)?;
+    tokio::spawn(level::follow(config.data_dir.clone(), endpoint.clone()));
+
     let hangup = signal(SignalKind::hangup())?;
     tokio::spawn(enrolment::keep_current(endpoint.clone(), config.registrar.clone(), hangup));
-    let shutdown = stop_signal()?;
+    let (signal, own, mut too_old) = (stop_signal()?, endpoint.clone(), None);
+    let shutdown = async {
+        tokio::select! {
+            () = signal => {}
+            error = level::too_old(&own) => too_old = Some(error),
+        }
+    };
     tracing::info!(node = identity.name, %role, "starting");
     match &config.role {
         RoleConfig::Directory(own) => replica::run(config, own, endpoint, shutdown).await,
@@ -78,7 +88,8 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
         RoleConfig::Lab(own) => {
             lab::run(own, &config.data_dir, &config.directory, library, endpoint, shutdown).await
         }
-    }
+    }?;
+    too_old.map_or(Ok(()), Err)
 }
 
 /// Ready at SIGINT or SIGTERM.

@@ -243,6 +243,12 @@ impl ParentNode for Aggregator {
         id
     }
 
+    fn set_version(&mut self, id: ChildId, version: u16) {
+        if let Some(child) = self.labs.children.get_mut(id) {
+            child.link.version = version;
+        }
+    }
+
     fn remove_child(&mut self, id: ChildId, now: Instant) {
         self.labs.remove_child(id, now);
         self.aggregators.remove_child(id, now);

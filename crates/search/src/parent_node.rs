@@ -35,6 +35,9 @@ pub enum Command {
 pub trait ParentNode {
     fn add_child(&mut self, kind: ChildKind, now: Instant) -> ChildId;
 
+    /// Says which wire version the link has. Until then it is taken to have the first.
+    fn set_version(&mut self, _id: ChildId, _version: u16) {}
+
     /// The link is gone; whatever it owed is asked of others.
     fn remove_child(&mut self, id: ChildId, now: Instant);
 

@@ -1,6 +1,7 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
 mod drain;
+mod raise_level;
 mod researchers;
 mod retire;
 
@@ -97,6 +98,11 @@ enum Task {
     ///
     /// It goes on draining after a restart, until --undo. Exits with 3 if some nodes are still there.
     Drain(drain::Drain),
+    /// End an upgrade: let the mesh use the new release's options and formats.
+    ///
+    /// It refuses unless every replica, gateway and aggregator runs, and supports the level. Labs may
+    /// be older. Afterwards no node can go back to a release that lacks the level.
+    RaiseLevel(raise_level::RaiseLevel),
     /// Restart a directory that refuses to recover. THIS CAN LOSE ACKNOWLEDGED DEPOSITS.
     ///
     /// After a majority has restarted, the directory waits for every slot, since any of them may
@@ -246,6 +252,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Retire(retirement) => return retirement.run(&folder()?).await,
         Task::Drain(drain) => return drain.run(&folder()?).await,
+        Task::RaiseLevel(raise) => raise.run(&folder()?).await?,
         Task::Recover { without, .. } => {
             directory().await?.force_recovery(without).await?;
             println!(

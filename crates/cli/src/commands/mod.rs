@@ -24,6 +24,7 @@ mod lookup;
 mod node;
 mod openapi;
 mod policy;
+mod releases;
 mod search;
 mod status;
 mod token;

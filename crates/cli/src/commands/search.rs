@@ -283,7 +283,7 @@ fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
     match (summary.coverage.is_final(), arguments.run.require_complete) {
         (true, false) => {}
         (true, true) => eprintln!(
-            "error: a lab has declined or is suspended, so waiting would not help; pass \
+            "error: a lab has declined or is suspended or outdated, so waiting would not help; pass \
              --exclude-labs to search without it"
         ),
         (false, false) => eprintln!("Pass --require-complete to wait for the missing labs."),

@@ -114,7 +114,7 @@ impl MissingLabs {
     fn patience(&self, lab: &str, reason: &str) -> Option<Duration> {
         let record = self.labs.get(lab).filter(|record| !record.is_given_up)?;
         let usual = match reason {
-            Coverage::DECLINED | Coverage::SUSPENDED => return None,
+            Coverage::DECLINED | Coverage::OUTDATED | Coverage::SUSPENDED => return None,
             _ if self.waits_for_all => return Some(self.time_limit),
             Coverage::OVERLOADED => PATIENCE_WITH_OVERLOAD,
             DEADLINE => self.deadline * DEADLINES_OF_PATIENCE,

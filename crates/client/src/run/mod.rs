@@ -51,7 +51,7 @@ pub struct RunPlan {
     /// The most batches in flight at once. The run finds out how many of those are of use.
     pub parallel: usize,
     /// Whether to wait for labs that are down too, and not only for those that are busy. A lab that
-    /// declines or is suspended ends that.
+    /// declines, or is suspended or outdated, ends that.
     pub requires_complete: bool,
     /// The longest wait for a missing lab. For a busy one it counts from the last batch that it served.
     pub time_limit: Duration,

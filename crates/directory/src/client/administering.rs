@@ -146,6 +146,11 @@ impl DirectoryClient {
         self.administer(Command::UseInvitation { serial, request }).await
     }
 
+    /// The leader refuses unless every replica supports it. The caller must look at the other nodes.
+    pub async fn raise_level(&self, level: u16) -> Result<(), DirectoryError> {
+        self.administer(Command::RaiseLevel(level)).await
+    }
+
     /// Linearizable; for administrators.
     pub async fn roster(&self) -> Result<Roster, DirectoryError> {
         match self.call(Request::Roster).await? {

@@ -24,6 +24,7 @@ const LONGEST_ROLL_CALL: Duration = Duration::from_secs(3);
 /// A gateway that has not checked in here for so long is not waited for.
 const GONE_AFTER: Duration = Duration::from_secs(4);
 const MAX_PROBLEM_CHARS: usize = 300;
+const MAX_RELEASE_CHARS: usize = 40;
 
 #[derive(Default)]
 pub struct CheckIns {
@@ -50,9 +51,11 @@ impl CheckIns {
             *text =
                 text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect();
         }
+        let release = report.build.release.chars().filter(char::is_ascii_graphic);
+        report.build.release = release.take(MAX_RELEASE_CHARS).collect();
         if node.role == Role::Lab {
-            let NodeStatus { problem, warning, .. } = report;
-            report = NodeStatus { problem, warning, ..NodeStatus::default() };
+            let NodeStatus { problem, warning, build, .. } = report;
+            report = NodeStatus { problem, warning, build, ..NodeStatus::default() };
         }
         let has_roll_call = report.roll_call.is_some();
         let mut latest = self.latest.lock().expect("noting a report does not panic");
@@ -201,6 +204,7 @@ impl Core {
             let is_ready = self.require_ready().is_ok();
             let (revoked, latest) = {
                 let state = &self.machine.read().state;
+                self.endpoint.level().hear(state.level());
                 // Labs wake with the aggregators, since a lab's own departure is news to its nodes.
                 let latest = [Role::Aggregator, Role::Gateway].map(|role| {
                     (role, Cursor { revision: state.last_revocation(role), ..state.cursor() })

@@ -80,7 +80,8 @@ impl Core {
         Ok(*read.map_err(DirectoryError::unavailable)?.0.log_id())
     }
 
-    pub async fn propose(&self, mut command: Command) -> Outcome {
+    pub async fn propose(self: &Arc<Core>, mut command: Command) -> Outcome {
+        self.check_level_of(&command).await?;
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(TIMEOUT / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;

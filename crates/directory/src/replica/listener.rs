@@ -57,13 +57,16 @@ impl Core {
             Role::Gateway => MAX_GATEWAY_REQUEST,
             _ => MAX_MEMBER_REQUEST,
         };
-        let from = connection.peer_ip()?;
+        let (from, version) = (connection.peer_ip()?, connection.version());
         rpc::serve_charging(connection, limit, |mut request| {
             if let Request::Register(own) = &mut request {
                 own.address = with_host(&own.address, from, self.peers.own_address());
             }
             let (core, caller, allowance) = (self.clone(), caller.clone(), allowance.clone());
             async move {
+                if let Err(refusal) = core.check_version(&caller, version, &request) {
+                    return (Err(refusal), None);
+                }
                 match allowance.charge(&request).await {
                     Ok(charge) => (core.answer(&caller, request).await, Some(charge)),
                     Err(refusal) => (Err(refusal), None),

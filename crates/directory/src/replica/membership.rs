@@ -55,6 +55,12 @@ impl Core {
             }
             let instance = self.instance();
             let peer_statuses = self.poll_peers().await;
+            let levels = peer_statuses.iter().flatten().map(|one| one.level);
+            if let Some(level) = levels.max().filter(|it| !self.endpoint.build().supports(*it)) {
+                // The node now stops. Until then it must neither join nor recover.
+                self.endpoint.level().hear(level);
+                return std::future::pending().await;
+            }
             let leader = peer_statuses.iter().flatten().find(|one| one.leading);
             let is_other_era = |era| instance.era.get().is_some_and(|own| *own != era);
             self.notes().found_no_leader =

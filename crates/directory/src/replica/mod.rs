@@ -10,6 +10,7 @@ mod history;
 mod installing;
 mod lag;
 mod leader;
+mod levels;
 mod listener;
 mod membership;
 pub(crate) mod network;
@@ -397,6 +398,7 @@ impl Core {
             applied_index: index(applied.meta.last_log_id),
             revision: applied.state.revision(),
             waiting_for,
+            build: self.endpoint.build(),
         }
     }
 

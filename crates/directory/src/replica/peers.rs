@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use net::{Address, Endpoint, Service};
+use net::{Address, Build, Endpoint, Service};
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
@@ -101,6 +101,9 @@ pub struct PeerStatus {
     pub reaches: BTreeSet<usize>,
     /// Two sets in the middle of a swap.
     pub voters: Vec<BTreeSet<Incarnation>>,
+    pub build: Build,
+    /// A replica that is too old for it may be unable to read the log or the snapshot that says so.
+    pub level: u16,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -84,8 +84,11 @@ pub fn next_action(
 impl Core {
     pub fn peer_status(&self) -> PeerStatus {
         let (id, membership) = self.metrics(|all| (all.id, all.membership_config.clone()));
+        let level = self.machine.read().state.level();
         PeerStatus {
             id,
+            build: self.endpoint.build(),
+            level,
             leading: self.phase() == Phase::Leading,
             term: self.log.term(),
             last_log: self.log.last_log_id(),

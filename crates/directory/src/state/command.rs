@@ -87,6 +87,8 @@ pub enum Command {
     AdmitResearcher(Admission),
     /// Revokes the researcher's token, and ends their memberships of groups.
     DismissResearcher(String),
+    /// See [`Revocation::Level`].
+    RaiseLevel(u16),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -128,6 +130,7 @@ impl Command {
             Command::RevokeCertificate(_)
             | Command::UseInvitation { .. }
             | Command::SetSealKey(_)
+            | Command::RaiseLevel(_)
             | Command::RevokeAgain(_) => Ok(()),
             Command::SetGroup { group, researchers, .. } => {
                 require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
@@ -181,6 +184,7 @@ impl std::fmt::Display for Command {
             }
             Command::Amend { amendment, .. } => amendment.to_command().fmt(out),
             Command::BeginEra(_) => write!(out, "begin an era"),
+            Command::RaiseLevel(level) => write!(out, "raise the level to {level}"),
             Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),
             Command::RevokeAgain(all) => write!(out, "record {} revocations again", all.len()),
             Command::NoteLoss(node) => write!(out, "note the loss that {node} found"),

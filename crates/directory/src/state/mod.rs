@@ -8,6 +8,7 @@ pub mod format1;
 mod groups;
 mod lab;
 mod lab_change;
+mod levels;
 mod lookup;
 mod notices;
 mod packed_volume;
@@ -128,6 +129,7 @@ impl State {
                     self.confirm(id);
                 }
             }
+            Command::RaiseLevel(level) => self.raise_level(level),
             Command::SetSealKey(key) => self.set_seal_key(key),
             Command::RevokeAgain(all) => all.into_iter().for_each(|one| self.revoke(one)),
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
@@ -228,6 +230,7 @@ impl State {
             groups: self.groups(),
             revoked_certificates: revoked.serials.into_iter().collect(),
             revoked_names: revoked.names,
+            level: self.level(),
             used_invitations: self.used_invitations(),
             loss_reported_by: self.loss_reported_by.clone(),
         }

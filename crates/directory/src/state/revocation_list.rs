@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use crate::revocation::{expiry_of, in_force};
+use crate::revocation::{expiry_of, in_force, level_of};
 use crate::{Exclusion, Revocation, Stamp};
 
 /// A snapshot holds only the order, and the index is made again from that.
@@ -49,6 +49,10 @@ impl RevocationList {
             Some((Revocation::Name(_, below), _)) => *below,
             _ => 0,
         }
+    }
+
+    pub fn level(&self) -> u16 {
+        level_of(&self.revisions)
     }
 
     pub fn expiry_of(&self, token: [u8; 32]) -> Option<u64> {

@@ -14,6 +14,10 @@ impl State {
         self.seal_key.is_some()
     }
 
+    pub fn level(&self) -> u16 {
+        self.revocations.level()
+    }
+
     /// The revision of the latest revocation of which nodes of this role are told.
     pub fn last_revocation(&self, role: Role) -> u64 {
         let last = self.revocations.made_in(..).rfind(|(_, one)| one.concerns(role));
@@ -144,7 +148,7 @@ impl State {
         }
         match revocation {
             Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Invitation(..) => {}
-            Revocation::Renumbered(_) => {}
+            Revocation::Renumbered(_) | Revocation::Level(_) => {}
             Revocation::TakenName(_) | Revocation::Expiry(..) | Revocation::Replaced(_) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {

@@ -58,6 +58,8 @@ pub struct Cluster {
     cuts: watch::Sender<Vec<Route>>,
     processes: Vec<Option<Process>>,
     snapshot_every: u64,
+    /// The highest level that each slot supports, from its next boot.
+    pub newest: Vec<u16>,
 }
 
 impl Cluster {
@@ -82,6 +84,7 @@ impl Cluster {
             cuts,
             processes: (0..slots).map(|_| None).collect(),
             snapshot_every,
+            newest: vec![net::WireVersions::SPOKEN.newest; slots],
         };
         for slot in 0..slots {
             cluster.boot(slot).await;
@@ -108,6 +111,7 @@ impl Cluster {
             ..ReplicaConfig::new(slot, self.routes[slot].clone())
         };
         let endpoint = self.endpoint(&Identity::node(Role::Directory, format!("directory-{slot}")));
+        let endpoint = with_newest(self.newest[slot], &endpoint);
         let data_dir = self.data_dir(slot);
         let opened = runtime.spawn(async move { Replica::open(config, endpoint, &data_dir).await });
         let replica = opened.await.unwrap().unwrap();
@@ -274,6 +278,12 @@ pub async fn settled<T, F: Future<Output = Result<T, DirectoryError>>>(
             settled => return settled,
         }
     }
+}
+
+/// The same node, in a release that supports levels up to `newest`.
+pub fn with_newest(newest: u16, endpoint: &Endpoint) -> Endpoint {
+    let versions = net::WireVersions { newest, ..net::WireVersions::SPOKEN };
+    Endpoint::speaking(versions, endpoint.config()).unwrap()
 }
 
 pub fn lab_identity(id: u32) -> Identity {

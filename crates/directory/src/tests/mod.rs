@@ -9,6 +9,7 @@ mod eras;
 mod erasing;
 mod false_revocations;
 mod glances;
+mod levels;
 mod limits;
 mod lost_files;
 mod members;

@@ -88,6 +88,7 @@ pub(super) async fn search(
         work,
         ..BatchParams::default()
     };
+    check_level(&params, gateway.endpoint.level().in_force())?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = keeps_all && selection == Selection::default();
     let selection_bytes = selection.names().count() * SELECTED_LAB_BYTES;
@@ -118,6 +119,17 @@ pub(super) async fn search(
         gateway.top_hit_counts.note(&answer);
     }
     Ok(Searched { answer, ids, view: ViewFacts { is_stale, era } })
+}
+
+/// Until the level has risen, an aggregator on the way may not know a new option.
+fn check_level(params: &BatchParams, level: u16) -> Result<(), Problem> {
+    match params.level().filter(|needed| *needed > level) {
+        None => Ok(()),
+        Some(needed) => Err(Problem::bad_request(format!(
+            "an option of this search needs level {needed}, and the mesh is at level {level}; leave \
+             it out, or ask the mesh's administrator to finish the upgrade"
+        ))),
+    }
 }
 
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {

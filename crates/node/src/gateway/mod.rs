@@ -61,6 +61,7 @@ use crate::driver::Driver;
 const STRIPES: usize = 8;
 
 struct Gateway {
+    endpoint: Endpoint,
     /// For batches, so that they hold up no read.
     directory: DirectoryClient,
     directory_cache: RwLock<DirectoryCache>,
@@ -92,6 +93,7 @@ pub async fn run(
     }
     let notices = NoticeBoard::new(endpoint.clone());
     let gateway = Arc::new(Gateway {
+        endpoint: endpoint.clone(),
         directory: DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),

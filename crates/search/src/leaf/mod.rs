@@ -5,6 +5,7 @@ mod hit_checks;
 mod holding;
 pub(crate) mod inbound_limit;
 mod link_lags;
+mod outdated;
 pub(crate) mod outlines;
 mod ticks;
 mod window;
@@ -49,6 +50,8 @@ pub(crate) struct Leaf {
 /// One node of a lab, which may speak for no other lab.
 pub(crate) struct LabLink {
     lab: LabId,
+    /// That of the wire.
+    pub version: u16,
     shedder: LabShedder,
     holding: Holding,
     /// What has been shed for it since its last frame.
@@ -72,7 +75,7 @@ impl Leaf {
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
         let (shedder, holding, shed, pings) = Default::default();
-        LabLink { lab, shedder, holding, shed, pings }
+        LabLink { lab, version: 0, shedder, holding, shed, pings }
     }
 
     /// The lab has spoken of a request, and so has read it.
@@ -101,6 +104,10 @@ impl Tier for Leaf {
         plan: Plan,
         now: Instant,
     ) -> Vec<usize> {
+        let plan = match fanout.params.level() {
+            Some(level) => outdated::avoid(children, fanout, plan, level),
+            None => plan,
+        };
         let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
         let budget = fanout.expires.saturating_duration_since(now);
         // A first try has waited for its tick. A retry has lost time already, and is urgent.

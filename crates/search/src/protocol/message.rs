@@ -259,6 +259,12 @@ pub struct BatchParams {
 }
 
 impl BatchParams {
+    /// The latest level that has brought one of the batch's options. Nothing if all releases have
+    /// them. A gateway takes the batch only at that level, and no lab below it is asked.
+    pub fn level(&self) -> Option<u16> {
+        None
+    }
+
     /// Whether the pins are from a read of the directory that began after the batch came.
     pub(crate) fn is_read(&self) -> bool {
         !self.is_tentative && !self.require_lease
@@ -366,6 +372,8 @@ pub enum Reason {
     SlowAndStalled,
     /// An aggregator on the way is connected, but silent. Unlike a silent lab, it may have a twin.
     PathStalled,
+    /// Its release is too old for an option of the search.
+    Outdated,
 }
 
 impl Reason {
@@ -406,6 +414,7 @@ impl fmt::Display for Reason {
             Reason::Declined(_) => "declined",
             Reason::Excluded => "excluded",
             Reason::Suspended => "suspended",
+            Reason::Outdated => "outdated",
         })
     }
 }

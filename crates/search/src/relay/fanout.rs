@@ -132,6 +132,8 @@ impl Fanout {
         slot.progress = progress;
         // Its ceilings would tell the researcher something that the lab has declined to.
         slot.was_weighed |= matches!(outcome, Outcome::Missing(Reason::Declined(_)));
+        // Nor can an older release's outline be trusted to bound a search with a newer option.
+        slot.was_weighed |= outcome == Outcome::Missing(Reason::Outdated);
         self.unsent.outcomes.push((slot.target.ordinal, outcome));
     }
 

@@ -82,6 +82,11 @@ impl Tier for UpperTier {
             Outcome::Missing(Reason::Unreachable | Reason::PathStalled) => Some(SecondTry::Hedge),
             // A child's time ends with this node's, so a clock on that path has slipped.
             Outcome::Missing(Reason::Deadline) => Some(SecondTry::Free),
+            // The lab may have upgraded another of its nodes.
+            Outcome::Missing(Reason::Outdated) => Some(match self {
+                UpperTier::Gateway => SecondTry::OtherRegion,
+                UpperTier::Regional => SecondTry::OtherNode,
+            }),
             // Its child has tried all of one region, but the lab's other nodes may dial another.
             _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
             // The fault may lie in the path between the lab and one of its leaves, and the lab's

@@ -1,0 +1,62 @@
+//! How a replica keeps to the mesh's level.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use net::{Identity, Role};
+
+use super::Core;
+use crate::DirectoryError;
+use crate::protocol::Request;
+use crate::state::Command;
+
+impl Core {
+    /// A gateway that is too old could overlook what a later level takes away from researchers. So it
+    /// reads no records, and may only hear the news that stops it.
+    pub fn check_version(
+        &self,
+        caller: &Identity,
+        version: u16,
+        request: &Request,
+    ) -> Result<(), DirectoryError> {
+        let is_for_news =
+            matches!(request, Request::CheckIn { .. } | Request::Revoked | Request::Status);
+        if caller.role == Role::Gateway
+            && !is_for_news
+            && version < self.machine.read().state.level()
+        {
+            return Err(DirectoryError::unavailable(
+                "this gateway is too old for the mesh's level",
+            ));
+        }
+        Ok(())
+    }
+
+    /// At the leader, before the command goes into the log.
+    pub async fn check_level_of(self: &Arc<Core>, command: &Command) -> Result<(), DirectoryError> {
+        let check = || self.machine.read().state.check_level_of(command);
+        if check().is_err() {
+            // A leader that has only just been elected may not have applied its log.
+            self.catch_up().await?;
+            return check();
+        }
+        let present = self.machine.read().state.level();
+        match *command {
+            Command::RaiseLevel(level) if level > present => self.check_all_support(level).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// The administrator's command has looked too, but a mistake here would stop every replica.
+    async fn check_all_support(self: &Arc<Core>, level: u16) -> Result<(), DirectoryError> {
+        let all = join_all((0..self.peers.slots()).map(|slot| self.status_of(slot))).await;
+        let is_lacking =
+            |slot: &usize| !all[*slot].as_ref().is_some_and(|it| it.build.supports(level));
+        match Vec::from_iter((0..all.len()).filter(is_lacking)) {
+            slots if slots.is_empty() => Ok(()),
+            slots => Err(DirectoryError::Invalid(format!(
+                "the replicas of slots {slots:?} are silent, or do not support level {level}"
+            ))),
+        }
+    }
+}

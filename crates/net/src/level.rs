@@ -1,0 +1,49 @@
+//! The mesh's level, as one node knows it.
+//!
+//! Links agree on their versions by themselves. What outlasts a link, or crosses several, must wait
+//! for the level: commands of the directory, formats of files, and options of searches.
+
+use std::sync::atomic::{AtomicU16, Ordering::SeqCst};
+
+use tokio::sync::watch;
+
+/// Neither of its numbers ever falls.
+pub struct Level {
+    heard: watch::Sender<u16>,
+    in_force: AtomicU16,
+}
+
+impl Default for Level {
+    fn default() -> Level {
+        Level { heard: watch::Sender::new(Level::FIRST), in_force: AtomicU16::new(Level::FIRST) }
+    }
+}
+
+impl Level {
+    /// That of release 0.3, and of every mesh whose level has never been raised.
+    pub const FIRST: u16 = 15;
+
+    /// The highest that the mesh is known to have reached. It may be beyond this release.
+    pub fn heard(&self) -> u16 {
+        *self.heard.borrow()
+    }
+
+    pub fn hear(&self, level: u16) {
+        self.heard.send_if_modified(|heard| std::mem::replace(heard, level.max(*heard)) < level);
+    }
+
+    pub async fn heard_above(&self, level: u16) {
+        let _ = self.heard.subscribe().wait_for(|heard| *heard > level).await;
+    }
+
+    /// The level whose formats and options this node may use.
+    pub fn in_force(&self) -> u16 {
+        self.in_force.load(SeqCst)
+    }
+
+    /// Call it only once the node's folder is closed to releases that lack this level.
+    pub fn put_in_force(&self, level: u16) {
+        self.hear(level);
+        self.in_force.fetch_max(level, SeqCst);
+    }
+}

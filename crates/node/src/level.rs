@@ -1,0 +1,153 @@
+//! A node's part in the mesh's [level](net::Level): marking its folder, and stopping if it is too old.
+//!
+//! `data_dir/level` names the highest level whose formats the folder may hold. It is written before
+//! that level is in force, and read before any other file. Without it, the level is the first.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use net::{Endpoint, Level, Role};
+
+const FILE: &str = "level";
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// Fails, with the folder untouched, if a later release may have written in it.
+pub(crate) fn resume(data_dir: &Path, endpoint: &Endpoint) -> anyhow::Result<()> {
+    let (path, build) = (data_dir.join(FILE), endpoint.build());
+    let level = match std::fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Some(Level::FIRST),
+        Err(error) if error.kind() == ErrorKind::InvalidData => None,
+        text => {
+            text.with_context(|| format!("cannot read {}", path.display()))?.trim().parse().ok()
+        }
+    };
+    let Some(level) = level else {
+        // Each file still names its own format, and the directory names the level.
+        tracing::warn!("ignoring the node's damaged note of its level");
+        return Ok(());
+    };
+    ensure!(
+        build.supports(level),
+        "{} says that this node has run at level {level}, and release {build} is too old for that. \
+         Nothing was changed. Start the node with a later release",
+        path.display()
+    );
+    endpoint.level().put_in_force(level);
+    Ok(())
+}
+
+/// Puts each level in force that the node hears of and supports. Never returns.
+pub(crate) async fn follow(data_dir: PathBuf, endpoint: Endpoint) {
+    let (level, newest) = (endpoint.level(), endpoint.build().versions.newest);
+    loop {
+        let heard = level.heard();
+        let (next, path) = (heard.min(newest), data_dir.join(FILE));
+        if next <= level.in_force() {
+            level.heard_above(heard).await;
+            continue;
+        }
+        let mark = move || net::replace_file(&path, &format!("{next}\n"), 0o600);
+        match tokio::task::spawn_blocking(mark).await {
+            Ok(Ok(())) => {
+                tracing::info!(level = next, "a new level is in force");
+                level.put_in_force(next);
+            }
+            failure => {
+                tracing::warn!(?failure, "cannot note the new level, and keeps to the old one");
+                tokio::time::sleep(TRY_AGAIN_AFTER).await;
+            }
+        }
+    }
+}
+
+/// Ready once the mesh's level is beyond this release, unless the node is a lab's. Labs may lag.
+pub(crate) async fn too_old(endpoint: &Endpoint) -> anyhow::Error {
+    let (build, role) = (endpoint.build(), endpoint.identity().role);
+    endpoint.level().heard_above(build.versions.newest).await;
+    let level = endpoint.level().heard();
+    if role == Role::Lab {
+        tracing::warn!(
+            "the mesh is at level {level}, and this node runs {build}. It goes on, but searches \
+             with newer options list it as `outdated`. Please upgrade it"
+        );
+        return std::future::pending().await;
+    }
+    anyhow!(
+        "the mesh is at level {level}, and release {build} is too old for that. Start this {role} \
+         with a later release, on the same folder"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use net::{Authority, Identity, WireVersions};
+    use tempfile::tempdir;
+
+    use super::*;
+
+    const FIRST: u16 = Level::FIRST;
+
+    fn node(identity: Identity, newest: u16) -> Endpoint {
+        let (keys, folder) =
+            (Authority::generate().unwrap().issue(&identity, &[]), tempdir().unwrap());
+        let config = keys.unwrap().save(folder.path()).unwrap();
+        Endpoint::speaking(WireVersions { oldest: FIRST, newest }, &config).unwrap()
+    }
+
+    fn lab(newest: u16) -> Endpoint {
+        node(Identity::lab("n", spectra::LabId(0), "lab"), newest)
+    }
+
+    async fn comes_into_force(endpoint: &Endpoint, level: u16) {
+        let wait = async {
+            while endpoint.level().in_force() != level {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_folder_can_go_back_until_a_level_is_in_force_that_the_release_lacks() {
+        let (folder, newer) = (tempdir().unwrap(), lab(FIRST + 1));
+        resume(folder.path(), &newer).unwrap();
+        tokio::spawn(follow(folder.path().into(), newer.clone()));
+        tokio::task::yield_now().await;
+        resume(folder.path(), &lab(FIRST)).unwrap();
+
+        // A lab that lags marks its folder only with what it can write.
+        newer.level().hear(FIRST + 2);
+        comes_into_force(&newer, FIRST + 1).await;
+        let error = resume(folder.path(), &lab(FIRST)).unwrap_err().to_string();
+        assert!(error.contains("has run at level 16") && error.contains("(level 15)"), "{error}");
+        let restarted = lab(FIRST + 1);
+        resume(folder.path(), &restarted).unwrap();
+        assert_eq!(restarted.level().in_force(), FIRST + 1);
+    }
+
+    #[tokio::test]
+    async fn a_level_is_not_in_force_while_the_folder_cannot_be_marked() {
+        let (folder, newer) = (tempdir().unwrap(), lab(FIRST + 1));
+        std::fs::create_dir(folder.path().join(FILE)).unwrap();
+        newer.level().hear(FIRST + 1);
+        tokio::spawn(follow(folder.path().into(), newer.clone()));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert_eq!(newer.level().in_force(), FIRST);
+        std::fs::remove_dir(folder.path().join(FILE)).unwrap();
+        comes_into_force(&newer, FIRST + 1).await;
+    }
+
+    #[tokio::test]
+    async fn only_a_lab_goes_on_below_the_level() {
+        let gateway = node(Identity::node(Role::Gateway, "g"), FIRST);
+        assert!(too_old(&gateway).now_or_never().is_none());
+        let stops = [gateway, lab(FIRST)].map(|endpoint| {
+            endpoint.level().hear(FIRST + 1);
+            too_old(&endpoint).now_or_never().is_some()
+        });
+        assert_eq!(stops, [true, false]);
+    }
+}
