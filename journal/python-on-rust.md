@@ -23,6 +23,12 @@ keeps only each spectrum's best. Making them on demand is the next thing to try,
 `search(...).to_pandas()` of 200,000 spectra took 2.6 GB. With hits that share their field names, and a table that is built by columns, it takes 1.8 GB. The two were not measured apart.
 It took 21 s before and 27 s after, once each. Contexts added ten columns in between, so we cannot say what the change did to the time.
 
+## Hits on demand
+
+A result's hits now cross as lines of JSON, and become objects when `hits` is first read. It is still a list, and still a field of the dataclass. A match reads only its own line.
+With seed 3311, twice on the same four cores, `identify` took 10.0 and 10.1 s against the command's 8.5 and 8.1, and `search` 4.8 and 4.5 s against 4.2. Memory fell from 458 to 345 MB, and from 292 to 167.
+Those spectra differ a little from the earlier runs'. A program that reads every hit pays for them after the run, where it paid during it.
+
 ## What changed for a program
 
 - A file that is cut off is still an error, even with `skip_invalid=True`. The command skips the cut entry.

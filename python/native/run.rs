@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use api::{MAX_BATCH_SPECTRA, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchRequest};
+use api::{MAX_BATCH_SPECTRA, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest};
 use client::run::Batches;
 use client::{Batch, RunPlan};
 use futures::{StreamExt, TryStreamExt};
@@ -58,10 +58,12 @@ impl Run {
         let searching = runtime()?.spawn(async move {
             let batches = futures::stream::poll_fn(move |context| given.poll_recv(context));
             let mut answers = match identifies {
-                true => {
-                    client.identify_run(batches, &plan, &options).map_ok(|it| to_json(it.1)).boxed()
-                }
-                false => client.search_run(batches, &plan).map_ok(|it| to_json(it.answer)).boxed(),
+                true => (client.identify_run(batches, &plan, &options))
+                    .map_ok(|(_, mut it)| to_json((take_results(&mut it.search), it)))
+                    .boxed(),
+                false => (client.search_run(batches, &plan))
+                    .map_ok(|mut it| to_json((take_results(&mut it.answer), it.answer)))
+                    .boxed(),
             };
             while answers.next().await.is_some_and(|answer| answered.send(answer).is_ok()) {}
         });
@@ -140,6 +142,15 @@ impl Run {
         let batch = std::mem::replace(&mut self.filling, input.empty.clone());
         Ok(wait_for(py, input.batches.send(batch))?.is_ok())
     }
+}
+
+/// Each id, and its hits as lines of JSON, which Python reads only if they are asked for.
+fn take_results(answer: &mut SearchAnswer) -> Vec<(String, String)> {
+    let line_of = |hit| serde_json::to_string(hit).expect("it is plain data");
+    let lines =
+        answer.results.iter().map(|it| Vec::from_iter(it.hits.iter().map(line_of)).join("\n"));
+    let lines = Vec::from_iter(lines);
+    answer.results.drain(..).map(|it| it.id).zip(lines).collect()
 }
 
 impl Input {

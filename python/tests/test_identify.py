@@ -1,7 +1,9 @@
 """The command line, the package and the page give the same identifications, in files that other tools read."""
 
+import dataclasses
 import gzip
 import os
+import pickle
 import random
 import subprocess
 import xml.etree.ElementTree
@@ -177,6 +179,16 @@ def test_mzidentml_and_skylines_list_hold_the_identified_matches(study):
     listed = pandas.read_csv(folder / "results.ssl", sep="\t")
     assert list(listed.sequence) == list(identified.peptide) and set(listed.file) == {str(folder / "run.mgf")}
     assert list(listed.scan) == [f"index={place:.0f}" for place in identified.retention_time_s]
+
+
+def test_hits_that_nobody_has_looked_at_can_be_pickled_and_compared(study):
+    mesh, folder, _ = study
+    found = spectramesh.Client.from_mesh(mesh.folder).identify(folder / "run.mgf", deadline_ms=PATIENT)
+    again = pickle.loads(pickle.dumps(found))
+    assert type(dataclasses.asdict(found.answer[0])["hits"]) is list
+    assert again == found
+    hits = {result.id: result.hits for result in again.answer}
+    assert len(again) >= HELD and all(any(hit is match.hit for hit in hits[match.id]) for match in again)
 
 
 def test_the_page_finds_the_same_variants_as_the_command(study, browser, tmp_path):

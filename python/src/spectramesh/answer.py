@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, fields
@@ -164,13 +165,6 @@ class Hit:
         values.update(hit, lab=lab, contact=batch.get("contacts", {}).get(lab), context=context)
         return made
 
-    @classmethod
-    def _put_into(cls, batch: dict[str, Any]) -> dict[str, Any]:
-        """Makes objects of a batch's hits, while later batches are still under way."""
-        for found in batch["results"]:
-            found["hits"] = [cls._of(hit, batch) for hit in found["hits"]]
-        return batch
-
 
 @dataclass(frozen=True)
 class Result:
@@ -179,6 +173,41 @@ class Result:
     id: str
     hits: Sequence[Hit]
     coverage: Coverage
+
+    @classmethod
+    def _of(cls, id: str, unread: _UnreadHits, coverage: Coverage) -> Result:
+        made = object.__new__(cls)
+        vars(made).update(id=id, coverage=coverage, _unread=unread)
+        return made
+
+    def _hit(self, place: int) -> Hit:
+        """As `hits[place]`, without making the others."""
+        unread: _UnreadHits | None = vars(self).get("_unread")
+        return unread.one(place) if unread else self.hits[place]
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            """Most hits of a run are never looked at, so their objects are made at the first look."""
+            if name == "hits" and (unread := vars(self).get("_unread")):
+                vars(self).setdefault("hits", unread.all())
+                vars(self)["_unread"] = None
+            return object.__getattribute__(self, name)
+
+
+class _UnreadHits:
+    __slots__ = ("batch", "lines", "made")
+
+    def __init__(self, lines: str, batch: Mapping[str, Any]) -> None:
+        self.lines, self.batch = lines, batch
+        self.made: dict[int, Hit] = {}
+
+    def one(self, place: int) -> Hit:
+        return self.made.setdefault(place, Hit._of(json.loads(self.lines.split("\n")[place]), self.batch))
+
+    def all(self) -> list[Hit]:
+        hits = json.loads("[" + self.lines.replace("\n", ",") + "]")
+        return [self.made.get(place) or Hit._of(hit, self.batch) for place, hit in enumerate(hits)]
 
 
 @dataclass(frozen=True, repr=False)
@@ -196,11 +225,10 @@ class Answer:
     @classmethod
     def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str], options: Mapping[str, Any]) -> Answer:
         coverages = [Coverage._of(batch) for batch in batches]
-        results = [
-            Result(found["id"], found["hits"], coverage)
-            for batch, coverage in zip(batches, coverages)
-            for found in batch["results"]
-        ]
+        results: list[Result] = []
+        for batch, coverage in zip(batches, coverages):
+            of_labs = {name: batch.get(name, {}) for name in ("contacts", "deposits")}
+            results += (Result._of(id, _UnreadHits(lines, of_labs), coverage) for id, lines in batch["results"])
         return cls(results, Coverage.common_to(coverages), skipped, options)
 
     def __iter__(self) -> Iterator[Result]:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from . import _native
-from .answer import Answer, Coverage, Hit
+from .answer import Answer, Coverage
 from .context import Where, lists_of, text_of
 from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
@@ -271,7 +271,7 @@ class Client:
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
         batches = self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None)
-        answers = list(map(Hit._put_into, batches))
+        answers = list(batches)
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, fields
+from operator import itemgetter
 from typing import TYPE_CHECKING, Any, Literal
 
 from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit
@@ -57,12 +58,16 @@ class Identifications:
         cls, answer: Answer, assessments: Sequence[Mapping[str, Any]], q_values: Sequence[Mapping[str, Any]]
     ) -> Identifications:
         matches, of_winners = [], iter(q_values)
+        names = [column.name for column in fields(Match)]
+        in_order = itemgetter(*names)
         for result, assessment in zip(answer, assessments):
             counted = next(of_winners) if assessment["winner"] else _NO_Q_VALUES
             if target := assessment["target"]:
                 values = {**assessment, **target, **counted, "id": result.id, "coverage": result.coverage}
-                values |= {"confident": assessment["verdict"] == "confident", "hit": result.hits[target["rank"] - 1]}
-                matches.append(Match(*(values[column.name] for column in fields(Match))))
+                values |= {"confident": assessment["verdict"] == "confident", "hit": result._hit(target["rank"] - 1)}
+                # As for a hit, the frozen class's own constructor would be slow.
+                matches.append(object.__new__(Match))
+                vars(matches[-1]).update(zip(names, in_order(values)))
         return cls(matches, answer)
 
     @property
