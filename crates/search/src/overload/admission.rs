@@ -64,7 +64,7 @@ impl Admission {
         if self.controller.cut().is_some() && backlog.delay() > aim {
             self.quota.begin(now);
         }
-        self.quota.steer(backlog.delay(), aim, self.usage.heavy, now);
+        self.quota.steer(backlog, aim, self.usage.heavy, now);
     }
 
     /// The batch's own size plays no part, so that it need not be read to be refused, and so that large

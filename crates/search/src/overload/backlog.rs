@@ -26,6 +26,8 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
+    /// The share of the time in which the labs have had nothing to do, in thousandths too.
+    idle: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
     /// The lowest usual priority of their work.
@@ -34,7 +36,21 @@ pub struct Backlog {
 
 impl Backlog {
     pub(super) fn new(delay: f64, labs: usize, lowest: Priority) -> Backlog {
-        Backlog { delay: (delay * 1000.0) as u16, labs: labs.min(u16::MAX.into()) as u16, lowest }
+        let labs = labs.min(u16::MAX.into()) as u16;
+        Backlog { labs, lowest, ..Backlog::default() }.with_delay(delay)
+    }
+
+    fn with_delay(self, delay: f64) -> Backlog {
+        Backlog { delay: (delay * 1000.0) as u16, ..self }
+    }
+
+    pub(super) fn with_busy(self, share: f64) -> Backlog {
+        Backlog { idle: ((1.0 - share) * 1000.0) as u16, ..self }
+    }
+
+    /// The [share of the time](super::busy) for which its mean lab owes a reply.
+    pub(super) fn busy(self) -> f64 {
+        1.0 - f64::from(self.idle.min(1000)) / 1000.0
     }
 
     /// The delay that its labs share.
@@ -48,11 +64,7 @@ impl Backlog {
 
     /// As seen through an aggregator that is itself so late.
     pub(super) fn behind(self, lag: Duration) -> Backlog {
-        Backlog::new(
-            self.delay() + lag.div_duration_f64(USUAL_BUDGET),
-            self.labs.into(),
-            self.lowest,
-        )
+        self.with_delay(self.delay() + lag.div_duration_f64(USUAL_BUDGET))
     }
 
     /// The part of its delay that goes with a lag of its aggregator.
@@ -61,7 +73,7 @@ impl Backlog {
     }
 
     pub(crate) fn at_most(self, most: f64) -> Backlog {
-        Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
+        self.with_delay(self.delay().min(most))
     }
 
     /// The delay that over one lab in so many has, if so many more are `idle`.
@@ -75,7 +87,10 @@ impl Backlog {
         }) else {
             return Backlog::default();
         };
-        let ranks = parts.iter().map(|part| part.lowest.rank() * f64::from(part.labs));
-        Backlog::new(deciding.delay(), labs, Priority::of_rank(ranks.sum::<f64>() / labs as f64))
+        let mean = |of: fn(Backlog) -> f64| {
+            parts.iter().map(|&part| of(part) * f64::from(part.labs)).sum::<f64>() / labs as f64
+        };
+        Backlog::new(deciding.delay(), labs, Priority::of_rank(mean(|it| it.lowest.rank())))
+            .with_busy(mean(Backlog::busy))
     }
 }

@@ -24,6 +24,7 @@ pub(crate) mod admission;
 mod aim;
 mod avoidance;
 pub(crate) mod backlog;
+mod busy;
 pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
@@ -39,3 +40,7 @@ pub(crate) mod shedding;
 pub(crate) mod tests;
 mod trial;
 mod usage;
+pub(crate) fn knob(n: usize, default: f64) -> f64 { // KNOB
+    static K: std::sync::OnceLock<Vec<Option<f64>>> = std::sync::OnceLock::new(); // KNOB
+    K.get_or_init(|| (0..20).map(|n| std::env::var(format!("K{n}")).ok().map(|it| it.parse().unwrap())).collect())[n].unwrap_or(default) // KNOB
+} // KNOB

@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::backlog::Backlog;
+use super::knob;
 use super::priority::decay;
 use super::trial::{DELAY_OVER, LEEWAY, SPELL};
 use crate::tuning::ms;
@@ -47,6 +49,8 @@ pub(super) struct Quota {
     peak: f64,
     mean_delay: f64,
     idle_delay: f64,
+    busy: f64,
+    dbg: f64,
     steered: Option<Instant>,
     limit: Option<Limit>,
     ended: Option<Instant>,
@@ -81,10 +85,10 @@ impl Quota {
     }
 
     /// So many heavy `researchers` share it. They must give way before the delay is at `highest_aim`.
-    pub fn steer(&mut self, delay: f64, highest_aim: f64, researchers: usize, now: Instant) {
+    pub fn steer(&mut self, backlog: Backlog, highest_aim: f64, researchers: usize, now: Instant) {
         let elapsed = now - self.steered.replace(now).unwrap_or(now);
         let (delay, seconds, kept) =
-            (delay.min(1.0), elapsed.as_secs_f64(), decay(elapsed, SECOND));
+            (backlog.delay().min(1.0), elapsed.as_secs_f64(), decay(elapsed, SECOND));
         for rate in [&mut self.offered, &mut self.served, &mut self.heavy_served] {
             *rate *= kept;
         }
@@ -92,6 +96,13 @@ impl Quota {
         self.mean_delay = delay + (self.mean_delay - delay) * decay(elapsed, DELAY_OVER);
         let rise = if self.limit.is_some() { IDLE_RISE / 10.0 } else { IDLE_RISE };
         self.idle_delay = self.mean_delay.min(self.idle_delay + rise * seconds);
+        if backlog.labs() > 0 {
+            self.busy = backlog.busy();
+        }
+        if knob(0, 0.0) > 0.0 && self.offered > knob(0, 0.0) && ((self.dbg + seconds) * 4.0) as u32 != (self.dbg * 4.0) as u32 {
+            println!("Q {:p} t={:.2} delay={delay:.3} idle={:.3} busy={:.3} off={:.0} served={:.0} peak={:.0} {:.0?}", self, self.dbg, self.idle_delay, self.busy, self.offered, self.heavy_served, self.peak, self.limit.as_ref().map(|it| (it.level, it.is_flood, now - it.last_late)));
+        }
+        self.dbg += seconds;
 
         let doublings = (self.peak / researchers.max(1) as f64 / LEAST_RATE).max(1.0).log2();
         let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
@@ -115,6 +126,10 @@ impl Quota {
             calm if calm > SPELL => FASTEST,
             _ => (aim - delay).max(-FASTEST),
         };
+        let spare = (knob(1, 0.15) / self.busy - knob(2, 0.5)).min(knob(3, 2.0));
+        let has_spare = now - limit.last_late > ms(knob(4, 500.0) as u64) && delay <= aim
+            && limit.level < (LEEWAY + knob(5, 4.0) * spare) * self.heavy_served;
+        let growth = if has_spare { growth.max(spare) } else { growth };
         limit.level *= (growth * seconds).exp();
         if lasting > SATURATED {
             // Labs that go on serving next to nothing are not merely flooded.

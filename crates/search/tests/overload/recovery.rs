@@ -126,11 +126,23 @@ fn assert_whole_after_beginning_with_a_fault(seconds: u64) {
     });
 }
 
-/// An open bug. Nothing shows that the mesh could ever bear this load, so it passes for a flood.
+/// Nothing shows that the mesh could ever bear this load, so it passes for a flood.
 #[test]
-#[should_panic(expected = "refused")]
 fn a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it() {
     assert_whole_after_beginning_with_a_fault(5);
+}
+
+#[test]
+fn a_heavy_researcher_who_began_with_a_want_of_cpu_is_not_refused_after_it() {
+    for speed in [0.01, 0.03, 0.1] {
+        assert_whole(|federation| {
+            federation.move_to(&federation.labs.clone(), Machine::new(SMALL.labs, speed));
+            federation.greedy_rate = 60.0;
+            federation.offer(0.0, ms(6000));
+            federation.mesh.machines.last_mut().unwrap().set_speed(2.0);
+            federation.observe(0.0, 5, 4)
+        });
+    }
 }
 
 #[test]
