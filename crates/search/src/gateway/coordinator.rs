@@ -240,7 +240,7 @@ impl Coordinator {
             if let Some(forecast) = self.forecasts.remove(&id) {
                 self.guesser.learn(forecast, &answer.hits, hindsight);
             }
-            self.admission.note_served(&params.researcher, work * served_share(&answer, labs), now);
+            self.admission.note_served(&params.researcher, work, served_share(&answer, labs), now);
             return self.answers.push((id, answer));
         }
         self.alarms.insert((pending_batch.alarm(now), id));

@@ -101,9 +101,10 @@ impl Admission {
         account.note_work(work);
     }
 
-    /// A batch has been answered, and its labs have had time for so much of its work.
-    pub fn note_served(&mut self, researcher: &str, work: f64, now: Instant) {
-        self.quota.note_served(work.min(MOST_WORK), self.usage.of(researcher, now).is_heavy());
+    /// A batch has been answered, and this `share` of its labs have had time for it.
+    pub fn note_served(&mut self, researcher: &str, work: f64, share: f64, now: Instant) {
+        let is_heavy = self.usage.of(researcher, now).is_heavy();
+        self.quota.note_served(work.min(MOST_WORK), share, is_heavy);
     }
 
     /// The share of a light researcher's batches that is admitted.

@@ -36,11 +36,16 @@ pub(crate) mod priority;
 mod quota;
 pub(crate) mod route_change;
 pub(crate) mod shedding;
+mod surge;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trial;
 mod usage;
-pub(crate) fn knob(n: usize, default: f64) -> f64 { // KNOB
+pub(crate) fn knob(n: usize, default: f64) -> f64 {
+    // KNOB
     static K: std::sync::OnceLock<Vec<Option<f64>>> = std::sync::OnceLock::new(); // KNOB
-    K.get_or_init(|| (0..20).map(|n| std::env::var(format!("K{n}")).ok().map(|it| it.parse().unwrap())).collect())[n].unwrap_or(default) // KNOB
+    K.get_or_init(|| {
+        (0..20).map(|n| std::env::var(format!("K{n}")).ok().map(|it| it.parse().unwrap())).collect()
+    })[n]
+        .unwrap_or(default) // KNOB
 } // KNOB

@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use super::backlog::Backlog;
-use super::knob;
 use super::priority::decay;
+use super::surge::Surge;
 use super::trial::{DELAY_OVER, LEEWAY, SPELL};
 use crate::tuning::ms;
 
@@ -49,11 +49,10 @@ pub(super) struct Quota {
     peak: f64,
     mean_delay: f64,
     idle_delay: f64,
-    busy: f64,
-    dbg: f64,
     steered: Option<Instant>,
     limit: Option<Limit>,
     ended: Option<Instant>,
+    surge: Surge,
 }
 
 struct Limit {
@@ -72,8 +71,12 @@ struct Limit {
 impl Quota {
     /// The mesh is full.
     pub fn begin(&mut self, now: Instant) {
+        if self.limit.is_some() {
+            return;
+        }
         let has_just_ended = self.ended.is_some_and(|then| now - then < SPELL);
-        self.limit.get_or_insert(Limit {
+        self.surge.start_over(has_just_ended);
+        self.limit = Some(Limit {
             rate: self.peak,
             level: self.peak,
             debt: 0.0,
@@ -96,19 +99,12 @@ impl Quota {
         self.mean_delay = delay + (self.mean_delay - delay) * decay(elapsed, DELAY_OVER);
         let rise = if self.limit.is_some() { IDLE_RISE / 10.0 } else { IDLE_RISE };
         self.idle_delay = self.mean_delay.min(self.idle_delay + rise * seconds);
-        if backlog.labs() > 0 {
-            self.busy = backlog.busy();
-        }
-        if knob(0, 0.0) > 0.0 && self.offered > knob(0, 0.0) && ((self.dbg + seconds) * 4.0) as u32 != (self.dbg * 4.0) as u32 {
-            println!("Q {:p} t={:.2} delay={delay:.3} idle={:.3} busy={:.3} off={:.0} served={:.0} peak={:.0} {:.0?}", self, self.dbg, self.idle_delay, self.busy, self.offered, self.heavy_served, self.peak, self.limit.as_ref().map(|it| (it.level, it.is_flood, now - it.last_late)));
-        }
-        self.dbg += seconds;
 
         let doublings = (self.peak / researchers.max(1) as f64 / LEAST_RATE).max(1.0).log2();
         let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
         let lasting = delay.min(self.mean_delay);
         let is_over = |it: &mut Limit| {
-            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL)
+            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL) || self.surge.has_succeeded()
         };
         self.ended = self.limit.take_if(is_over).map(|_| now).or(self.ended);
         let Some(limit) = &mut self.limit else {
@@ -126,11 +122,14 @@ impl Quota {
             calm if calm > SPELL => FASTEST,
             _ => (aim - delay).max(-FASTEST),
         };
-        let spare = (knob(1, 0.15) / self.busy - knob(2, 0.5)).min(knob(3, 2.0));
-        let has_spare = now - limit.last_late > ms(knob(4, 500.0) as u64) && delay <= aim
-            && limit.level < (LEEWAY + knob(5, 4.0) * spare) * self.heavy_served;
-        let growth = if has_spare { growth.max(spare) } else { growth };
         limit.level *= (growth * seconds).exp();
+        if limit.is_flood {
+            let before = self.surge.multiple();
+            self.surge.steer(backlog, lasting > aim + RIPPLE / 4.0, elapsed, now);
+            // One that fails leaves what the labs have served meanwhile.
+            let served = limit.level.min(self.heavy_served);
+            limit.level = served.max(limit.level * self.surge.multiple() / before);
+        }
         if lasting > SATURATED {
             // Labs that go on serving next to nothing are not merely flooded.
             limit.is_flood &= now - limit.began < SPELL || self.served > LEAST_RATE / 10.0;
@@ -162,8 +161,12 @@ impl Quota {
         self.offered += work;
     }
 
-    pub fn note_served(&mut self, work: f64, is_heavy: bool) {
-        self.served += work;
-        self.heavy_served += work * f64::from(is_heavy);
+    /// This `share` of a batch's labs have had time for it.
+    pub fn note_served(&mut self, work: f64, share: f64, is_heavy: bool) {
+        self.served += work * share;
+        if is_heavy {
+            self.heavy_served += work * share;
+            self.surge.note_served(share);
+        }
     }
 }
