@@ -172,7 +172,7 @@ fn heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation() {
     for (priority, delay, hedged_early) in [(-2000i16, 200u16, 0), (-2000, 0, LABS), (0, 200, LABS)]
     {
         let mut regional = Node::regional();
-        regional.hear(1, Up::Backlog(received((delay, LABS, 0i16))));
+        regional.hear(1, Up::Backlog(received((delay, 0u16, LABS, 0i16))));
         let params = Arc::new(BatchParams { priority: received(priority), ..Default::default() });
         regional.ask(Request { params, ..request(LABS, 1) });
         regional.run_for(ms(250), &[None, Some(ms(0))]);

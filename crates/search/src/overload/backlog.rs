@@ -26,8 +26,8 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
-    /// The share of the time in which the labs have had nothing to do, in thousandths too.
-    idle: u16,
+    /// In thousandths too.
+    busy: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
     /// The lowest usual priority of their work.
@@ -45,12 +45,12 @@ impl Backlog {
     }
 
     pub(super) fn with_busy(self, share: f64) -> Backlog {
-        Backlog { idle: ((1.0 - share) * 1000.0) as u16, ..self }
+        Backlog { busy: (share * 1000.0) as u16, ..self }
     }
 
     /// The [share of the time](super::busy) for which its mean lab owes a reply.
     pub(super) fn busy(self) -> f64 {
-        1.0 - f64::from(self.idle.min(1000)) / 1000.0
+        f64::from(self.busy) / 1000.0
     }
 
     /// The delay that its labs share.

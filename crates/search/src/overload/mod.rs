@@ -11,7 +11,8 @@
 //! | A gateway ([`admission`]) | The delay that a fifth of the labs share ([`backlog`]) | Refused |
 //!
 //! Since all cuts are on one scale, the batches above the highest cut stay complete. Before a gateway
-//! cuts, it holds the researchers whose [`usage`] is heavy to a [`quota`]. An aggregator that is slow
+//! cuts, it holds the researchers whose [`usage`] is heavy to a [`quota`], which may [`surge`] once the
+//! labs are hardly [`busy`]. An aggregator that is slow
 //! has a twin, so its work is first moved ([`lag`]). A cut that seems to have outlived its cause is
 //! lifted on [`trial`], and a longer way is not taken for a queue ([`route_change`]).
 //!
@@ -41,11 +42,3 @@ mod surge;
 pub(crate) mod tests;
 mod trial;
 mod usage;
-pub(crate) fn knob(n: usize, default: f64) -> f64 {
-    // KNOB
-    static K: std::sync::OnceLock<Vec<Option<f64>>> = std::sync::OnceLock::new(); // KNOB
-    K.get_or_init(|| {
-        (0..20).map(|n| std::env::var(format!("K{n}")).ok().map(|it| it.parse().unwrap())).collect()
-    })[n]
-        .unwrap_or(default) // KNOB
-} // KNOB

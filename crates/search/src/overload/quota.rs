@@ -29,6 +29,8 @@ const FASTEST: f64 = 0.2;
 const SATURATED: f64 = 0.3;
 /// The level then stays between this share of that, and all of it.
 const LEAST_SHARE: f64 = 0.6;
+/// So many times what is offered is room for any burst.
+const AMPLE: f64 = 4.0;
 /// In default spectra a second.
 const LEAST_RATE: f64 = 100.0;
 /// Unused room is saved up for this long.
@@ -104,10 +106,13 @@ impl Quota {
         let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
         let lasting = delay.min(self.mean_delay);
         let is_over = |it: &mut Limit| {
-            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL) || self.surge.has_succeeded()
+            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL)
         };
         self.ended = self.limit.take_if(is_over).map(|_| now).or(self.ended);
         let Some(limit) = &mut self.limit else {
+            if lasting <= aim {
+                self.surge.note_usual(backlog.busy(), elapsed);
+            }
             let calmly_served = if lasting > aim + RIPPLE { 0.0 } else { self.served };
             return self.borne = calmly_served.max(self.borne * decay(elapsed, PEAK_OVER));
         };
@@ -117,6 +122,7 @@ impl Quota {
         // For a while the leaves may still shed what is let in, and a calm then shows no room.
         let is_unproven = delay <= aim && limit.level > LEEWAY * self.heavy_served;
         let growth = match now - limit.last_late {
+            _ if self.surge.lasts() => 0.0,
             calm if calm > 3 * SPELL => 2.0 * FASTEST,
             _ if is_unproven => 0.0,
             calm if calm > SPELL => FASTEST,
@@ -124,11 +130,11 @@ impl Quota {
         };
         limit.level *= (growth * seconds).exp();
         if limit.is_flood {
-            let before = self.surge.multiple();
-            self.surge.steer(backlog, lasting > aim + RIPPLE / 4.0, elapsed, now);
+            self.surge.note_labs(backlog.busy(), lasting > aim + RIPPLE / 4.0, elapsed, now);
+            let time = if limit.level < AMPLE * self.offered { elapsed } else { Duration::ZERO };
             // One that fails leaves what the labs have served meanwhile.
             let served = limit.level.min(self.heavy_served);
-            limit.level = served.max(limit.level * self.surge.multiple() / before);
+            limit.level = served.max(limit.level * self.surge.step(time, now));
         }
         if lasting > SATURATED {
             // Labs that go on serving next to nothing are not merely flooded.

@@ -2,48 +2,47 @@
 //!
 //! A load that begins together with a fault looks like a flood. Afterwards its labs are hardly
 //! [busy](super::busy), but so are labs that take turns on one machine which is half full. Only more
-//! work tells them apart. So the quota *surges*: it grows ever faster, until there is trouble, or until
-//! the mesh has borne so much more that it cannot have been full.
+//! work tells them apart. So the quota *surges*: it grows ever faster, and is put back if there is trouble.
 
 use std::time::{Duration, Instant};
 
-use super::backlog::Backlog;
 use super::priority::decay;
 use crate::tuning::ms;
 
-/// A surge begins when the labs are less busy than this, and is given up at twice as much.
-const IDLE: f64 = 0.125;
-/// After one that failed they must be half as busy as they were in it, or less busy than this.
+/// A surge begins when the labs are at most so much busier than usual, and fails at so much.
+const BEGINS_AT: f64 = 0.04;
+const FAILS_AT: f64 = 0.2;
+/// For another, they must be half as busy as they were in the last, or less busy than this.
 const SURELY_IDLE: f64 = 0.01;
 /// There must have been no trouble for so long, which is about the time that news of it takes.
 const QUIET_FOR: Duration = ms(400);
-/// In a second, the level grows by this times the multiple that it has reached.
+const USUAL_OVER: Duration = ms(4000);
+/// In a second it grows by this times the multiple that it has reached, since a real flood meets its
+/// limit early.
 const GROWTH: f64 = 0.4;
-/// This multiple is reached after 2.2 s.
-const NO_FLOOD_AT: f64 = 8.0;
+const FASTEST_GROWTH: f64 = 3.0;
+/// The labs may get so much busier in a second.
+const BUSIER: f64 = 0.08;
 /// While fewer labs than this have time for a batch, the leaves are shedding, and idle labs show no room.
 const LEAST_SERVED: f64 = 0.8;
 
 #[derive(Default)]
 pub(super) struct Surge {
-    /// It fades, since labs that are seldom asked are not reported on.
+    /// How busy the labs are. It fades slowly, since those that are seldom asked are not reported on.
     busy: f64,
+    /// The same in a calm without a quota.
+    usual: f64,
+    /// The least that it was during the latest surge.
+    least_busy: Option<f64>,
     is_shed: bool,
     troubled: Option<Instant>,
-    /// The multiple that it has reached, while it lasts.
+    /// By how much the quota has been raised, while a surge lasts.
     multiple: Option<f64>,
-    /// The least that the labs were busy during the latest one.
-    least_busy: Option<f64>,
 }
 
 impl Surge {
-    /// By how much the quota is raised.
-    pub fn multiple(&self) -> f64 {
-        self.multiple.unwrap_or(1.0)
-    }
-
-    pub fn has_succeeded(&self) -> bool {
-        self.multiple() > NO_FLOOD_AT
+    pub fn lasts(&self) -> bool {
+        self.multiple.is_some()
     }
 
     /// A new quota begins. It `is_the_same_flood` if the last one ended too early.
@@ -56,20 +55,35 @@ impl Surge {
         self.is_shed = share < LEAST_SERVED;
     }
 
-    pub fn steer(&mut self, backlog: Backlog, is_late: bool, elapsed: Duration, now: Instant) {
-        let busy = if backlog.labs() > 0 { backlog.busy() } else { 0.0 };
+    /// There is no quota, and no trouble.
+    pub fn note_usual(&mut self, busy: f64, elapsed: Duration) {
+        self.usual = busy + (self.usual - busy) * decay(elapsed.min(QUIET_FOR), USUAL_OVER);
+    }
+
+    /// There is a flood's quota.
+    pub fn note_labs(&mut self, busy: f64, are_late: bool, elapsed: Duration, now: Instant) {
         self.busy = busy.max(self.busy * decay(elapsed, QUIET_FOR / 2));
-        if is_late || busy > 2.0 * IDLE {
+        if are_late || busy > self.usual + FAILS_AT {
             self.troubled = Some(now);
         }
-        let idle_at = self.least_busy.map_or(IDLE, |least| SURELY_IDLE.max(least / 2.0));
+    }
+
+    /// What to multiply the quota by, after so much `time` in which to grow.
+    pub fn step(&mut self, time: Duration, now: Instant) -> f64 {
         if self.is_shed || self.troubled.is_some_and(|then| now - then < QUIET_FOR) {
-            self.multiple = None;
-        } else if let Some(multiple) = &mut self.multiple {
-            *multiple *= (GROWTH * *multiple * elapsed.min(QUIET_FOR).as_secs_f64()).exp();
-            self.least_busy = self.least_busy.map(|least| least.min(self.busy));
-        } else if self.busy < idle_at {
-            (self.multiple, self.least_busy) = (Some(1.0), Some(self.busy));
+            return self.multiple.take().map_or(1.0, f64::recip);
         }
+        let Some(multiple) = &mut self.multiple else {
+            let again_at = self.least_busy.map(|least| SURELY_IDLE.max(least / 2.0));
+            if self.busy < again_at.unwrap_or(self.usual + BEGINS_AT) {
+                (self.multiple, self.least_busy) = (Some(1.0), Some(self.busy));
+            }
+            return 1.0;
+        };
+        self.least_busy = self.least_busy.map(|least| least.min(self.busy));
+        let fastest = FASTEST_GROWTH.min(BUSIER / (self.busy - self.usual).max(f64::EPSILON));
+        let step = ((GROWTH * *multiple).min(fastest) * time.min(QUIET_FOR).as_secs_f64()).exp();
+        *multiple *= step;
+        step
     }
 }
