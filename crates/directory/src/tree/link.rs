@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use super::Tree;
 use super::liveness::Watch;
-use super::ranking::Candidate;
+use super::plan::Link;
+use super::ranking::{Candidate, Class};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Short, since a lab counts as healthy again five seconds after a fault.
@@ -36,6 +37,8 @@ pub struct Uplink {
     pub cost: watch::Receiver<u8>,
     /// The node's file names this aggregator, or names none.
     pub is_chosen: bool,
+    /// The aggregator is in another region than the node.
+    pub is_abroad: bool,
 }
 
 /// The link ends when this is dropped.
@@ -57,6 +60,12 @@ impl Handle {
         let (candidate, cost) = (handle.candidate.subscribe(), handle.cost.clone());
         tokio::spawn(redial(tree.clone(), endpoint.clone(), parents.clone(), candidate, cost));
         handle
+    }
+
+    /// Tells the link what the plan now has for it.
+    pub fn follow(&self, planned: &Link) {
+        self.candidate.send_replace(planned.candidate.clone());
+        self.cost.send_if_modified(|cost| std::mem::replace(cost, planned.cost) != planned.cost);
     }
 }
 
@@ -89,8 +98,9 @@ async fn redial<P: Parents>(
                 set_up(true);
                 let is_chosen = tree.wishes.has_chosen(&candidate);
                 let watch = Watch::of(&stripes);
+                let (cost, is_abroad) = (cost.subscribe(), candidate.class == Class::Abroad);
                 let mut served =
-                    Box::pin(parents.serve(Uplink { stripes, cost: cost.subscribe(), is_chosen }));
+                    Box::pin(parents.serve(Uplink { stripes, cost, is_chosen, is_abroad }));
                 let outcome = tokio::select! {
                     biased;
                     outcome = &mut served => outcome,

@@ -19,7 +19,7 @@ const DOUBT_LASTS: Duration = Duration::from_millis(2500);
 const UNHEARD_TOO_LONG: Duration = Duration::from_secs(30);
 /// A link that is no longer needed stays for the requests that are on their way.
 const LINGER: Duration = Duration::from_secs(3);
-const WANTED_ABROAD: usize = 2;
+pub(super) const WANTED_ABROAD: usize = 2;
 /// If so many aggregators do not hear a node, the fault is its own, and more links only add to its load.
 const MOST_UNHEARD: usize = 4;
 
@@ -35,7 +35,7 @@ pub(super) struct Plan {
 
 pub(super) struct Link {
     pub candidate: Candidate,
-    /// How many better links work.
+    /// How many better links work. Those in two regions abroad are equals.
     pub cost: u8,
     pub hearsay: Hearsay,
     /// Since when, and what the directory says.
@@ -167,11 +167,12 @@ impl Plan {
         self.links.retain(|_, link| {
             link.spare_since.is_none_or(|at| link.up.is_some() && now < at + LINGER)
         });
-        let mut better = 0u8;
+        let mut better = Vec::new();
         for candidate in ranked {
             if let Some(link) = self.links.get_mut(&candidate.key) {
-                link.cost = better;
-                better = better.saturating_add(link.works().into());
+                let rivals = better.iter().filter(|&&other| !candidate.is_apart_from(other));
+                link.cost = rivals.count().try_into().unwrap_or(u8::MAX);
+                better.extend(link.works().then_some(candidate));
             }
         }
         let times =

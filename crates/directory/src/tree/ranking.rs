@@ -54,9 +54,9 @@ pub(super) struct Learnt {
     /// Since when these have been in no chart.
     #[serde(skip)]
     pub silent: BTreeMap<String, Instant>,
-    /// The other regions that answered soonest when the node last needed one.
+    /// The other regions that answered soonest when the node last needed one, the nearest first.
     #[serde(skip)]
-    pub near: BTreeSet<String>,
+    pub near: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +75,17 @@ pub(super) struct Candidate {
     pub station: Option<Station>,
     pub class: Class,
     pub is_silent: bool,
+}
+
+impl Candidate {
+    /// Whether both are abroad, and in different regions.
+    pub fn is_apart_from(&self, other: &Candidate) -> bool {
+        self.region_abroad().zip(other.region_abroad()).is_some_and(|(one, other)| one != other)
+    }
+
+    fn region_abroad(&self) -> Option<&String> {
+        self.station.as_ref().filter(|_| self.class == Class::Abroad).map(|it| &it.region)
+    }
 }
 
 impl Learnt {
@@ -158,10 +169,22 @@ impl Learnt {
             let place =
                 it.station.as_ref().and_then(|it| chosen.iter().position(|name| *name == it.name));
             let unlisted = it.station.as_ref().filter(|_| !it.is_listed);
-            let by_lot = unlisted
-                .map(|it| (!self.near.contains(&it.region), lot(&it.region), lot(&it.name)));
+            let nearer = |region| self.near.iter().take_while(|near| *near != region).count();
+            let by_lot = unlisted.map(|it| (nearer(&it.region), lot(&it.region), lot(&it.name)));
             (it.class, is_hopeless, place.unwrap_or(usize::MAX), by_lot)
         });
+        // A lab takes its second leaf in the second region, so that each gateway has a choice of way.
+        let first_in = |place| {
+            let region = self.near.get(place)?;
+            all.iter().position(|it| {
+                it.region_abroad() == Some(region) && (!it.is_silent || is_up(&it.key))
+            })
+        };
+        if let (Seeker::Lab, Some(first), Some(second)) = (wishes.seeker, first_in(0), first_in(1))
+            && first < second
+        {
+            all[first + 1..=second].rotate_right(1);
+        }
         all
     }
 }

@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use tokio::sync::watch;
+
+use super::link::Handle;
 use super::plan::Plan;
 use super::ranking::Learnt;
 use super::registry::{Registry, with_host};
@@ -63,6 +66,10 @@ impl World {
         let plan = &self.labs[0].plan;
         let works = |key: &&String| plan.is_up(key) && self.leaves[*key] != Leaf::Frozen;
         plan.links.keys().filter(works).cloned().collect()
+    }
+
+    fn costs(&self, leaves: [&str; 2]) -> [u8; 2] {
+        leaves.map(|leaf| self.labs[0].plan.links[leaf].cost)
     }
 
     fn load(&self, leaf: &str) -> u32 {
@@ -144,12 +151,30 @@ fn a_lab_needs_no_directory_to_get_past_a_large_dead_region() {
 #[test]
 fn the_second_leaf_is_first_while_the_first_is_gone() {
     let mut world = World::new("a0 a1", 1);
-    let costs = |world: &World| ["a0", "a1"].map(|leaf| world.labs[0].plan.links[leaf].cost);
-    assert_eq!(costs(&world), [0, 1]);
-    world.after("a0", Leaf::Dead, 1);
-    assert_eq!(costs(&world)[1], 0);
-    world.after("a0", Leaf::Well, 1);
-    assert_eq!(costs(&world), [0, 1]);
+    let planned = &world.labs[0].plan.links["a1"];
+    let (cost, mut second) = watch::channel(planned.cost);
+    let handle = Handle { candidate: watch::Sender::new(planned.candidate.clone()), cost };
+    assert_eq!(world.costs(["a0", "a1"]), [0, 1]);
+    for (first, cost) in [(Leaf::Dead, 0), (Leaf::Well, 1)] {
+        world.after("a0", first, 1);
+        handle.follow(&world.labs[0].plan.links["a1"]);
+        assert!(second.has_changed().unwrap());
+        assert_eq!(*second.borrow_and_update(), cost);
+    }
+    assert_eq!(world.costs(["a0", "a1"]), [0, 1]);
+}
+
+#[test]
+fn a_stranded_lab_has_a_first_choice_in_each_of_the_two_nearest_regions() {
+    let mut world = World::new("a0 a1 b0 b1 c0 c1 d0 d1", 1);
+    world.labs[0].learnt.near = names("d b");
+    let [one, other] = &world.after("a0 a1", Leaf::Dead, 12)[..] else { panic!("not two links") };
+    assert_eq!([&one[..1], &other[..1]], ["b", "d"]);
+    assert_eq!(world.costs([one, other]), [0, 0]);
+
+    assert_eq!(world.after("b0 b1", Leaf::Dead, 20), names("d0 d1"));
+    assert_eq!(world.costs(["d0", "d1"]).iter().sum::<u8>(), 1);
+    assert_eq!(world.after("a0 a1", Leaf::Well, 12), names("a0 a1"));
 }
 
 #[test]

@@ -4,19 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use net::Endpoint;
 use tokio::time::{sleep, timeout_at};
 
 use super::known::State;
 use super::link::{self, Handle};
-use super::plan::Plan;
+use super::plan::{Plan, WANTED_ABROAD};
 use super::ranking::{Candidate, Class};
 use super::{Parents, Tree};
 
 /// Twice a handshake on the longest way.
 const LONGEST_SURVEY: Duration = Duration::from_millis(1500);
+/// The quickest of so many counts. Every batch would wait for a lab that one lost packet had misled.
+const HANDSHAKES: usize = 3;
 
 /// Keeps the node linked to the aggregators that it needs. Dropping it closes them all.
 pub async fn keep_linked(tree: Arc<Tree>, endpoint: Endpoint, parents: impl Parents) {
@@ -44,11 +45,7 @@ pub async fn keep_linked(tree: Arc<Tree>, endpoint: Endpoint, parents: impl Pare
             for (key, link) in &plan.links {
                 let start =
                     || Handle::start(&tree, &endpoint, &parents, link.candidate.clone(), link.cost);
-                let handle = handles.entry(key.clone()).or_insert_with(start);
-                handle.candidate.send_replace(link.candidate.clone());
-                handle
-                    .cost
-                    .send_if_modified(|cost| std::mem::replace(cost, link.cost) != link.cost);
+                handles.entry(key.clone()).or_insert_with(start).follow(link);
             }
             next
         };
@@ -60,13 +57,8 @@ pub async fn keep_linked(tree: Arc<Tree>, endpoint: Endpoint, parents: impl Pare
     }
 }
 
-/// The third of the other regions that shake hands soonest. A far one would make every batch wait,
-/// and the nearest alone would get all the labs of a lost region.
-async fn nearest_regions(
-    tree: &Tree,
-    endpoint: &Endpoint,
-    ranked: &[Candidate],
-) -> BTreeSet<String> {
+/// The two other regions that shake hands soonest, the nearest first.
+async fn nearest_regions(tree: &Tree, endpoint: &Endpoint, ranked: &[Candidate]) -> Vec<String> {
     let mut best_of_region = BTreeMap::new();
     for candidate in ranked.iter().filter(|it| it.class == Class::Abroad) {
         if let Some(station) = &candidate.station {
@@ -74,14 +66,21 @@ async fn nearest_regions(
         }
     }
     if best_of_region.len() < 2 {
-        return BTreeSet::new();
+        return Vec::new();
     }
-    let (enough, handshakes) = (best_of_region.len().div_ceil(3), FuturesUnordered::new());
-    for (region, candidate) in best_of_region {
-        handshakes.push(async move {
-            link::dial(tree, endpoint, candidate).await.ok().map(|_| region.clone())
-        });
-    }
-    let answers = handshakes.filter_map(std::future::ready);
-    answers.take(enough).take_until(sleep(LONGEST_SURVEY)).collect().await
+    let surveys = best_of_region.into_iter().map(|(region, candidate)| {
+        stream::iter(0..HANDSHAKES)
+            .filter_map(move |_| async move {
+                let began = Instant::now();
+                link::dial(tree, endpoint, candidate).await.ok()?;
+                Some((began.elapsed(), region.clone()))
+            })
+            .boxed()
+    });
+    let surveys = stream::select_all(Vec::from_iter(surveys));
+    let mut times: Vec<_> = surveys.take_until(sleep(LONGEST_SURVEY)).collect().await;
+    times.sort_unstable();
+    let mut seen = BTreeSet::new();
+    let regions = times.into_iter().map(|(_, region)| region);
+    regions.filter(|region| seen.insert(region.clone())).take(WANTED_ABROAD).collect()
 }

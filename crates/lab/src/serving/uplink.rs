@@ -6,7 +6,6 @@ use std::time::Instant;
 use directory::tree::Uplink;
 use net::FrameSender;
 use search::{InboundLimit, Route, Up, notice_frame, wire};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
@@ -24,7 +23,7 @@ pub(crate) async fn serve(lab: Arc<Lab>, mut link: Uplink) -> anyhow::Result<()>
     let mut answering = JoinSet::new();
     answering.spawn(answer(lab.clone(), sender.clone(), receiver));
     let outcome = tokio::select! {
-        outcome = publish(&lab, &sender, link.cost, link.is_chosen) => outcome,
+        outcome = publish(&lab, &sender, link) => outcome,
         outcome = pass_notices_on(&lab, &sender) => outcome,
         Some(outcome) = answering.join_next() => outcome?,
     };
@@ -45,12 +44,8 @@ async fn pass_notices_on(lab: &Lab, sender: &FrameSender) -> anyhow::Result<()> 
 ///
 /// The best leaf that works is `choice` 0. Otherwise a node that lost its first leaf would be dearer
 /// than the lab's other nodes, and they would get all its work.
-async fn publish(
-    lab: &Lab,
-    sender: &FrameSender,
-    mut choice: watch::Receiver<u8>,
-    may_see_summary: bool,
-) -> anyhow::Result<()> {
+async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Result<()> {
+    let Uplink { cost: mut choice, is_chosen: may_see_summary, is_abroad, .. } = link;
     let mut searchable = lab.driver.searchable();
     let mut guards = lab.access.watch_guard();
     let (mut published, mut published_in, mut offered) = (None, None, None);
@@ -92,7 +87,7 @@ async fn publish(
         let cost =
             Route::cost_of((*choice.borrow_and_update()).min(Route::DOWN / 2 - 1), is_catching_up);
         let guard = *guards.borrow_and_update();
-        let route = Route { lab: lab.id, cost, guard, node: lab.node };
+        let route = Route { lab: lab.id, cost, guard, node: lab.node, is_abroad };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];
             sender.send(wire::encode_up(&[Up::Routes { version: 0, routes }])).await?;

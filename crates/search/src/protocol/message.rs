@@ -110,6 +110,8 @@ pub struct Route {
     /// The lab's node at the end of the path, by a number that it drew when it started. Thus a
     /// gateway can tell a regional's twin from another region.
     pub node: u32,
+    /// The lab has lost its own region, and is a long way from the leaf of this path.
+    pub is_abroad: bool,
 }
 
 impl Route {
@@ -126,7 +128,7 @@ impl Route {
 
     /// To a lab that declines nothing.
     pub fn new(lab: LabId, cost: u8) -> Route {
-        Route { lab, cost, guard: GuardedSearches::None, node: 0 }
+        Route { lab, cost, guard: GuardedSearches::None, node: 0, is_abroad: false }
     }
 }
 

@@ -7,12 +7,17 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, Health};
+use crate::tuning::ms;
 use crate::{BatchParams, CatchUpHint, ChildId, Down, GuardedSearches, Route, Work};
 
 /// A suspect child is worse than any path that is up, and better than none.
 const SUSPECT_COST: u8 = Route::DOWN - 1;
 /// An avoided child is worse than a lab's second choice of path.
 const AVOIDED_COST: u8 = 2;
+/// The usual round trip between a lab that is abroad and its leaf.
+const WAY_ABROAD: Duration = ms(120);
+/// Round trips are compared in such steps, so that twins count as equally far.
+const DISTANCE_STEP_MS: u128 = 25;
 
 /// What one child offers for one lab.
 #[derive(Clone, Copy)]
@@ -21,6 +26,7 @@ struct Path {
     cost: u8,
     node: u32,
     guard: GuardedSearches,
+    is_abroad: bool,
 }
 
 pub(crate) struct Children<Link> {
@@ -105,15 +111,19 @@ impl<Link> Children<Link> {
         self.by_id.iter().filter(|(_, child)| child.is_avoided).map(|(&id, _)| id).collect()
     }
 
-    /// That of the child by which `lab` would be asked.
+    /// That of the child by which `lab` would be asked, and the long way on if the lab is abroad.
     pub fn round_trip_toward(&self, lab: LabId) -> Option<Duration> {
-        self.round_trip(self.best(lab, |_| true)?.0)
+        self.best_path(lab, |_| true).map(|(path, _)| self.length_of(path))
     }
 
-    /// Whether `lab` is up behind a child that is at most `round_trip` away.
+    fn length_of(&self, path: &Path) -> Duration {
+        self.by_id[&path.child].round_trip() + WAY_ABROAD * u32::from(path.is_abroad)
+    }
+
+    /// Whether `lab` is up, and at most `round_trip` away.
     pub fn is_within(&self, lab: LabId, round_trip: Duration) -> bool {
-        let best = self.best(lab, |_| true);
-        best.is_some_and(|(child, is_up)| is_up && self.round_trip(child) <= Some(round_trip))
+        let best = self.best_path(lab, |_| true);
+        best.is_some_and(|(path, is_up)| is_up && self.length_of(path) <= round_trip)
     }
 
     pub fn set_routes(&mut self, id: ChildId, routes: Vec<Route>) {
@@ -123,7 +133,8 @@ impl<Link> Children<Link> {
         }
         for route in &routes {
             let paths = self.paths.entry(route.lab).or_default();
-            paths.push(Path { child: id, cost: route.cost, node: route.node, guard: route.guard });
+            let Route { cost, node, guard, is_abroad, .. } = *route;
+            paths.push(Path { child: id, cost, node, guard, is_abroad });
             let guard = self.guards.entry(route.lab).or_insert(route.guard);
             if route.cost < Route::DOWN {
                 *guard = route.guard;
@@ -142,13 +153,18 @@ impl<Link> Children<Link> {
     }
 
     /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
-    /// whether the lab is up that way. Among equals, the least loaded.
+    /// whether the lab is up that way. Among equals, the nearest if the lab is abroad, and then the
+    /// least loaded.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
+        self.best_path(lab, allowed).map(|(path, is_up)| (path.child, is_up))
+    }
+
+    fn best_path(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(&Path, bool)> {
         let paths = self.paths.get(&lab)?.iter().filter(|path| allowed(path.child));
         // A child that lost the lab before it blocked somebody would still rule it out by its bins.
         let paths = paths
             .filter(|path| path.cost < Route::DOWN || Some(&path.guard) >= self.guards.get(&lab));
-        let rated = paths.filter_map(|&Path { child: id, cost, .. }| {
+        let rated = paths.filter_map(|path @ &Path { child: id, cost, .. }| {
             let child = &self.by_id[&id];
             let is_avoided = child.is_avoided || child.shunned_until.contains_key(&lab);
             let cost = match child.health {
@@ -159,9 +175,12 @@ impl<Link> Children<Link> {
                 Health::Suspect => cost.max(SUSPECT_COST),
                 Health::Stalled => return None,
             };
-            Some((cost, child.load, id))
+            let distance = || (child.round_trip().as_millis() / DISTANCE_STEP_MS) as u8;
+            Some(((cost, path.is_abroad.then(distance), child.load, id), path))
         });
-        rated.min().map(|(cost, _, id)| (id, cost < SUSPECT_COST))
+        rated
+            .min_by_key(|&(rating, _)| rating)
+            .map(|((cost, ..), path)| (path, cost < SUSPECT_COST))
     }
 
     /// The children that answer, and behind which `lab` is up.
@@ -241,22 +260,23 @@ impl<Link> Children<Link> {
 
     /// What this node offers the lab for. Absent if no child has ever offered it.
     pub fn cost(&self, lab: LabId) -> Option<u8> {
-        self.offer(lab).map(|(cost, _)| cost)
+        self.offer(lab).map(|(cost, ..)| cost)
     }
 
-    /// The cost and the node of the cheapest path. Twins name the same node among equals.
-    fn offer(&self, lab: LabId) -> Option<(u8, u32)> {
+    /// The cheapest path's cost, whether it is abroad, and its node. Twins name the same node among equals.
+    fn offer(&self, lab: LabId) -> Option<(u8, bool, u32)> {
         let rate = |path: &Path| match self.by_id[&path.child].health {
-            Health::Stalled => (path.cost.max(Route::DOWN), path.node),
-            Health::Live | Health::Suspect => (path.cost, path.node),
+            Health::Stalled => (path.cost.max(Route::DOWN), path.is_abroad, path.node),
+            Health::Live | Health::Suspect => (path.cost, path.is_abroad, path.node),
         };
-        Some(self.paths.get(&lab)?.iter().map(rate).min().unwrap_or((Route::GONE, 0)))
+        Some(self.paths.get(&lab)?.iter().map(rate).min().unwrap_or((Route::GONE, false, 0)))
     }
 
     /// What this node offers its own parents.
     pub fn routes(&self) -> impl Iterator<Item = Route> {
         self.guards.iter().filter_map(|(&lab, &guard)| {
-            self.offer(lab).map(|(cost, node)| Route { lab, cost, guard, node })
+            let (cost, is_abroad, node) = self.offer(lab)?;
+            Some(Route { lab, cost, guard, node, is_abroad })
         })
     }
 }
@@ -264,6 +284,20 @@ impl<Link> Children<Link> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lab_abroad_is_asked_by_the_nearer_way_and_in_no_first_wave() {
+        let (lab, start, mut children) = (LabId(0), Instant::now(), Children::default());
+        for (id, round_trip) in [(0, 200), (1, 20)] {
+            let mut child = Child::new((), Duration::ZERO, start);
+            child.handle_pong(0, start + ms(round_trip));
+            child.load = id as usize;
+            children.insert(ChildId(id), child);
+            children.set_routes(ChildId(id), vec![Route { is_abroad: true, ..Route::new(lab, 0) }]);
+        }
+        assert_eq!(children.best(lab, |_| true), Some((ChildId(1), true)));
+        assert!(!children.is_within(lab, ms(50)));
+    }
 
     #[test]
     fn a_leaf_with_slow_links_gets_a_second_try_only_for_another_node() {

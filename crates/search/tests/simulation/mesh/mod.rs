@@ -161,7 +161,7 @@ impl Mesh {
             Role::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
-                let route = Route { lab: lab.id, cost, guard, node: child as u32 };
+                let route = Route { guard, node: child as u32, ..Route::new(lab.id, cost) };
                 let routes = Up::Routes { version: 0, routes: vec![route] };
                 (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), routes])
             }
