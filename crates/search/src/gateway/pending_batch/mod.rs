@@ -10,6 +10,7 @@ use super::findings::{Findings, Verdict};
 use super::guess::Hindsight;
 use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
+use crate::protocol::count::form_bytes;
 use crate::tuning::ms;
 use crate::{AnswerRoster, Batch, Count, Hits, Member, Named, Outcome, Reason, Reply, Request};
 
@@ -18,6 +19,8 @@ const MOST_TRIES: u8 = 5;
 /// A repair waits for three quarters of the labs, or for this long, and not for the late ones.
 const FIRST_REVIEW: Duration = ms(520);
 const REVIEW_EVERY: Duration = ms(50);
+/// The gateway needs so long to write out and send each byte of a look-up's forms.
+const TIME_PER_FORM_BYTE: Duration = Duration::from_nanos(160);
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -44,7 +47,9 @@ pub(super) struct PendingBatch {
     /// That of each of its requests.
     id: u64,
     batch: Batch,
+    /// It comes sooner as a look-up's answer grows, but not before `earliest_cut_off`.
     pub cut_off: Instant,
+    earliest_cut_off: Instant,
     first_wave: Option<FirstWave>,
     guesses: Vec<u32>,
     /// The thresholds that the first wave gave.
@@ -74,6 +79,7 @@ impl PendingBatch {
         PendingBatch {
             id,
             cut_off,
+            earliest_cut_off: cut_off - cut_off.saturating_duration_since(now) / 2,
             first_wave,
             guesses: batch.guesses.clone(),
             of_wave: Vec::new(),
@@ -125,6 +131,8 @@ impl PendingBatch {
                 None => disowned.extend((outcome == Outcome::Covered).then_some(lab)),
             }
         }
+        let writing = TIME_PER_FORM_BYTE * form_bytes(&reply.counts) as u32;
+        self.cut_off -= writing.min(self.cut_off - self.earliest_cut_off);
         self.is_plain &= reply.named.is_empty();
         self.findings.add(round, reply, (covers, disowned), &self.batch.params.options);
         self.has_news = true;
