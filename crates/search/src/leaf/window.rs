@@ -21,6 +21,8 @@ const IDLE: Duration = ms(2000);
 /// A queue that never drains would pass for a longer route, and the window would grow with it.
 /// So a link that is kept busy gets a ping with nothing before it this often, as in BBR.
 const DRAIN_EVERY: Duration = ms(4000);
+/// No link that is of any use takes longer for a spectrum. A frame that did has met a stop of the lab.
+const SLOWEST_SPECTRUM: Duration = ms(25);
 /// A frame's stamp is in whole microseconds.
 const STAMP_GRAIN: Duration = Duration::from_micros(1);
 
@@ -154,7 +156,7 @@ impl Window {
 
     /// For how long the lab may hear nothing, and so say nothing, because of what is on its way.
     pub fn expected_silence(&self) -> Duration {
-        self.slowness.filter(|_| !self.on_the_way.is_empty()).unwrap_or_default()
+        self.slowness.unwrap_or_default().min(SLOWEST_SPECTRUM * self.load() as u32)
     }
 
     /// The requests that the ping which `left` then has followed to the lab. Each comes with the time

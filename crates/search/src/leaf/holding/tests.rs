@@ -262,3 +262,14 @@ fn only_a_queue_that_stands_excuses_a_silence() {
     });
     assert_eq!(is_excused, [false, true, false]);
 }
+
+#[test]
+fn a_lab_that_has_once_stopped_over_a_few_spectra_is_not_long_waited_for_the_next_time() {
+    let mut link = Link { spectra: 1, ..Link::new(ms(1000)) };
+    link.hold(0, [1]);
+    link.run(ms(4000));
+    link.hold(0, [2]);
+    link.run(ms(100));
+    assert_eq!(link.sent.len(), 2);
+    assert!(link.holding.extra_patience() < ms(100));
+}
