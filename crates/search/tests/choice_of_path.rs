@@ -90,6 +90,14 @@ fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
     }
 }
 
+/// Its leaves may wait for seconds before they call it stalled.
+#[test]
+fn a_lab_that_is_late_in_one_region_is_asked_in_another() {
+    let here = (blocking(0), Outcome::Late);
+    let there = (Route { node: 1, ..blocking(0) }, Outcome::Covered);
+    assert_eq!(missing_at_a_gateway(&[here, here, there, there]), None);
+}
+
 /// A clock on the first one's path has slipped.
 #[test]
 fn a_gateway_asks_the_twin_of_a_regional_that_is_out_of_time_too_early() {

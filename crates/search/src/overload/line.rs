@@ -19,6 +19,9 @@ const AIM: f64 = 0.1;
 const HOPELESS_DELAY: f64 = 0.5;
 /// Fewer spectra than this in a second take no more of a line than its pings, so a cut spares them.
 const TRICKLE: f64 = 40.0;
+/// A cut takes seconds to fall. Meanwhile it spares a line whose pongs have been so prompt for so long.
+const PROMPT: Duration = ms(15);
+const EMPTY_FOR: Duration = ms(500);
 const THIN_FOR: Duration = ms(120_000);
 const MOST_UNANSWERED: usize = 256;
 
@@ -32,6 +35,8 @@ pub(crate) struct Line {
     recent: RecentPriorities,
     controller: Controller,
     last_shed: Option<Instant>,
+    /// Since when every pong has been prompt.
+    empty_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,9 +48,18 @@ struct Pong {
 
 impl Default for Line {
     fn default() -> Line {
-        let (unanswered, latest, company, recent, last_shed) = Default::default();
+        let (unanswered, latest, company, recent, last_shed, empty_since) = Default::default();
         let controller = Controller::new(LAB_GAINS);
-        Line { unanswered, latest, company, bearable: USUAL_BUDGET, recent, controller, last_shed }
+        Line {
+            unanswered,
+            latest,
+            company,
+            bearable: USUAL_BUDGET,
+            recent,
+            controller,
+            last_shed,
+            empty_since,
+        }
     }
 }
 
@@ -69,6 +83,7 @@ impl Line {
     /// The pong took so long a `trip`, which is `lag` longer than the round trip.
     pub fn handle_pong(&mut self, trip: Duration, lag: Duration, now: Instant) {
         while self.unanswered.pop_front_if(|left| *left + trip < now + ms(1)).is_some() {}
+        self.empty_since = (lag < PROMPT).then(|| self.empty_since.unwrap_or(now));
         self.latest = Some(Pong { came: now, round_trip: trip.saturating_sub(lag), lag });
     }
 
@@ -85,7 +100,9 @@ impl Line {
         self.bearable = if bearable < LONG_BUDGET { USUAL_BUDGET } else { bearable };
         self.recent.add(priority, spectra as f64, now);
         let is_over_cut = self.controller.lets_through(priority, now);
-        let is_sent = (is_over_cut || self.recent.work() < TRICKLE)
+        let is_empty = self.empty_since.is_some_and(|since| now - since > EMPTY_FOR)
+            && self.queue(now) < PROMPT;
+        let is_sent = (is_over_cut || is_empty || self.recent.work() < TRICKLE)
             && self.queue(now) <= budget.max(USUAL_BUDGET).mul_f64(HOPELESS_DELAY);
         if !is_sent && self.is_congested() {
             self.last_shed = Some(now);

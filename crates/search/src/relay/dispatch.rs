@@ -34,7 +34,7 @@ impl<T: Tier> Dispatcher<'_, T> {
             let slot = Some(&fanout.slots[place]).filter(|slot| slot.is_open())?;
             let (lab, is_untried) = (slot.target.lab, |id| !slot.has_tried(id));
             let child = match how {
-                SecondTry::OtherNode | SecondTry::OtherRegion if slot.awaits_any() => None,
+                SecondTry::OtherNode if slot.awaits_any() => None,
                 SecondTry::OtherRegion => self.children.other_region(lab, |id| slot.has_tried(id)),
                 SecondTry::OtherNode => {
                     self.children.other_node(lab, T::DEAREST_OTHER_NODE, is_untried)

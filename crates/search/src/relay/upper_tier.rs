@@ -76,7 +76,10 @@ impl Tier for UpperTier {
         use Reason::{Behind, Damaged, Overloaded, SlowAndStalled, Stalled, Unproven};
         let is_of_one_node = matches!(
             outcome,
-            Outcome::Missing(Behind | Damaged | Overloaded | SlowAndStalled | Stalled | Unproven)
+            Outcome::Late
+                | Outcome::Missing(
+                    Behind | Damaged | Overloaded | SlowAndStalled | Stalled | Unproven
+                )
         );
         match outcome {
             Outcome::Missing(Reason::Unreachable | Reason::PathStalled) => Some(SecondTry::Hedge),
@@ -87,7 +90,7 @@ impl Tier for UpperTier {
                 UpperTier::Gateway => SecondTry::OtherRegion,
                 UpperTier::Regional => SecondTry::OtherNode,
             }),
-            // Its child has tried all of one region, but the lab's other nodes may dial another.
+            // Its child tries all of one region, but the lab's other nodes may dial another.
             _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
             // The fault may lie in the path between the lab and one of its leaves, and the lab's
             // other nodes may have dialled other leaves.
@@ -149,9 +152,13 @@ impl Tier for UpperTier {
             // What most aggregators share is for the gateways to refuse.
             let shared = if *self == UpperTier::Gateway { usual } else { Duration::ZERO };
             child.link.line.steer(shared, now);
+            if child.link.line.is_congested() {
+                // Only pongs show that the queue has gone.
+                child.keep_in_touch(now);
+            }
             child.has_slow_links = child.link.links.is_avoided(now);
-            // With a cut it takes only what it can carry, and its twin may need the help.
-            let is_lagging = child.link.review(usual, now) && !child.link.line.is_congested();
+            // A congested one still gets what its twin has no room for.
+            let is_lagging = child.link.review(usual, now) || child.link.line.is_congested();
             child.is_avoided = is_lagging || child.has_slow_links;
         }
         if children.by_id.values().all(|child| child.is_avoided) {

@@ -55,6 +55,32 @@ fn a_region_whose_leaves_are_on_thin_lines_costs_only_itself() {
     assert_costs_only_itself(|it| &it.leaves, &[0.15, 0.45, 0.9, 1.5]);
 }
 
+/// Each of the region's regionals is on a line that carries nearly nothing, for so long.
+fn choked(regionals: usize, length: Duration) -> (Federation, Vec<NodeId>) {
+    let mut federation = Federation::new(Shape { labs: 24, ..LARGE_SPREAD }, seed());
+    federation.mesh.loss = 0.0;
+    federation.offer(RATE, ms(2000));
+    let nodes = federation.regionals[2 * REGION..][..regionals].to_vec();
+    narrow(&mut federation, &nodes, 0.1);
+    federation.offer(RATE, length);
+    (federation, nodes)
+}
+
+#[test]
+fn a_thin_line_gets_no_work_that_its_twin_can_carry() {
+    let (mut federation, _) = choked(1, ms(2000));
+    let record = federation.observe(RATE, 0, 4);
+    assert!(record.good() == 1.0, "{record}");
+}
+
+#[test]
+fn nothing_is_shed_two_seconds_after_thin_lines_have_healed() {
+    let (mut federation, twins) = choked(2, ms(8000));
+    twins.iter().for_each(|&it| federation.mesh.nodes[it].line_per_spectrum = Duration::ZERO);
+    let record = federation.observe(RATE, 2, 3);
+    assert!(record.good() == 1.0, "{record}");
+}
+
 /// An open bug. A cut leaves such a line idle for much of the time.
 #[test]
 #[should_panic(expected = "the region is covered")]
