@@ -1,6 +1,7 @@
 //! Searching through any of a mesh's gateways.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use api::{
@@ -10,10 +11,12 @@ use api::{
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 
 use crate::failover::{Failover, send};
-use crate::retired::FetchedLists;
 use crate::retries::AttemptError;
 use crate::run::{Body, Request};
 use crate::{Batch, Credentials, Error};
+
+/// The latest list that was fetched of each lab, with its version.
+pub(crate) type FetchedLists = Mutex<HashMap<String, (String, Arc<[u32]>)>>;
 
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
 

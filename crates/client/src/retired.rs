@@ -1,7 +1,6 @@
 //! Fetching the lists of retired deposits that an answer has omitted.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Coverage, RetiredList, RetiredRequest};
@@ -12,9 +11,6 @@ use crate::{Error, Gateways};
 
 const AT_ONCE: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The latest list that was fetched of each lab, with its version.
-pub(crate) type FetchedLists = Mutex<HashMap<String, (String, Arc<[u32]>)>>;
 
 impl Gateways {
     /// Moves the lists of the labs that are `wanted` from `retired_omitted` to `retired`. A list

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::sqlite;
+pub(crate) const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 
 const THERMO: &str = "it is a Thermo raw file. Convert it to mzML with ThermoRawFileParser, or \
     with msconvert --filter \"peakPicking vendor\"";
@@ -92,7 +92,7 @@ pub(crate) fn known(head: &[u8], name: &str) -> Option<&'static str> {
         [b'{', ..] => "if it is mzSpecLib JSON, convert it to the text form",
         [b'<', ..] => BY_XML_ROOT.iter().find(|(root, _)| has(root))?.1,
         [b'H', b'\t', ..] => MS2,
-        _ if head.starts_with(sqlite::MAGIC) => {
+        _ if head.starts_with(SQLITE_MAGIC) => {
             "it is an SQLite database, but not a blib library, nor one of EncyclopeDIA"
         }
         _ if head.starts_with(b"MIME-Version") => {

@@ -3,11 +3,19 @@
 use std::fmt;
 use std::io::Read;
 
+use crate::advice::SQLITE_MAGIC;
 use crate::fields::{is_comment, starts_with};
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::FileError;
 use crate::sheet::Header;
-use crate::{sqlite, transitions};
+
+/// The columns by which a library with a row for each fragment is known.
+pub(crate) const PRECURSOR: &str = "precursormz";
+pub(crate) const FRAGMENT: &str = "productmz fragmentmz";
+
+pub(crate) fn heads_transitions(header: &Header) -> bool {
+    header.column(PRECURSOR).is_some() && header.column(FRAGMENT).is_some()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -105,7 +113,7 @@ pub(crate) fn contains(head: &[u8], word: &str) -> bool {
 }
 
 pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
-    if head.starts_with(sqlite::MAGIC) {
+    if head.starts_with(SQLITE_MAGIC) {
         return Some(Format::Blib);
     }
     let head = first_text(head);
@@ -131,5 +139,5 @@ pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
 fn is_transitions_header(line: &[u8]) -> bool {
     // Most lines of other files are spared the parsing.
     line.windows(9).any(|word| word.eq_ignore_ascii_case(b"precursor"))
-        && b"\t,;".iter().any(|&delimiter| transitions::is_header(&Header::of(line, delimiter)))
+        && b"\t,;".iter().any(|&delimiter| heads_transitions(&Header::of(line, delimiter)))
 }

@@ -34,12 +34,14 @@ mod msp;
 mod mzml;
 mod mzspeclib;
 mod mzxml;
+mod numbered_names;
 mod peak_list;
 mod peptide;
 mod problem;
 mod proteins;
 mod reader;
 mod record;
+mod reference;
 mod sdrf;
 mod sheet;
 #[cfg_attr(target_family = "wasm", path = "without_sqlite.rs")]

@@ -3,11 +3,12 @@
 use spectra::{Entry, Spectrum};
 
 use crate::fields::Charge;
-use crate::identifications::{NumberedName, labelled_scan};
+use crate::numbered_names::NumberedName;
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
 use crate::proteins::Proteins;
+use crate::reference::labelled_scan;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
 

@@ -7,18 +7,17 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crate::fields::Charge;
+use crate::format::{FRAGMENT, PRECURSOR, heads_transitions};
 use crate::lines::Lines;
 use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::proteins::Proteins;
 use crate::record::{Parser, Record};
-use crate::sheet::{Header, Opened, Row, Sheet, fold};
+use crate::sheet::{Opened, Row, Sheet, fold};
 use crate::text::excerpt;
 
 const OTHER_MARK: &str =
     "has another decimal mark than its m/z; save the table without separators of thousands";
-const PRECURSOR: &str = "precursormz";
-const FRAGMENT: &str = "productmz fragmentmz";
 /// Spectronaut leaves isotope labels out of `ModifiedPeptide`.
 const PEPTIDE: &str = "labeledpeptide labeledsequence modifiedpeptide modifiedpeptidesequence \
     fullunimodpeptidename modifiedsequence";
@@ -32,10 +31,6 @@ const NAMING: [&str; 3] = [
 /// Each is remembered in about 16 bytes.
 const MAX_PRECURSORS: usize = 14_000_000;
 const MAX_ISOMERS: usize = 20_000;
-
-pub(crate) fn is_header(header: &Header) -> bool {
-    header.column(PRECURSOR).is_some() && header.column(FRAGMENT).is_some()
-}
 
 struct Columns {
     count: usize,
@@ -71,7 +66,7 @@ pub(crate) struct Transitions<'a> {
 
 impl<'a> Transitions<'a> {
     pub fn open(lines: Lines<'a>, file: &str) -> Result<Self, FileError> {
-        let opened = Sheet::open(lines, is_header);
+        let opened = Sheet::open(lines, heads_transitions);
         let lacks = |column: &str| FileError::Unreadable {
             file: file.to_owned(),
             reason: format!("it is a library with a row for each fragment, but has no {column}"),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::checks::{Checked, objection};
 use super::locate::Location;
-use super::table::Match;
+use super::row::Match;
 use crate::fields::Charge;
 use crate::peptide::Tolerance;
 use crate::problem::{Fault, FileError, Finding, Problem};

@@ -1,8 +1,7 @@
 //! Holding a match against its engine's mass and its spectrum, and a table against its run.
 
 use super::TableRules;
-use super::locate::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT};
-use super::table::Match;
+use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
 use crate::fields::Charge;
 use crate::peptide::{Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Tolerance};
 use crate::problem::Fault;

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::fmt;
 
-use super::locate::MAX_PRECURSOR_DISAGREEMENT;
-use super::table::Match;
+use super::row::{MAX_PRECURSOR_DISAGREEMENT, Match};
+use super::scores::{Scale, ScoreKind};
 use super::titled_runs::titled_run;
 
 /// Where the q-values come from, the most trusted first.
@@ -32,92 +32,12 @@ impl fmt::Display for Confidence {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Scale {
-    Probability,
-    LowIsGood,
-    HighIsGood,
-    /// That of `spectramesh identify`, where high is good and every spectrum has met a decoy.
-    Margin,
-}
-
-/// The least margin of a match that `spectramesh identify` calls confident, and that is read from
-/// its PIN. Below it near-isomers abound, which decoys do not model. The value is empirical.
-pub const CONFIDENT_MARGIN: f64 = 0.3;
 /// A decoy of `spectramesh identify` is farther from any library peptide than a wrong near-isomer
 /// is, so each one that wins by margin stands for about two wrong targets. The value is empirical.
 pub const WRONG_TARGETS_PER_DECOY: f64 = 2.0;
 /// Such a decoy finds fewer near misses than a wrong target does, so its margin counts this many
 /// times over. A PIN has the plain margin, or a rescorer would know decoys by it. It is empirical.
 pub const DECOY_MARGIN_FACTOR: f64 = 1.2;
-
-/// By folded name, in order of preference. Only scores whose direction is certain are here.
-const SCORES: [(&[&str], Scale); 8] = [
-    (&["interprophetprobability", "iprophetprobability"], Scale::Probability),
-    (&["peptideprophetprobability"], Scale::Probability),
-    (&["specevalue", "msgfspecevalue", "combinedpvalue", "exactpvalue"], Scale::LowIsGood),
-    (
-        &[
-            "evalue",
-            "expect",
-            "expectation",
-            "expectscore",
-            "expectationvalue",
-            "lnexpect",
-            "log10evalue",
-            "cometexpectationvalue",
-            "mascotexpectationvalue",
-            "xtandemexpect",
-            "omssaevalue",
-        ],
-        Scale::LowIsGood,
-    ),
-    (&["hyperscore", "lnhyperscore", "xtandemhyperscore"], Scale::HighIsGood),
-    (&["xcorr", "xcorrscore", "cometxcorr", "sequestxcorr"], Scale::HighIsGood),
-    (&["ionscore", "mascotscore", "mvh", "myrimatchmvh", "amandaamandascore"], Scale::HighIsGood),
-    (&["spectrameshmargin"], Scale::Margin),
-];
-
-/// A place in [`SCORES`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ScoreKind(usize);
-
-/// Of two scores the lesser is of the preferred kind, or else the better one.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(super) struct Score {
-    kind: ScoreKind,
-    /// Lower is better. For a probability, it is the chance that the match is wrong.
-    loss: f64,
-}
-
-impl Score {
-    /// Whether the engine itself believes no match of this score, whatever its q-value.
-    pub fn is_too_weak(self) -> bool {
-        SCORES[self.kind.0].1 == Scale::Margin && -self.loss < CONFIDENT_MARGIN
-    }
-}
-
-impl ScoreKind {
-    pub fn named(folded: &str) -> Option<Self> {
-        SCORES.iter().position(|(names, _)| names.contains(&folded)).map(Self)
-    }
-
-    pub fn of(self, value: f64) -> Option<Score> {
-        let loss = match SCORES[self.0].1 {
-            // PeptideProphet writes a negative number where its model failed.
-            Scale::Probability => 1.0 - if (0.0..=1.0).contains(&value) { value } else { 0.0 },
-            Scale::LowIsGood => value,
-            Scale::HighIsGood | Scale::Margin => -value,
-        };
-        value.is_finite().then_some(Score { kind: self, loss })
-    }
-}
-
-/// The q-value of a match, as against that of its peptide or protein.
-pub(super) fn is_match_q_value(folded: &str) -> bool {
-    folded.contains("qvalue")
-        && !["peptide", "protein", "pepq"].iter().any(|level| folded.contains(level))
-}
 
 /// Gives q-values to first-ranked matches that have none, over all of the file's runs together.
 pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
@@ -126,7 +46,7 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
     };
     let spectrum_at = number_spectra(matches);
     let ranked = winners(matches, &spectrum_at, kind);
-    let confidence = match SCORES[kind.0].1 {
+    let confidence = match kind.scale() {
         Scale::Probability => Confidence::Probabilities,
         Scale::Margin => Confidence::Decoys,
         _ if ranked.iter().any(|&(_, place)| matches[place].decoy) => Confidence::Decoys,
@@ -147,7 +67,7 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
         (targets, decoys) = (targets + tied_targets, decoys + tied_decoys);
         expected_wrong += tied_targets * tie[0].0;
         // Without the added decoy, the rate of a short list would be too low.
-        let wrong = match SCORES[kind.0].1 {
+        let wrong = match kind.scale() {
             Scale::Probability => expected_wrong,
             Scale::Margin => WRONG_TARGETS_PER_DECOY * decoys + 1.0,
             Scale::LowIsGood | Scale::HighIsGood => decoys + 1.0,
@@ -194,7 +114,7 @@ fn winners(matches: &[Match], spectrum_at: &[usize], kind: ScoreKind) -> Vec<(f6
         best.entry(spectrum).and_modify(|best| *best = loss.min(*best)).or_insert(loss);
     }
     let winners = scored().filter(|(spectrum, loss, _)| best[spectrum] == *loss);
-    let counts_more = |place: usize| SCORES[kind.0].1 == Scale::Margin && matches[place].decoy;
+    let counts_more = |place: usize| kind.scale() == Scale::Margin && matches[place].decoy;
     let factor = |place| if counts_more(place) { DECOY_MARGIN_FACTOR } else { 1.0 };
     let mut ranked: Vec<_> = winners.map(|(_, loss, at)| (loss * factor(at), at)).collect();
     ranked.sort_by(|a, b| a.0.total_cmp(&b.0));

@@ -1,6 +1,6 @@
 //! What each search engine calls its columns, and how it writes a peptide.
 
-use super::columns::Role::{self, *};
+use super::role::Role::{self, *};
 use crate::peptide::Notation;
 use crate::sheet::Header;
 

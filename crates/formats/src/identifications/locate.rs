@@ -6,19 +6,18 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use super::TableRules;
+use super::agreement::Agreement;
 use super::checks::{Checked, check};
-use super::numbered_names::NameSurvey;
-use super::reference::Reference;
-use super::table::{Match, RunRows};
+use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
+use super::table::RunRows;
 use super::titled_runs::{TitledRuns, run_in, titled_run};
 use crate::fields::Charge;
+use crate::numbered_names::NameSurvey;
 use crate::record::Record;
+use crate::reference::Reference;
 
-/// Leaves room for an engine's correction by three isotopes.
-pub(super) const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
 /// A place in the file says little, so the precursors must then be the same but for isotopes.
 const SAME_PRECURSOR_MZ: f64 = 0.03;
-pub(super) const ISOTOPE_STEP: f64 = 1.003_35;
 /// How far from its centre a wide isolation window reaches.
 const MAX_ISOLATION_OFFSET_MZ: f64 = 25.0;
 
@@ -34,34 +33,6 @@ pub(super) enum Location {
     Ambiguous,
     /// It is absent, unless a number in a title is a scan after all.
     InDoubt,
-}
-
-/// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Agreement {
-    pub title: bool,
-    /// Their precursors allow it. A title that fails this leaves its row no spectrum.
-    plausible: bool,
-    /// Both titles start with the same run, as in `run7.17.17.2`.
-    pub run: bool,
-    /// The same, though perhaps in two forms, such as `run7` and `run7.raw`.
-    pub run_in_any_form: bool,
-    /// It is of the ion that the instrument chose, and of no other in its window.
-    near: bool,
-    scan: bool,
-    ordinal: bool,
-    position: bool,
-    charge: bool,
-    precursor: bool,
-    /// The spectrum's title names a run.
-    pub has_run: bool,
-}
-
-impl Agreement {
-    /// Of the surest reference that holds.
-    fn sureness(self) -> u8 {
-        if self.title { 2 } else { u8::from(self.scan || self.ordinal) }
-    }
 }
 
 /// One location for each row.

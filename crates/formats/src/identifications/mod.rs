@@ -1,5 +1,6 @@
 //! A run as it leaves a search engine: spectra in one file, and their peptides in a table.
 
+mod agreement;
 mod annotated;
 mod checks;
 mod columns;
@@ -7,11 +8,12 @@ mod confidence;
 mod dialects;
 mod locate;
 mod mzidentml;
-mod numbered_names;
 mod pepxml;
 mod pin_id;
-mod reference;
+mod role;
+mod row;
 mod runs;
+mod scores;
 mod table;
 mod titled_runs;
 mod tsv;
@@ -21,20 +23,17 @@ use std::path::Path;
 
 pub use self::annotated::{AnnotatedRun, LeftOut};
 pub use self::columns::ColumnChoice;
-pub use self::confidence::{
-    CONFIDENT_MARGIN, Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DECOY,
-};
+pub use self::confidence::{Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DECOY};
 use self::locate::locate;
-use self::numbered_names::NameSurvey;
-pub(crate) use self::numbered_names::NumberedName;
 pub use self::pin_id::PinId;
-pub(crate) use self::reference::labelled_scan;
 pub use self::runs::{path_as_text, run_stem};
+pub use self::scores::CONFIDENT_MARGIN;
 pub use self::table::Summary;
 use self::table::Table;
 use crate::advice;
 use crate::format::{Format, contains, first_text, recognise};
 use crate::lines::Lines;
+use crate::numbered_names::NameSurvey;
 use crate::problem::{Fault, FileError, Finding};
 use crate::reader::Records;
 use crate::record::{PeptideRules, Record};

@@ -3,13 +3,14 @@
 use std::collections::{HashMap, HashSet};
 
 use super::Stop;
-use super::reference::{Numbers, Reference, references};
+use super::row::Match;
 use super::runs::run_at_uri;
-use super::table::{Match, Table};
+use super::table::Table;
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::is_decoy_protein;
+use crate::reference::{Numbers, Reference, references};
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
 

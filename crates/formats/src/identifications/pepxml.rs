@@ -1,13 +1,14 @@
 //! pepXML: a `<spectrum_query>` for each spectrum and charge, and in it the ranked hits.
 
 use super::Stop;
-use super::reference::{Numbers, Reference, references};
+use super::row::Match;
 use super::runs::run_path;
-use super::table::{Match, Table};
+use super::table::Table;
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::is_decoy_protein;
+use crate::reference::{Numbers, Reference, references};
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
 

@@ -4,9 +4,9 @@ use std::fmt;
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 
-use super::reference::Reference;
+use super::row::Match;
 use super::runs::run_path;
-use super::table::Match;
+use crate::reference::Reference;
 
 /// Blanks and quotes would split or join cells for some reader.
 const IN_TITLE: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'%');

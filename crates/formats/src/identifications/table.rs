@@ -3,66 +3,16 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use super::columns::Role;
-use super::confidence::{self, Confidence, Score, ScoreKind, is_match_q_value};
-use super::numbered_names::NameSurvey;
-use super::reference::Reference;
+use super::confidence::{self, Confidence};
+use super::role::Role;
+use super::row::Match;
 use super::{TableRules, runs};
-use crate::fields::Charge;
-use crate::peptide::{Peptide, PeptideError};
-use crate::sheet::fold;
+use crate::numbered_names::NameSurvey;
+use crate::reference::Reference;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
 const MAX_RUNS: usize = 100_000;
-
-/// One row: a spectrum, and the peptide that an engine matched to it.
-#[derive(Clone, Default)]
-pub(super) struct Match {
-    pub line: Option<u64>,
-    /// As [`runs::run_path`] gives it.
-    pub run: String,
-    pub spectrum: String,
-    pub references: Vec<Reference>,
-    pub notation: String,
-    pub peptide: Option<Result<Peptide, PeptideError>>,
-    pub charge: Charge,
-    pub precursor_mz: Option<f64>,
-    /// The peptide's, as the engine has it.
-    pub calculated_mass: Option<f64>,
-    /// Names a cell that was not read, and that may hold a modification.
-    pub remark: Option<String>,
-    /// Names a cell in which an open search names a shift.
-    pub observed_shift: Option<String>,
-    /// How much heavier than the peptide the engine found the precursor, if it can search openly.
-    pub delta_mass: Option<f64>,
-    /// A value that was not understood. It matters only if the match passes.
-    pub fault: Option<String>,
-    pub q_value: Option<f64>,
-    pub score: Option<Score>,
-    pub decoy: bool,
-    /// The file itself says that this match is not to be believed.
-    pub rejected: bool,
-}
-
-impl Match {
-    /// Takes one of the named values that pepXML and mzIdentML list for a match.
-    pub fn add_score(&mut self, name: &str, value: &str) {
-        let name = fold(name);
-        if name == "targetdecoy" {
-            self.decoy |= value == "decoy";
-        } else if is_match_q_value(&name) {
-            // Of several, such as the engine's and Percolator's, the later is the one to go by.
-            let q_value = value.trim().parse().ok().filter(|q: &f64| (0.0..=1.0).contains(q));
-            self.q_value = q_value.or(self.q_value);
-        } else if let Some(score) =
-            ScoreKind::named(&name).and_then(|kind| kind.of(value.trim().parse().ok()?))
-            && self.score.is_none_or(|earlier| score < earlier)
-        {
-            self.score = Some(score);
-        }
-    }
-}
 
 /// What a file of identifications holds.
 #[derive(Clone, Debug, Default, PartialEq)]

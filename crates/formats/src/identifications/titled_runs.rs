@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
-use super::locate::Agreement;
-use super::reference::{PercolatorId, Reference, SCAN_LABELS};
+use super::agreement::Agreement;
+use super::row::Match;
 use super::runs::{choose, run_path, stem_of};
-use super::table::Match;
+use crate::reference::{PercolatorId, Reference, SCAN_LABELS};
 
 /// No run's name has more, and it bounds the work for a long title.
 const MAX_WORDS: usize = 32;

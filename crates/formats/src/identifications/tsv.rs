@@ -3,17 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use super::columns::{Columns, Role};
-use super::confidence::{Score, is_match_q_value};
+use super::columns::Columns;
 use super::pin_id::PinId;
-use super::reference::{Numbers, PercolatorId, Reference, id_references, references};
+use super::role::Role;
+use super::row::Match;
 use super::runs::{run_at_uri, run_path};
-use super::table::{Match, Table};
+use super::scores::{Score, is_match_q_value};
+use super::table::Table;
 use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
 use crate::proteins::{Proteins, is_decoy_protein};
+use crate::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
 

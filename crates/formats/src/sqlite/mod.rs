@@ -17,12 +17,12 @@ use rusqlite::{Connection, ErrorCode, Row};
 use tempfile::{TempDir, TempPath};
 
 use crate::Format;
+use crate::advice::SQLITE_MAGIC;
 use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::record::{Parser, Record};
 
-pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 const MAX_FILE_BYTES: u64 = 64 << 30;
 /// Room for a row with both of its arrays.
 const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
@@ -107,7 +107,7 @@ impl Library {
             }
             return Ok(Self { database, schema, tables, last_row: i64::MIN, _copy: location });
         }
-        Err(FileError::unknown_format(file, MAGIC))
+        Err(FileError::unknown_format(file, SQLITE_MAGIC))
     }
 
     pub fn format(&self) -> Format {

@@ -24,7 +24,7 @@ pub(crate) struct NumberedName {
 
 /// What a title shows by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Form {
+pub(crate) enum Form {
     /// No date or time is written so.
     Sure,
     /// The whole convention, if this is the spectrum's charge.
@@ -33,7 +33,7 @@ pub(super) enum Form {
 }
 
 impl NumberedName {
-    pub(super) fn new(run: &str, scan: u64, form: Form) -> Self {
+    pub(crate) fn new(run: &str, scan: u64, form: Form) -> Self {
         Self { run: BuildHasherDefault::<DefaultHasher>::new().hash_one(run), scan, form }
     }
 
@@ -100,7 +100,7 @@ fn may_be_charge(part: &str) -> bool {
 
 /// What the titles of one file show together.
 #[derive(Clone, Default)]
-pub(super) struct NameSurvey {
+pub(crate) struct NameSurvey {
     runs: HashMap<u64, Evidence>,
 }
 

@@ -1,13 +1,13 @@
 //! How a row names its spectrum.
 
-use super::numbered_names::{Form, NumberedName};
 use crate::fields::Charge;
+use crate::numbered_names::{Form, NumberedName};
 use crate::text::leading_integer;
 
-pub(super) const SCAN_LABELS: [&str; 3] = ["scan=", "scanId=", ":scan:"];
+pub(crate) const SCAN_LABELS: [&str; 3] = ["scan=", "scanId=", ":scan:"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Reference {
+pub(crate) enum Reference {
     /// An MGF title or an mzML id, exactly.
     Title(String),
     Scan(u64),
@@ -32,18 +32,18 @@ impl Reference {
 
 /// What a bare number in a column stands for.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Numbers {
+pub(crate) enum Numbers {
     Scans,
     Titles,
     Either,
 }
 
-pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
+pub(crate) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
     references_of(text, numbers, Form::Doubtful)
 }
 
 /// For a column of Percolator's ids, in which `run_17_2_1` is no date.
-pub(super) fn id_references(id: &str, numbers: Numbers) -> Vec<Reference> {
+pub(crate) fn id_references(id: &str, numbers: Numbers) -> Vec<Reference> {
     references_of(id, numbers, Form::Sure)
 }
 
@@ -81,7 +81,7 @@ pub(crate) fn labelled_scan(title: &str) -> Option<u64> {
 }
 
 /// What engines put into Percolator's ids: `run_17_2_1`, or MSFragger's `run.17.17.2_1`.
-pub(super) struct PercolatorId<'a> {
+pub(crate) struct PercolatorId<'a> {
     pub run: Option<&'a str>,
     /// Crux gives the run's place among those that it searched, and not its name.
     pub crux_file: Option<&'a str>,

@@ -1,0 +1,45 @@
+//! What a column of a table can hold.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Role {
+    Title,
+    TitleOrScan,
+    Scan,
+    /// Percolator's, such as `run_17_2_1`, or MS-GF+'s.
+    Id,
+    /// It may be blank for a peptide that has no modification.
+    Peptide,
+    PlainPeptide,
+    Modifications,
+    Remarks,
+    /// What an open search has made of the precursor's shift, without a site.
+    ObservedShift,
+    DeltaMass,
+    Charge,
+    Mz,
+    /// The precursor's, without its protons.
+    Mass,
+    CalculatedMass,
+    CalculatedMh,
+    CalculatedMz,
+    /// MaxQuant's. Above 0, the peptide has a label that its sequence and its m/z may both lack.
+    LabelState,
+    QValue,
+    /// PeptideProphet's.
+    Probability,
+    Margin,
+    Evidence,
+    Rank,
+    /// `Rejected`, or another word.
+    Verdict,
+    /// That of `spectramesh identify`: `confident`, or another word.
+    OurVerdict,
+    Decoy,
+    /// Percolator's: 1 for a target, -1 for a decoy.
+    Label,
+    Proteins,
+    Run,
+    RunNumber,
+    /// R's, which the header does not name.
+    RowNames,
+}
