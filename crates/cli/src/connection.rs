@@ -24,7 +24,7 @@ pub struct Connection {
     /// A researcher's token to search, or a curator's to deposit [env: SPECTRAMESH_TOKEN]
     #[arg(long, conflicts_with = "mesh", allow_hyphen_values = true)]
     token: Option<String>,
-    /// The mesh's certificate authority, as PEM. Without it, the system's are trusted
+    /// The mesh's certificate authority, as PEM. The system's are trusted too
     /// [env: SPECTRAMESH_CA]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,

@@ -22,7 +22,7 @@ pub struct Credentials {
     /// Nodes that can stand in for each other, in the order to try them.
     pub urls: Vec<String>,
     pub token: String,
-    /// A PEM file with the mesh's certificate authority. Without it, the system's are trusted.
+    /// A PEM file with the mesh's certificate authority. The system's are trusted too.
     pub authority: Option<PathBuf>,
     /// How long to keep trying while nothing succeeds.
     pub time_limit: Duration,
@@ -68,15 +68,16 @@ impl Credentials {
     }
 
     fn tls_config(&self, needs_tls: bool) -> Result<rustls::ClientConfig, Error> {
-        let certificates = match &self.authority {
-            _ if !needs_tls => Vec::new(),
-            Some(path) => CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect)
-                .map_err(|error| Error::Tls(format!("{}: {error}", path.display())))?,
-            None => rustls_native_certs::load_native_certs().certs,
-        };
         let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(certificates);
+        if needs_tls {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        }
+        if let Some(path) = self.authority.as_ref().filter(|_| needs_tls) {
+            let own: Vec<_> = CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect)
+                .map_err(|error| Error::Tls(format!("{}: {error}", path.display())))?;
+            roots.add_parsable_certificates(own);
+        }
         // Starting with one that the nodes lack would cost a round trip.
         let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
         #[allow(deprecated, reason = "the post-quantum provider needs cmake to build")]

@@ -206,12 +206,32 @@ impl Reply {
         }
         // A proxy in front of the node may answer without a problem body.
         let mut problem = serde_json::from_slice(&self.body).unwrap_or_else(|_| {
-            Problem::new(self.status, format!("{url} gave no reason; check the address in --url"))
+            let detail = match self.status {
+                StatusCode::PAYLOAD_TOO_LARGE => format!(
+                    "a proxy in front of {url} finds the request too large; its operator must raise \
+                     the limit, which nginx calls client_max_body_size"
+                ),
+                _ => format!("{url} gave no reason; check the address in --url"),
+            };
+            Problem::new(self.status, detail)
         });
         problem.retry_after = self.retry_after;
         Err(match problem.is_transient() {
             true => AttemptError::Refused(problem),
             false => AttemptError::Final(problem.into()),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxys_limit_is_not_blamed_on_the_address() {
+        let (status, body) = (StatusCode::PAYLOAD_TOO_LARGE, b"<html>nginx</html>".to_vec());
+        let reply = Reply { status, retry_after: None, body, took: Duration::ZERO };
+        let Err(AttemptError::Final(error)) = reply.read::<()>("https://a") else { panic!() };
+        assert!(error.to_string().contains("client_max_body_size"), "{error}");
     }
 }

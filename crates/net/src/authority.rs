@@ -21,12 +21,12 @@ const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);
 const CERTIFICATE_LIFE: Duration = Duration::days(365);
 /// A machine whose clock is behind must still accept the certificates of a new mesh.
 const BACKDATING: Duration = Duration::days(7);
+/// Apple's systems refuse a server's certificate that spans more than 825 days.
+const LONGEST_SPAN: Duration = Duration::days(824);
 
 pub struct Authority {
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
-    /// All its certificates start when it does, so a signer whose clock is ahead makes none that
-    /// is not valid yet.
     starts: OffsetDateTime,
     life: Duration,
 }
@@ -114,7 +114,9 @@ impl Authority {
         identity: &Identity,
         hosts: &[String],
     ) -> Result<String> {
-        let mut params = params_for(&identity.name, self.starts, self.life);
+        // As early as may be, so that a signer whose clock is ahead makes none that is not valid yet.
+        let starts = OffsetDateTime::now_utc() - (LONGEST_SPAN - self.life.min(CERTIFICATE_LIFE));
+        let mut params = params_for(&identity.name, starts.max(self.starts), self.life);
         // X.509 wants each serial number used once, and a renewal keeps the identity's.
         let unique = u128::from(rand::random_range(1u64 << 56..1 << 63)) << 64;
         params.serial_number =
@@ -181,6 +183,15 @@ mod tests {
         let issued = Authority::load(folder.path()).unwrap().issue(&admin, &[]).unwrap();
         let validity = validity_of(&der_of(&issued.certificate).unwrap()).unwrap();
         assert!(validity.contains(&SystemTime::from(now - Duration::days(365))));
+    }
+
+    #[test]
+    fn a_certificate_of_an_old_mesh_spans_no_more_than_apple_accepts() {
+        let authority =
+            Authority::starting(OffsetDateTime::now_utc() - Duration::days(700)).unwrap();
+        let issued = authority.issue(&Identity::node(Role::Gateway, "gateway"), &[]).unwrap();
+        let validity = validity_of(&der_of(&issued.certificate).unwrap()).unwrap();
+        assert!(validity.end.duration_since(validity.start).unwrap() < Duration::days(825));
     }
 
     #[test]
