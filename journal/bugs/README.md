@@ -375,6 +375,7 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F970 | [A node waited for an unconfirmed context that a restore had lost](F970-node-waits-for-a-lost-unconfirmed-context.md) |
 | F960 | [A run fails on a home uplink](F960-run-fails-on-a-home-uplink.md) |
 | F1160 | [Nodes and `join` ignored the proxy](F1160-hospital-cannot-join.md) |
+| F1162 | [`--ca` replaced the system's authorities](F1162-ca-replaces-the-systems-roots.md) |
 | F1161 | [A lab behind a dead tunnel called itself well](F1161-lab-behind-a-dead-tunnel.md) |
 | F910 | [A lab that outgrew its memory died again and again](F910-full-memory-takes-a-lab-down.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |

@@ -9,6 +9,8 @@
 //! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
 //! invitations/SERIAL.toml
 //! researchers/NAME.toml  the hashes of the tokens that this name was given, one on each line
+//! intakes/HASH.txt     the same for researchers who were added together, each with the name
+//! acts.jsonl           what was done with this folder
 //! ```
 
 use std::fmt::Display;
@@ -21,7 +23,7 @@ use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, NetError
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::files::{is_present, read_text, read_toml, write_toml};
+use crate::files::{files_in, is_present, other_owner_of, read_text, read_toml, write_toml};
 use crate::registrar;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,13 +33,15 @@ pub struct Settings {
     pub directory: Vec<String>,
     /// Where nodes and invited labs reach `spectramesh admin serve`.
     pub registrar: Option<String>,
+    /// Where that listens, unless it is told otherwise.
+    pub registrar_listen: Option<String>,
     /// The leaf aggregators of a lab whose invitation names none.
     #[serde(default)]
     pub leaves: Vec<String>,
 }
 
 impl Settings {
-    const FILE: &str = "admin.toml";
+    pub(crate) const FILE: &str = "admin.toml";
 
     pub fn save(&self, folder: &Path) -> net::Result<()> {
         write_toml(&folder.join(Settings::FILE), self)
@@ -190,17 +194,35 @@ impl AdminFolder {
     }
 
     fn issued(&self) -> anyhow::Result<Vec<Identity>> {
-        let folder = self.path.join("issued");
-        let entries = match fs::read_dir(&folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            read => read.with_context(|| format!("cannot read {}", folder.display()))?,
-        };
-        entries.map(|entry| Ok(read_toml::<Issued>(&entry?.path())?.identity)).collect()
+        let files = files_in(&self.path.join("issued"))?;
+        files.iter().map(|file| Ok(read_toml::<Issued>(file)?.identity)).collect()
     }
 
-    pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> net::Result<()> {
+    pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> anyhow::Result<()> {
         let issued = Issued { identity: identity.clone(), hosts: hosts.to_vec() };
-        write_toml(&self.record("issued", identity.serial), &issued)
+        self.write_toml(&self.record("issued", identity.serial), &issued)
+    }
+
+    /// For every file in this folder. What root writes goes to the folder's owner, or the registrar,
+    /// which runs as that user, could not read it.
+    pub(crate) fn write(&self, path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+        let (owner, inner) = (other_owner_of(&self.path)?, path.parent().unwrap_or(&self.path));
+        if let Some((user, group)) = owner
+            && fs::create_dir(inner).is_ok()
+        {
+            std::os::unix::fs::lchown(inner, Some(user), Some(group))?;
+        }
+        Ok(net::replace_file_for(owner, path, text, mode)?)
+    }
+
+    pub(crate) fn write_toml(&self, path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+        self.write(path, &toml::to_string_pretty(value)?, 0o600)
+    }
+
+    /// Waits for any other command that holds this lock, which ends when the file is dropped.
+    pub(crate) fn lock(&self) -> io::Result<fs::File> {
+        let folder = fs::File::open(&self.path)?;
+        folder.lock().map(|()| folder)
     }
 
     /// The host names for a renewal. They never come from the node's request, which could ask for
@@ -238,7 +260,8 @@ mod tests {
 
     fn new_folder() -> (tempfile::TempDir, AdminFolder) {
         let (dir, directory) = (tempfile::tempdir().unwrap(), vec![String::new(); 3]);
-        let settings = Settings { directory, registrar: None, leaves: Vec::new() };
+        let settings =
+            Settings { directory, registrar: None, registrar_listen: None, leaves: Vec::new() };
         let folder = AdminFolder::found(dir.path(), settings).unwrap();
         (dir, folder)
     }

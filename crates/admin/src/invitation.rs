@@ -114,7 +114,7 @@ impl AdminFolder {
         self.note_issued(&identity, &[])?;
         let hosts = Some(terms.hosts.clone());
         let stub = InvitationRecord { terms, made: SystemTime::now(), redeemed: None };
-        write_toml(&self.record("invitations", identity.serial), &stub)?;
+        self.write_toml(&self.record("invitations", identity.serial), &stub)?;
         let directory = self.replicas.in_use();
         Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, region, hosts, guest })
     }

@@ -1,6 +1,7 @@
 //! The lab's side of an invitation.
 
 use std::net::ToSocketAddrs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -9,7 +10,7 @@ use net::{CertificateRequest, Credentials, Endpoint, NetConfig};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
 use node::enrolment;
 
-use crate::files::{is_present, write_toml};
+use crate::files::{is_present, read_text, write_node_config};
 use crate::registrar::ALREADY_USED;
 use crate::{Invitation, Token};
 
@@ -42,8 +43,9 @@ impl Joined {
 pub enum JoinOutcome {
     /// With the token of its curators. Show it, and then call [`Joined::token_was_shown`].
     New(Token),
-    /// The node had joined on an earlier invitation. It has a new key, and keeps all else.
-    NewKey,
+    /// The node had joined on an earlier invitation. It has a new key, and the invitation's leaves or
+    /// region if those differ. It keeps all else.
+    NewKey { has_moved: bool },
     /// It had joined on this very invitation.
     Repeated,
 }
@@ -81,10 +83,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         role: RoleConfig::Lab(lab),
         tuning: Default::default(),
     };
-    // Without the tuning, so that the lab gets the defaults of whichever release it runs.
-    let mut table = toml::Table::try_from(node)?;
-    table.remove("tuning");
-    write_toml(&config, &table)?;
+    write_node_config(&config, &node)?;
     application.finish()?;
     Ok(Joined { config, outcome: JoinOutcome::New(token) })
 }
@@ -146,8 +145,23 @@ async fn join_again(
     };
     net::replace_file(&files.key, &credentials.key, 0o600)?;
     net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
+    let names_a_place = !invitation.leaves.is_empty() || invitation.region.is_some();
+    let has_moved = names_a_place
+        && matches!(&role, RoleConfig::Lab(lab) if lab.leaves != invitation.leaves || lab.region != invitation.region);
+    if has_moved {
+        move_lab(config, invitation)?;
+    }
     application.finish()?;
-    Ok(JoinOutcome::NewKey)
+    Ok(JoinOutcome::NewKey { has_moved })
+}
+
+/// The rest of the file stays as its operator wrote it, comments too.
+fn move_lab(config: &Path, invitation: &Invitation) -> anyhow::Result<()> {
+    let mut file: toml_edit::DocumentMut = read_text(config)?.parse()?;
+    let lab = &mut file["role"]["lab"];
+    lab["leaves"] = toml_edit::value(toml_edit::Array::from_iter(&invitation.leaves));
+    lab["region"] = invitation.region.as_ref().map(toml_edit::value).unwrap_or_default();
+    Ok(net::replace_file(config, &file.to_string(), config.metadata()?.mode() & 0o777)?)
 }
 
 /// The files of one invitation's request. The registrar answers the same request again, so they

@@ -1,10 +1,14 @@
 //! Running a mesh: its authority, invitations and the registrar that honours them, and its status.
 
+mod acts;
 mod calls_under_way;
 mod conduct;
 mod files;
 mod folder;
+mod founding;
 mod gaps;
+mod given_tokens;
+mod intake;
 mod invitation;
 mod join;
 mod overview;
@@ -15,7 +19,10 @@ mod retiring;
 mod revoking;
 mod tree;
 
+pub use acts::{Act, ActLog};
 pub use folder::{AdminFolder, Settings};
+pub use founding::{FoundedNode, Founding, found};
+pub use intake::{Intake, IntakeReport, TakenNames};
 pub use invitation::{Invitation, InvitationTerms};
 pub use join::{JoinOutcome, Joined, Placement, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};

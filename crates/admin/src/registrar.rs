@@ -12,10 +12,10 @@ use net::{Authority, Endpoint, Identity, Role, Service, rpc};
 use spectra::LabId;
 use tokio::sync::Mutex;
 
-use crate::AdminFolder;
 use crate::calls_under_way::CallsUnderWay;
-use crate::files::{is_present, read_toml, write_toml};
+use crate::files::{is_present, read_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
+use crate::{Act, ActLog, AdminFolder};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
@@ -145,7 +145,14 @@ impl Registrar {
         self.directory.use_invitation(guest.serial, hash).await?;
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
-        write_toml(&record, &stub)?;
+        self.folder.write_toml(&record, &stub)?;
+        let command = vec!["admit".to_owned(), identity.name];
+        let mut act = Act::new("registrar".to_owned(), command);
+        (act.outcome, act.subjects) =
+            (Some("done".into()), vec![stub.terms.lab, identity.serial.to_string()]);
+        if let Err(error) = ActLog::in_folder(&self.folder.path).note(&act) {
+            tracing::warn!("{error:#}");
+        }
         Ok(certificate)
     }
 

@@ -2,10 +2,9 @@
 //! their removal is recorded all the same. The folder tells such a name from one that is misspelt
 //! or free.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use directory::{Admission, DirectoryError, NewResearcher};
 
-use crate::files::{is_present, read_text};
 use crate::{AdminFolder, Token};
 
 impl AdminFolder {
@@ -18,16 +17,14 @@ impl AdminFolder {
         expires: Option<u64>,
     ) -> anyhow::Result<Token> {
         directory::check_name(name)?;
-        ensure!(
-            is_same_person || !self.has_added(name)?,
-            DirectoryError::TakenName(name.to_owned())
-        );
-        let (earlier, token) = (self.token_hashes(name)?, Token::generate());
+        let given = self.given_tokens()?;
+        ensure!(is_same_person || !given.has(name)?, DirectoryError::TakenName(name.to_owned()));
+        let (earlier, token) = (given.hashes_of(name)?, Token::generate());
         let directory = self.directory().await?;
         let researcher = NewResearcher { name: name.to_owned(), token_hash: token.hash };
         directory.admit_researcher(Admission { researcher, is_same_person, expires }).await?;
         // Only now, so that a command that fails takes no name. Nobody has seen the token yet.
-        self.save_token_hashes(name, self.token_hashes(name)?.iter().chain([&token.hash]))?;
+        self.note_researcher(name, Some(token.hash))?;
         if !earlier.is_empty() {
             directory.revoke_tokens(name, earlier).await?;
         }
@@ -50,16 +47,15 @@ impl AdminFolder {
 
     /// Afterwards no token works under this name, and it is in no group.
     pub async fn revoke_researcher(&self, name: &str) -> anyhow::Result<()> {
-        let directory = self.directory().await?;
+        let (directory, given) = (self.directory().await?, self.given_tokens()?);
         match directory.revoke_researcher(name).await {
-            Err(DirectoryError::UnknownResearcher(_)) if self.has_added(name)? => {}
+            Err(DirectoryError::UnknownResearcher(_)) if given.has(name)? => {}
             outcome => outcome?,
         }
-        let hashes = self.token_hashes(name)?;
-        directory.revoke_tokens(name, hashes.clone()).await?;
+        directory.revoke_tokens(name, given.hashes_of(name)?).await?;
         // Another administrator may have added the name, and this folder must not give it again.
-        if !self.has_added(name)? {
-            self.save_token_hashes(name, hashes.iter())?;
+        if !given.has(name)? {
+            self.note_researcher(name, None)?;
         }
         Ok(())
     }
@@ -67,10 +63,10 @@ impl AdminFolder {
     /// Changes nothing if a name is misspelt.
     pub async fn remove_from_group(&self, group: &str, names: &[String]) -> anyhow::Result<()> {
         let (directory, mut names) = (self.directory().await?, names.to_vec());
-        let mut forgotten = Vec::new();
+        let (given, mut forgotten) = (self.given_tokens()?, Vec::new());
         loop {
             match directory.set_group(group, &names, false).await {
-                Err(DirectoryError::UnknownResearcher(name)) if self.has_added(&name)? => {
+                Err(DirectoryError::UnknownResearcher(name)) if given.has(&name)? => {
                     names.retain(|other| *other != name);
                     forgotten.push(name);
                 }
@@ -78,27 +74,5 @@ impl AdminFolder {
             }
         }
         Ok(directory.exclude_forgotten(group, forgotten).await?)
-    }
-
-    fn has_added(&self, name: &str) -> anyhow::Result<bool> {
-        is_present(&self.record("researchers", name))
-    }
-
-    /// Of the tokens that were made here for this name.
-    fn token_hashes(&self, name: &str) -> anyhow::Result<Vec<[u8; 32]>> {
-        let path = self.record("researchers", name);
-        let text = if is_present(&path)? { read_text(&path)? } else { String::new() };
-        let hashes = text.lines().map(|line| blake3::Hash::from_hex(line).map(Into::into));
-        let failure = || format!("{} is damaged; empty it, and repeat the command", path.display());
-        hashes.collect::<Result<_, _>>().with_context(failure)
-    }
-
-    fn save_token_hashes<'a>(
-        &self,
-        name: &str,
-        hashes: impl Iterator<Item = &'a [u8; 32]>,
-    ) -> net::Result<()> {
-        let lines: String = hashes.map(|hash| format!("{}\n", blake3::Hash::from(*hash))).collect();
-        net::replace_file(&self.record("researchers", name), &lines, 0o600)
     }
 }

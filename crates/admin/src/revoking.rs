@@ -80,7 +80,7 @@ impl AdminFolder {
         let saved = self.known_revoked().and_then(|known| {
             revoked.merge(known.clone());
             if revoked != known {
-                net::replace_file(&self.revoked_file(), &serde_json::to_string(&revoked)?, 0o644)?;
+                self.write(&self.revoked_file(), &serde_json::to_string(&revoked)?, 0o644)?;
             }
             Ok(())
         });

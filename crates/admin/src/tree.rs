@@ -30,7 +30,7 @@ impl AdminFolder {
             return false;
         }
         let text = serde_json::to_string(&self.replicas.learnt()).expect("it is plain data");
-        if let Err(error) = net::replace_file(&self.path.join(FILE), &text, 0o644) {
+        if let Err(error) = self.write(&self.path.join(FILE), &text, 0o644) {
             tracing::debug!(%error, "cannot note where the replicas are");
         }
         !chart.replicas.iter().flatten().all(is_listed)

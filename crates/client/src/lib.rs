@@ -62,7 +62,7 @@ pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;
 pub use summary::RunSummary;
-pub use text::printable;
+pub use text::{inert, printable};
 pub use variants::{Variant, VariantSearch};
 #[cfg(feature = "native")]
 pub use whole_run::{BATCHES_READ_AHEAD, runtime};

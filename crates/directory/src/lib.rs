@@ -54,4 +54,5 @@ pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
 pub use seen_histories::SeenHistories;
+pub use state::researchers::{MAX_ENTRANTS, check_entrants};
 pub use state::{Amendment, Command, LabChange, RecordBasis, State, VOLUME, check_name};

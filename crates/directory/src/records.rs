@@ -51,6 +51,13 @@ pub struct Admission {
     pub expires: Option<u64>,
 }
 
+/// One of many researchers who are admitted together. Logs hold this type: change no field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entrant {
+    pub admission: Admission,
+    pub groups: std::collections::BTreeSet<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResearcherSummary {
     pub name: String,

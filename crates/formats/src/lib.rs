@@ -36,6 +36,7 @@ mod mzspeclib;
 mod mzxml;
 mod numbered_names;
 mod peak_list;
+mod people;
 mod peptide;
 mod problem;
 mod proteins;
@@ -59,6 +60,7 @@ pub use identifications::{
 };
 pub use inspection::{Inspection, inspect};
 pub use mzml::start::start_of_run;
+pub use people::{People, Person};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,
     PlacedModification, former_name,

@@ -50,10 +50,7 @@ impl Sdrf {
     pub fn read(path: &Path) -> Result<Sdrf, FileError> {
         let file = path.to_string_lossy();
         let unreadable = |reason: String| FileError::Unreadable { file: file.to_string(), reason };
-        let faulty = |Finding { fault, line, .. }| {
-            let place = line.map_or(file.to_string(), |line| format!("{file}, line {line}"));
-            FileError::unreadable(&place, fault)
-        };
+        let faulty = |finding: Finding| finding.in_sheet(&file);
         let lines = Lines::open(crate::open(path)?, &file)?;
         let opened = Sheet::open(lines, |header| header.column(DATA_FILE).is_some());
         let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {

@@ -172,6 +172,14 @@ impl<'a> Sheet<'a> {
     }
 }
 
+impl Finding {
+    /// For a table that is read as a whole or not at all.
+    pub(crate) fn in_sheet(self, file: &str) -> crate::FileError {
+        let place = self.line.map_or(file.to_owned(), |line| format!("{file}, line {line}"));
+        crate::FileError::unreadable(&place, self.fault)
+    }
+}
+
 const UNCLOSED_QUOTE: &str = "a cell above this line begins with a quote that is not closed";
 
 fn builder(delimiter: u8) -> ReaderBuilder {

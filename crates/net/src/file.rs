@@ -12,6 +12,16 @@ use crate::{NetError, Result};
 
 /// A reader never sees half a file, and a power cut afterwards does not bring the old one back.
 pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    replace_file_for(None, path, text, mode)
+}
+
+/// Likewise, and gives the file to this user and group, which only root can do.
+pub fn replace_file_for(
+    owner: Option<(u32, u32)>,
+    path: &Path,
+    text: &str,
+    mode: u32,
+) -> Result<()> {
     let write = || {
         if let Some(dir) = path.parent() {
             fs::create_dir_all(dir)?;
@@ -19,6 +29,9 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut options = AtomicWriteFile::options();
         let mut file = options.preserve_mode(false).mode(mode).open(path)?;
         file.write_all(text.as_bytes())?;
+        if let Some((user, group)) = owner {
+            std::os::unix::fs::fchown(file.as_file(), Some(user), Some(group))?;
+        }
         file.commit()
     };
     write().map_err(|error| NetError::file(path, error))

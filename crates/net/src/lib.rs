@@ -46,7 +46,7 @@ pub use connection_limit::raise_open_file_limit;
 pub use dual_clock::DualClockInstant;
 pub use endpoint::{Endpoint, Listener};
 pub use error::{NetError, Result};
-pub use file::{remove_unfinished_copies, replace_file};
+pub use file::{remove_unfinished_copies, replace_file, replace_file_for};
 pub use identity::{Identity, Revoked, Role, Service};
 pub use level::Level;
 pub use metrics::{Histogram, Labels, Metrics};

@@ -1,15 +1,17 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
 mod drain;
+mod found;
+mod log;
 mod raise_level;
 mod researchers;
 mod retire;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use admin::{AdminFolder, InvitationTerms, Settings};
+use admin::{ActLog, AdminFolder, InvitationTerms, Settings};
 use anyhow::Context;
 use net::Role;
 
@@ -26,7 +28,21 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Task {
-    /// Found a mesh: make its certificate authority and the administrator's folder.
+    /// Found a mesh from a description of its machines, or add machines to it.
+    ///
+    /// It makes the administrator's folder, and each node's key and configuration. The first five
+    /// machines get the directory's replicas. A description begins like this:
+    ///
+    ///   registrar = "admin.example"
+    ///
+    ///   [[machine]]
+    ///   host = "m0.example"
+    ///   region = "europe"
+    ///   roles = ["regional", "leaf", "gateway"]
+    #[command(verbatim_doc_comment)]
+    #[allow(rustdoc::broken_intra_doc_links, reason = "the brackets are TOML")]
+    Found(found::Found),
+    /// Make only a mesh's certificate authority and the administrator's folder. `found` does more.
     Init {
         /// The addresses of the 3 or 5 directory replicas, in order of slot.
         #[arg(long, value_name = "ADDRESS", value_delimiter = ',', required = true)]
@@ -48,8 +64,9 @@ enum Task {
     },
     /// Run the registrar, which certifies invited labs and renews certificates.
     Serve {
+        /// By default, what the description of the machines says, or else 0.0.0.0:7000.
         #[arg(long, value_name = "ADDRESS")]
-        listen: String,
+        listen: Option<String>,
         /// How long the certificates that it signs last.
         #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u16).range(1..=3650))]
         days: u16,
@@ -60,6 +77,10 @@ enum Task {
     Invite(Invite),
     /// Give a researcher a token, which is printed once.
     AddResearcher(researchers::Newcomer),
+    /// Give a token to everybody in a sheet, or to nobody if a row is faulty. It is safe to repeat.
+    AddResearchers(researchers::Newcomers),
+    /// List what was done with this folder: when, by whom, and how it ended.
+    Log(log::Log),
     /// List the researchers, with their groups and the times at which their tokens end.
     Researchers {
         /// Print one JSON object.
@@ -156,7 +177,7 @@ struct Invite {
     /// flag for several.
     #[arg(long)]
     host: Vec<String>,
-    /// The address of `admin serve` for this lab, if it differs from the one given to `admin init`.
+    /// The address of `admin serve` for this lab, if it differs from the mesh's usual one.
     #[arg(long, value_name = "ADDRESS")]
     registrar: Option<String>,
     /// How long the invitation lasts.
@@ -181,12 +202,44 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = arguments
         .mesh
         .context("give the administrator's folder with --mesh, or in SPECTRAMESH_MESH")?;
-    let folder = || AdminFolder::open(&path);
+    let (task, log, mut act) = (arguments.task, ActLog::in_folder(&path), log::own_act());
+    let only_reads = matches!(task, Task::Researchers { .. } | Task::Groups { .. } | Task::Log(_));
+    // The registrar logs each lab that it admits.
+    let is_act = !only_reads && !matches!(task, Task::Serve { .. });
+    let note = |act: &_| {
+        if is_act && AdminFolder::open(&path).is_ok() {
+            log::note(&log, act);
+        }
+    };
+    note(&act);
+    let outcome = carry_out(task, &path, &mut act.subjects).await;
+    act.outcome = Some(match &outcome {
+        Ok(code) if *code == ExitCode::SUCCESS => "done".to_owned(),
+        Ok(_) => "done, but not yet everywhere".to_owned(),
+        Err(error) => format!("failed: {error:#}"),
+    });
+    note(&act);
+    outcome
+}
+
+/// `subjects` gets whom or what the task has changed, where its arguments do not say.
+async fn carry_out(
+    task: Task,
+    path: &Path,
+    subjects: &mut Vec<String>,
+) -> anyhow::Result<ExitCode> {
+    let folder = || AdminFolder::open(path);
     let directory = async || folder()?.directory().await;
-    match arguments.task {
+    match task {
+        Task::Found(found) => *subjects = found.run(path).await?,
         Task::Init { directory, registrar } => {
-            let settings = Settings { directory, registrar: Some(registrar), leaves: Vec::new() };
-            AdminFolder::found(&path, settings)?;
+            let settings = Settings {
+                directory,
+                registrar: Some(registrar),
+                registrar_listen: None,
+                leaves: Vec::new(),
+            };
+            AdminFolder::found(path, settings)?;
             println!("Founded a mesh in {}. Back it up, and keep it secret.", path.display());
         }
         Task::Certify { role, name, host, out } => {
@@ -202,6 +255,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Serve { listen, days, logging } => {
             logging.start();
+            let listen = listen.or(folder()?.settings.registrar_listen);
+            let listen = listen.unwrap_or_else(|| "0.0.0.0:7000".to_owned());
             let stop = node::stop_signal()?;
             tokio::select! {
                 outcome = admin::serve(folder()?, &listen, days) => outcome?,
@@ -210,6 +265,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Invite(invite) => invite.write(&folder()?).await?,
         Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
+        Task::AddResearchers(newcomers) => *subjects = newcomers.add(&folder()?).await?,
+        Task::Log(log) => folder().and_then(|_| log.print(&ActLog::in_folder(path)))?,
         Task::Researchers { json } => {
             researchers::print(directory().await?.researchers().await?, json)?
         }
@@ -244,6 +301,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::RevokeCertificate { node } => {
             let serials = folder()?.revoke_certificates(&node).await?;
+            subjects.extend(serials.iter().map(u64::to_string));
             serials.iter().for_each(|serial| println!("Revoked certificate {serial}."));
             eprintln!(
                 "To repeat this after a restore, give the serial numbers. A name would also cover \

@@ -1,9 +1,10 @@
 //! `spectramesh join`: from an invitation to a running lab.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use admin::{Invitation, JoinOutcome, Placement};
+use anyhow::{Context, ensure};
 use node::config::{LabConfig, NodeConfig};
 
 use crate::logging::Logging;
@@ -35,6 +36,10 @@ pub struct Arguments {
     /// the flag for several.
     #[arg(long, value_name = "NAME")]
     allow_leaf: Option<Vec<String>>,
+    /// Write the curators' token into this new private file, and do not print it. Repeating the
+    /// command leaves the file as it is.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// Only set the node up, for a service manager to start.
     #[arg(long)]
     no_start: bool,
@@ -61,22 +66,34 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = joined.config.display();
     match &joined.outcome {
         JoinOutcome::New(token) => {
+            let token = match &arguments.token_file {
+                Some(file) => {
+                    save_token(file, &token.secret).context("the lab has joined; repeat the command with another --token-file to get its token")?;
+                    format!("the token in {}.", file.display())
+                }
+                None => format!("this token, which is shown only now:\n{}", token.secret),
+            };
             println!(
                 "{name} is a member. Its node's configuration is {path}.\n\
              Every researcher of the mesh may make standard searches of it; `spectramesh policy` \
              changes that.\n\
-             Its curators deposit with this token, which is shown only now:\n{}",
-                token.secret
+             Its curators deposit with {token}"
             );
             joined.token_was_shown()?;
         }
-        JoinOutcome::NewKey => println!(
+        JoinOutcome::NewKey { has_moved: true } => println!(
+            "{name} is a member again, with a new key. {path} now has the invitation's `leaves` and \
+             `region`. Its deposits and its curators' tokens are as they were. If its node is \
+             running, restart it."
+        ),
+        JoinOutcome::NewKey { has_moved: false } => println!(
             "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
              {path} are as they were. If its node is running, restart it."
         ),
         JoinOutcome::Repeated => println!(
             "{name} has joined on this invitation before, so nothing was changed in {path}. If \
-             its certificate has been revoked since, ask for a new invitation."
+             its certificate has been revoked since, ask for a new invitation. If its curators' token \
+             is lost, `spectramesh token` makes another."
         ),
     }
     if !arguments.no_start {
@@ -84,4 +101,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         node::run(&NodeConfig::load(&joined.config)?, None, || mimalloc::collect(true))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A `join` that was cut short may have written this very token.
+fn save_token(file: &Path, token: &str) -> anyhow::Result<()> {
+    if let Ok(found) = file.symlink_metadata() {
+        let is_free =
+            found.is_file() && ["", token].contains(&std::fs::read_to_string(file)?.trim());
+        ensure!(is_free, "{} is already there", file.display());
+    }
+    Ok(net::replace_file(file, &format!("{token}\n"), 0o600)?)
 }

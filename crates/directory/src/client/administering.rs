@@ -6,8 +6,8 @@ use super::{DirectoryClient, GIVE_UP, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
-    Admission, Cursor, DirectoryError, Exclusion, NewLab, NewResearcher, ResearcherSummary,
-    Revocation, Roster,
+    Admission, Cursor, DirectoryError, Entrant, Exclusion, NewLab, NewResearcher,
+    ResearcherSummary, Revocation, Roster,
 };
 
 impl DirectoryClient {
@@ -28,6 +28,19 @@ impl DirectoryClient {
     /// Fails with `TakenName` if anybody has or had the name, unless it is the same person.
     pub async fn admit_researcher(&self, admission: Admission) -> Result<(), DirectoryError> {
         self.amend(Amendment::AdmitResearcher(admission)).await
+    }
+
+    /// Admits all of them, or none. Those whose tokens were given before stay as they are.
+    pub async fn admit_researchers(&self, all: Vec<Entrant>) -> Result<(), DirectoryError> {
+        self.amend(Amendment::AdmitResearchers(all)).await
+    }
+
+    /// The directory need not know them.
+    pub async fn revoke_replaced_tokens(
+        &self,
+        hashes: Vec<[u8; 32]>,
+    ) -> Result<(), DirectoryError> {
+        self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
     }
 
     /// Those whose tokens are not revoked, in order of name. Linearizable.

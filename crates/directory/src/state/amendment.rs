@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, State};
-use crate::{Admission, Cursor, Exclusion, NewResearcher, Revocation};
+use crate::{Admission, Cursor, Entrant, Exclusion, NewResearcher, Revocation};
 
 /// Logs hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,7 @@ pub enum Amendment {
     RevokeResearcher(String),
     AdmitResearcher(Admission),
     DismissResearcher(String),
+    AdmitResearchers(Vec<Entrant>),
 }
 
 impl Amendment {
@@ -50,6 +51,7 @@ impl Amendment {
             Amendment::SetSuspended { lab, suspended } => Command::SetSuspended { lab, suspended },
             Amendment::AddResearchers(all) => Command::AddResearchers(all),
             Amendment::AdmitResearcher(admission) => Command::AdmitResearcher(admission),
+            Amendment::AdmitResearchers(all) => Command::AdmitResearchers(all),
             Amendment::DismissResearcher(name) => Command::DismissResearcher(name),
             Amendment::RevokeResearcher(name) => Command::RevokeResearcher(name),
         }
@@ -66,6 +68,9 @@ impl State {
                 .collect(),
             Amendment::SetSuspended { lab, suspended: false } => {
                 Vec::from_iter(self.lab_ids.get(lab).copied().map(Exclusion::Suspension))
+            }
+            Amendment::AdmitResearchers(all) => {
+                all.iter().flat_map(exclusions_from_groups).collect()
             }
             _ => Vec::new(),
         };
@@ -104,9 +109,23 @@ impl State {
                 Amendment::AdmitResearcher(new) => {
                     new.is_same_person && has_another_token(&new.researcher)
                 }
+                // Once its first copy is applied, it changes nobody's groups again.
+                Amendment::AdmitResearchers(all) => {
+                    all.iter().any(|Entrant { admission, .. }| {
+                        admission.is_same_person && has_another_token(&admission.researcher)
+                    })
+                }
                 Amendment::RevokeResearcher(name) | Amendment::DismissResearcher(name) => {
                     changed(name).is_some_and(|now| !now.revoked)
                 }
             }
     }
+}
+
+fn exclusions_from_groups(entrant: &Entrant) -> impl Iterator<Item = Exclusion> {
+    let name = &entrant.admission.researcher.name;
+    entrant
+        .groups
+        .iter()
+        .map(|group| Exclusion::FromGroup { researcher: name.clone(), group: group.clone() })
 }

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
+use super::researchers::{check_entrants, size_of_entrants};
 use super::{Amendment, LabChange, Lookup, RecordsChange};
 use crate::revocation::SealKey;
 use crate::{
-    Admission, Cursor, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation,
+    Admission, Cursor, DirectoryError, Entrant, Era, NewDeposit, NewLab, NewResearcher, Revocation,
     SealedName,
 };
 
@@ -89,6 +90,8 @@ pub enum Command {
     DismissResearcher(String),
     /// See [`Revocation::Level`].
     RaiseLevel(u16),
+    /// Admits all of them, or none.
+    AdmitResearchers(Vec<Entrant>),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -126,6 +129,7 @@ impl Command {
             | Command::DismissResearcher(name)
             | Command::RevokeResearcher(name) => check_name(name),
             Command::AdmitResearcher(admission) => check_name(&admission.researcher.name),
+            Command::AdmitResearchers(all) => check_entrants(all),
             Command::AddNewLab(lab) => Command::AddLabs(vec![lab.clone()]).validate(),
             Command::RevokeCertificate(_)
             | Command::UseInvitation { .. }
@@ -168,6 +172,7 @@ impl Command {
                 Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
                 Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
                 Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
+                Command::AdmitResearchers(all) => size_of_entrants(all),
                 Command::RevokeName { serials, .. } => serials.len() * size_of::<u64>(),
                 Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
                 _ => 0,
@@ -195,6 +200,7 @@ impl std::fmt::Display for Command {
             Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
             Command::SetSuspended { lab, suspended: true } => write!(out, "suspend lab {lab}"),
             Command::SetSuspended { lab, .. } => write!(out, "reinstate lab {lab}"),
+            Command::AdmitResearchers(all) => write!(out, "add {} researchers", all.len()),
             Command::AdmitResearcher(new) => write!(out, "add researcher {}", new.researcher.name),
             Command::RevokeResearcher(name) | Command::DismissResearcher(name) => {
                 write!(out, "revoke researcher {name}")

@@ -7,7 +7,7 @@ use super::command::require;
 use crate::{DirectoryError, Exclusion};
 
 /// A researcher's groups travel with each of their batches.
-const MAX_GROUPS_PER_RESEARCHER: usize = 16;
+pub(super) const MAX_GROUPS_PER_RESEARCHER: usize = 16;
 
 impl State {
     /// Changes all of the researchers, or none.

@@ -30,6 +30,7 @@ impl Command {
             | Command::Amend { .. }
             | Command::ChangeRecords { .. }
             | Command::AdmitResearcher(_)
+            | Command::AdmitResearchers(_)
             | Command::DismissResearcher(_)
             | Command::RaiseLevel(_) => Level::FIRST,
         }

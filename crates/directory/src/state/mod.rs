@@ -15,7 +15,7 @@ mod packed_volume;
 mod renumbering;
 #[cfg(test)]
 mod researcher_tests;
-mod researchers;
+pub(crate) mod researchers;
 mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
@@ -136,6 +136,7 @@ impl State {
             Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
             Command::AdmitResearcher(admission) => self.admit_researcher(admission)?,
+            Command::AdmitResearchers(all) => self.admit_researchers(all)?,
             Command::DismissResearcher(name) => self.dismiss_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
             Command::RevokeName { name, below, serials } => {

@@ -3,8 +3,38 @@
 //! Labs trust a researcher by name, so a name is given once. Only the administrator's word that it
 //! is the same person gives it again.
 
+use std::collections::BTreeSet;
+
+use super::command::{check_name, require};
+use super::groups::MAX_GROUPS_PER_RESEARCHER;
 use super::{Researcher, State, Subject};
-use crate::{Admission, DirectoryError, Exclusion, NewResearcher, ResearcherSummary, Revocation};
+use crate::protocol::MAX_ADMIN_REQUEST;
+use crate::{
+    Admission, DirectoryError, Entrant, Exclusion, NewResearcher, ResearcherSummary, Revocation,
+};
+
+/// Researchers who are admitted together.
+pub const MAX_ENTRANTS: usize = 5000;
+
+pub fn check_entrants(all: &[Entrant]) -> Result<(), DirectoryError> {
+    require(
+        all.len() <= MAX_ENTRANTS && size_of_entrants(all) < MAX_ADMIN_REQUEST - 1024,
+        "that is too many researchers and groups at once; split the list",
+    )?;
+    let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
+    all.iter().try_for_each(|Entrant { admission, groups }| {
+        let NewResearcher { name, token_hash } = &admission.researcher;
+        groups.iter().chain([name]).try_for_each(|name| check_name(name))?;
+        require(
+            names.insert(name) && tokens.insert(token_hash),
+            format_args!("the name or the token of {name} is listed twice"),
+        )
+    })
+}
+
+pub(super) fn size_of_entrants(all: &[Entrant]) -> usize {
+    postcard::experimental::serialized_size(all).expect("they are plain data")
+}
 
 impl State {
     /// Those whose tokens are not revoked, in order of name.
@@ -17,18 +47,54 @@ impl State {
         self.researchers.iter().filter(|(_, one)| !one.revoked).map(summary).collect()
     }
 
+    /// A token that was given before is passed over, even if it has been revoked or replaced since.
+    /// So a repetition undoes nothing.
+    pub(super) fn admit_researchers(
+        &mut self,
+        mut all: Vec<Entrant>,
+    ) -> Result<(), DirectoryError> {
+        all.retain(|entrant| {
+            let NewResearcher { name, token_hash } = &entrant.admission.researcher;
+            let ends = [Revocation::Token(*token_hash), Revocation::Replaced(*token_hash)];
+            self.researchers.get(name).is_none_or(|held| held.token_hash != *token_hash)
+                && !ends.iter().any(|end| self.holds(end))
+        });
+        for Entrant { admission, groups } in &all {
+            self.check_name_is_free(admission)?;
+            let name = &admission.researcher.name;
+            let held = self.researchers.get(name);
+            require(
+                held.map_or(groups.len(), |held| held.groups.union(groups).count())
+                    <= MAX_GROUPS_PER_RESEARCHER,
+                format_args!("{name} would be in more than {MAX_GROUPS_PER_RESEARCHER} groups"),
+            )?;
+        }
+        for Entrant { admission, groups } in all {
+            let name = [admission.researcher.name.clone()];
+            self.admit_researcher(admission)?;
+            groups.iter().try_for_each(|group| self.set_group(group, &name, true))?;
+        }
+        Ok(())
+    }
+
+    fn check_name_is_free(&self, admission: &Admission) -> Result<(), DirectoryError> {
+        let name = &admission.researcher.name;
+        let is_taken =
+            self.researchers.contains_key(name) || self.holds(&Revocation::TakenName(name.clone()));
+        if is_taken && !admission.is_same_person {
+            return Err(DirectoryError::TakenName(name.clone()));
+        }
+        Ok(())
+    }
+
     pub(super) fn admit_researcher(&mut self, admission: Admission) -> Result<(), DirectoryError> {
-        let Admission { researcher, is_same_person, expires } = admission;
-        let NewResearcher { name, token_hash } = &researcher;
+        let NewResearcher { name, token_hash } = &admission.researcher;
         let holder = self.researchers.get(name).map(|one| (one.token_hash, one.revoked));
         if holder.is_some_and(|(held, _)| held == *token_hash) {
             return Ok(());
         }
-        let taken = Revocation::TakenName(name.clone());
-        if !is_same_person && (holder.is_some() || self.holds(&taken)) {
-            return Err(DirectoryError::TakenName(name.clone()));
-        }
-        self.note(taken);
+        self.check_name_is_free(&admission)?;
+        self.note(Revocation::TakenName(name.clone()));
         match holder {
             Some((held, false)) => _ = self.note(Revocation::Replaced(held)),
             // A revocation by an earlier release, or one that was given back, has left groups behind.
@@ -39,10 +105,10 @@ impl State {
             _ => {}
         }
         // Before the token, so that no gateway has that without its end.
-        if let Some(time) = expires {
+        if let Some(time) = admission.expires {
             self.note(Revocation::Expiry(*token_hash, time));
         }
-        self.add_researcher(researcher);
+        self.add_researcher(admission.researcher);
         Ok(())
     }
 

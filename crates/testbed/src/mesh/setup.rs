@@ -69,6 +69,7 @@ impl<'a> Setup<'a> {
     fn write_admin_settings(&self) -> Result<(), LaunchError> {
         let leaves = self.plan.nodes_of(0)[0].leaves.iter().map(|&leaf| &self.plan.nodes[leaf]);
         let settings = admin::Settings {
+            registrar_listen: None,
             directory: self.plan.directory_addresses(self.base_port),
             registrar: None,
             leaves: self.addresses(leaves),

@@ -1,10 +1,14 @@
-//! `admin add-researcher` and `admin researchers`.
+//! `admin add-researcher`, `admin add-researchers` and `admin researchers`.
 
-use admin::AdminFolder;
+use std::path::PathBuf;
+
+use admin::{AdminFolder, Intake, IntakeReport, TakenNames};
 use anyhow::Context;
 use directory::ResearcherSummary;
 use serde_json::json;
 use time::{Duration, UtcDateTime};
+
+use super::log::in_brackets;
 
 #[derive(clap::Args)]
 pub struct Newcomer {
@@ -25,9 +29,7 @@ impl Newcomer {
     pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<()> {
         let Newcomer { name, group: groups, replace, expires } = self;
         groups.iter().try_for_each(|group| directory::check_name(group))?;
-        let end = expires.map(|days| UtcDateTime::now() + Duration::days(days.into()));
-        let end = end.map(|end| end.unix_timestamp().try_into()).transpose()?;
-        let token = folder.add_researcher(&name, replace, end).await?;
+        let token = folder.add_researcher(&name, replace, end_after(expires)?).await?;
         eprintln!("The token of {name}, which is shown only now:");
         println!("{}", token.secret);
         for group in groups {
@@ -38,6 +40,80 @@ impl Newcomer {
         }
         Ok(())
     }
+}
+
+#[derive(clap::Args)]
+pub struct Newcomers {
+    /// A CSV or TSV file with the column `name` or `email`, and perhaps `groups` and `expires`.
+    sheet: PathBuf,
+    /// The private CSV file that gets the tokens. If it exists, it is added to, and those whom it
+    /// lists keep their tokens.
+    #[arg(long, value_name = "FILE")]
+    tokens: PathBuf,
+    /// Also put everybody in this group. Repeat the flag for several.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    group: Vec<String>,
+    /// The tokens stop working after so many days, unless a row has a date of its own.
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..=36500))]
+    expires: Option<u16>,
+    /// Pass over the names that somebody has or had.
+    #[arg(long, conflicts_with = "replace")]
+    skip_existing: bool,
+    /// Those who have these names are the same people. They get new tokens, and their earlier ones
+    /// stop working.
+    #[arg(long)]
+    replace: bool,
+}
+
+impl Newcomers {
+    /// Returns those who got a token.
+    pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<Vec<String>> {
+        let Newcomers { sheet, tokens, group: groups, expires, skip_existing, replace } = self;
+        groups
+            .iter()
+            .try_for_each(|group| directory::check_name(group))
+            .context("--group is wrong")?;
+        let taken_names = match (replace, skip_existing) {
+            (true, _) => TakenNames::Replace,
+            (_, true) => TakenNames::Skip,
+            _ => TakenNames::Refuse,
+        };
+        let intake = Intake { sheet, tokens, groups, expires: end_after(expires)?, taken_names };
+        let IntakeReport { added, repeated, skipped, differing, unread_columns } =
+            folder.add_researchers(&intake).await?;
+        let file = intake.tokens.display();
+        println!("New tokens in {file}: {}. Send each as you would a password.", added.len());
+        if !repeated.is_empty() {
+            println!("Already in that file, and left as they are: {}.", repeated.len());
+        }
+        if !skipped.is_empty() {
+            println!(
+                "Skipped, since the name is taken: {}{}.",
+                skipped.len(),
+                in_brackets(&skipped)
+            );
+        }
+        if !differing.is_empty() {
+            eprintln!(
+                "warning: some were added before, and are revoked or lack the groups or the date of \
+                 their row{}. Use `admin add-to-group`, or --replace with a new file of tokens.",
+                in_brackets(&differing)
+            );
+        }
+        if !unread_columns.is_empty() {
+            eprintln!(
+                "warning: some columns were not read{}.",
+                client::printable(&in_brackets(&unread_columns))
+            );
+        }
+        Ok(added)
+    }
+}
+
+/// In seconds since 1970.
+fn end_after(days: Option<u16>) -> anyhow::Result<Option<u64>> {
+    let end = days.map(|days| UtcDateTime::now() + Duration::days(days.into()));
+    Ok(end.map(|end| end.unix_timestamp().try_into()).transpose()?)
 }
 
 pub fn print(all: Vec<ResearcherSummary>, as_json: bool) -> anyhow::Result<()> {
@@ -71,6 +147,6 @@ pub fn print(all: Vec<ResearcherSummary>, as_json: bool) -> anyhow::Result<()> {
 }
 
 /// As in RFC 3339.
-fn written(time: UtcDateTime) -> String {
+pub fn written(time: UtcDateTime) -> String {
     format!("{}T{:02}:{:02}:{:02}Z", time.date(), time.hour(), time.minute(), time.second())
 }

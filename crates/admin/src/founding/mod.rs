@@ -1,0 +1,114 @@
+//! From one description of the machines to a folder for each of their nodes.
+//!
+//! It can be repeated, after a crash or with more machines. A node's key is recorded only once it
+//! has been written, and no node that has a recorded key gets another.
+
+mod description;
+mod layout;
+mod place;
+#[cfg(test)]
+mod tests;
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use net::{Identity, Role};
+
+use self::description::Job;
+use self::layout::Layout;
+use crate::files::{is_present, read_toml, write_node_config};
+use crate::{AdminFolder, Settings};
+
+pub struct Founding {
+    /// Otherwise the mesh was there before.
+    pub is_new: bool,
+    pub nodes: Vec<FoundedNode>,
+    pub gateways: Vec<String>,
+    /// Where each machine must get its nodes' folders.
+    pub home: PathBuf,
+    pub warnings: Vec<String>,
+}
+
+pub struct FoundedNode {
+    pub machine: String,
+    pub name: String,
+    pub address: String,
+    pub has_new_key: bool,
+}
+
+/// Writes `out/HOST/NODE` for each node. Nothing is written if the description is faulty.
+pub async fn found(folder: &Path, description: &Path, out: &Path) -> anyhow::Result<Founding> {
+    let unusable = || format!("cannot use {}", description.display());
+    let layout = Layout::of(&read_toml(description)?).with_context(unusable)?;
+    let settings = Settings {
+        directory: layout.addresses_of(Job::Directory),
+        registrar: Some(layout.registrar.to_string()),
+        registrar_listen: Some(layout.registrar_listen.to_string()),
+        leaves: Vec::new(),
+    };
+    let is_new = !is_present(&folder.join(Settings::FILE))?;
+    let folder = if is_new {
+        AdminFolder::found(folder, settings)?
+    } else {
+        let old = AdminFolder::open(folder)?;
+        check_slots(&old.settings.directory, &settings.directory).with_context(unusable)?;
+        let settings = Settings { leaves: old.settings.leaves.clone(), ..settings };
+        old.write_toml(&folder.join(Settings::FILE), &settings)?;
+        let changed = AdminFolder::open(folder)?;
+        changed.hear_of_revocations(&changed.endpoint()?).await;
+        changed
+    };
+    (DirBuilder::new().recursive(true).mode(0o700).create(out))
+        .with_context(|| format!("cannot make {}", out.display()))?;
+    let nodes = write_nodes(&folder, &layout, out)?;
+    let (gateways, warnings) = (layout.gateway_urls(), layout.weak_points());
+    Ok(Founding { is_new, nodes, gateways, home: layout.home, warnings })
+}
+
+fn write_nodes(
+    folder: &AdminFolder,
+    layout: &Layout,
+    out: &Path,
+) -> anyhow::Result<Vec<FoundedNode>> {
+    let (authority, revoked) = (folder.authority()?, folder.known_revoked()?);
+    let mut certified = folder.all_certified()?;
+    certified.retain(|identity| !revoked.covers(identity));
+    let write = |node: &layout::Node| {
+        let (machine, name) = (node.machine.clone(), node.name.clone());
+        let role = match node.job {
+            Job::Directory => Role::Directory,
+            Job::Regional | Job::Leaf => Role::Aggregator,
+            Job::Gateway => Role::Gateway,
+        };
+        let home = out.join(&machine).join(&name);
+        write_node_config(&home.join("node.toml"), &layout.config_of(node))?;
+        let has_new_key = !certified.iter().any(|it| it.name == name && it.role == role);
+        if has_new_key {
+            let generation = revoked.generation_for(&name);
+            let identity = Identity { generation, ..Identity::node(role, &name) };
+            let mut hosts = vec![node.address.host.clone(), machine.clone()];
+            hosts.dedup();
+            authority.issue(&identity, &hosts)?.save(&home)?;
+            folder.note_issued(&identity, &hosts)?;
+        }
+        Ok(FoundedNode { machine, name, address: node.address.to_string(), has_new_key })
+    };
+    layout.nodes.iter().map(write).collect()
+}
+
+/// A replica that started in another's slot, on its own disk, would vote twice.
+fn check_slots(old: &[String], new: &[String]) -> anyhow::Result<()> {
+    let kept = old.iter().zip(new).filter(|(old, new)| old == new).count();
+    let still_listed = new.iter().filter(|address| old.contains(address)).count();
+    ensure!(
+        old.len() == new.len() && kept == still_listed && kept > old.len() / 2,
+        "the mesh in this folder has the replicas {}, but the description gives {}. Their number \
+         and order cannot change, and most must stay where they are, so add new machines at the \
+         end. For another mesh, give --mesh a new folder",
+        old.join(", "),
+        new.join(", ")
+    );
+    Ok(())
+}

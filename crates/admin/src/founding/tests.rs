@@ -1,0 +1,71 @@
+use super::*;
+
+const FIVE: &str = r#"registrar = "admin.example"
+machine = [
+  { host = "m0.example", region = "europe", roles = ["regional", "leaf", "gateway"] },
+  { host = "m1.example", region = "europe", roles = ["regional", "leaf", "gateway"] },
+  { host = "m2.example" },
+  { host = "192.0.2.3" },
+  { host = "2001:db8::4" },
+]"#;
+
+fn layout(text: &str) -> Result<Layout, String> {
+    let description = toml::from_str(text).map_err(|error| error.to_string())?;
+    Layout::of(&description).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn the_first_five_machines_get_the_replicas() {
+    let layout = layout(FIVE).unwrap();
+    let replicas = layout.addresses_of(Job::Directory);
+    assert_eq!(replicas[2..], ["m2.example:7100", "192.0.2.3:7100", "[2001:db8::4]:7100"]);
+    assert_eq!(layout.weak_points(), [""; 0]);
+    layout.nodes.iter().for_each(|node| layout.config_of(node).check().unwrap());
+}
+
+#[test]
+fn the_documented_mesh_for_hospitals_has_only_its_regionals_off_port_443() {
+    let page = include_str!("../../../../docs/reference/machines.md");
+    let block = page.split("## Port 443").nth(1).unwrap().split("```").nth(1).unwrap();
+    let layout = layout(block.strip_prefix("toml").unwrap()).unwrap();
+    assert_eq!(layout.registrar_listen.port(), 443);
+    assert!(layout.nodes.iter().all(|it| (it.address.port == 443) != (it.job == Job::Regional)));
+}
+
+#[test]
+fn each_fault_of_a_description_is_named() {
+    let m2 = r#"host = "m2.example""#;
+    let with = |more: &str| FIVE.replace(m2, &format!("{m2}, {more}"));
+    for (text, words) in [
+        (FIVE.replace(&format!("{{ {m2} }},"), ""), "the file lists 4. With `replicas = 3`"),
+        (format!("replicas = 4\n{FIVE}"), "5 or 3"),
+        (format!("public_port = 443\n{FIVE}"), "both have the address m0.example:443"),
+        (FIVE.replace("m2.", "M1."), "m1.example is listed twice"),
+        (FIVE.replace("m2.example", "m1.other"), "give one of them a `name`"),
+        (FIVE.replace("m2.example", "m2.example:7100"), "without a port"),
+        (FIVE.replace("m2.example", "../etc"), "not a host's name"),
+        (FIVE.replace("192.0.2.3", "192.0.2.333"), "not a host's name"),
+        (FIVE.replace("admin.example", "https://admin.example"), "`registrar` is wrong"),
+        (FIVE.replace("admin.example", "m2.example:7101"), "both listen on port 7101"),
+        (FIVE.replace(", \"gateway\"", ""), "no machine has \"gateway\""),
+        (with("roles = ['directory']"), "or of none, and is in 1"),
+        (with("roles = ['leave']"), "unknown variant `leave`"),
+        (with("role = ['leaf']"), "unknown field `role`"),
+        (with("roles = ['leaf']"), "m2.example: its leaf needs a `region`"),
+        (with("roles = ['leaf'], region = 'eruope'"), "eruope has a leaf but no regional"),
+        (with("leaf.address = 'a.example'"), "not in its `roles`"),
+        (with("directory.listen = '443'"), "an IP address and a port"),
+        (with("name = 'a/b'"), "give it a `name`"),
+    ] {
+        let error = layout(&text).err().unwrap_or_default();
+        assert!(error.contains(words), "{words}: {error}");
+    }
+}
+
+#[test]
+fn a_replica_may_move_but_not_change_its_slot() {
+    let list = |letters: &str| Vec::from_iter(letters.chars().map(String::from));
+    let allowed = ["abcde", "abxde", "bcdex", "bacde", "abc", "vwxyz"]
+        .map(|new| check_slots(&list("abcde"), &list(new)).is_ok());
+    assert_eq!(allowed, [true, true, false, false, false, false]);
+}

@@ -1,0 +1,123 @@
+//! Adding many researchers from a sheet, all of them or none.
+//!
+//! The tokens are saved before the directory hears of them, and the directory passes over a token
+//! that it has been given before. So a command that was cut short anywhere can be repeated.
+
+mod rows;
+mod token_file;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use directory::{Admission, DirectoryError, Entrant, MAX_ENTRANTS, NewResearcher};
+use formats::People;
+
+use self::rows::{Faults, Row};
+use self::token_file::TokenFile;
+use crate::AdminFolder;
+
+pub struct Intake {
+    pub sheet: PathBuf,
+    pub tokens: PathBuf,
+    /// For everybody, besides their own.
+    pub groups: Vec<String>,
+    /// For those whose row has no date, in seconds since 1970.
+    pub expires: Option<u64>,
+    pub taken_names: TakenNames,
+}
+
+/// What to do with a name that somebody has or had.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TakenNames {
+    Refuse,
+    Skip,
+    Replace,
+}
+
+/// Each list has names.
+#[derive(Default)]
+pub struct IntakeReport {
+    pub added: Vec<String>,
+    /// An earlier run of the command has added them.
+    pub repeated: Vec<String>,
+    pub skipped: Vec<String>,
+    /// Of those who were repeated: they have been revoked, or their row now says something else.
+    pub differing: Vec<String>,
+    pub unread_columns: Vec<String>,
+}
+
+impl AdminFolder {
+    pub async fn add_researchers(&self, intake: &Intake) -> anyhow::Result<IntakeReport> {
+        let People { rows, unread_columns } = People::read(&intake.sheet, MAX_ENTRANTS)?;
+        ensure!(!rows.is_empty(), "{} lists nobody", intake.sheet.display());
+        let rows = rows::check(rows, &intake.groups)?;
+        let _alone = self.lock()?;
+        let mut tokens = TokenFile::open(&intake.tokens)?;
+        let (directory, given) = (self.directory().await?, self.given_tokens()?);
+        let present = directory.researchers().await?;
+        let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
+
+        let mut report = IntakeReport { unread_columns, ..IntakeReport::default() };
+        let (mut entrants, mut replaced, mut faults) = (Vec::new(), Vec::new(), Faults::default());
+        for row in &rows {
+            let Row { name, groups, .. } = row;
+            let (earlier, held) = (given.hashes_of(name)?, present.get(name));
+            let (saved, is_known) = (tokens.hash_of(name), held.is_some() || given.has(name)?);
+            match intake.taken_names {
+                // A restored directory may have forgotten them, so they are sent all the same.
+                _ if saved.is_some_and(|hash| earlier.contains(&hash)) => report.repeated.push(name.clone()),
+                TakenNames::Skip if is_known && saved.is_none() => {
+                    report.skipped.push(name.clone());
+                    continue;
+                }
+                TakenNames::Refuse if is_known && saved.is_none() => faults.note_taken(row),
+                // An old sheet must not let somebody back in.
+                TakenNames::Replace if is_known && held.is_none() => faults.note(
+                    row.line,
+                    format_args!("{name} was revoked; delete the row, or use `admin add-researcher {name} --replace`"),
+                ),
+                _ if row.has_expired() => faults.note(row.line, "the date is in the past"),
+                _ => {
+                    report.added.push(name.clone());
+                    // A token from the file may be older than these, and must not end them.
+                    replaced.extend(earlier.into_iter().filter(|_| saved.is_none()));
+                }
+            }
+            let token_hash = saved.unwrap_or_else(|| tokens.add(name, &row.email));
+            let admission = Admission {
+                researcher: NewResearcher { name: name.clone(), token_hash },
+                is_same_person: intake.taken_names == TakenNames::Replace && held.is_some(),
+                expires: row.expires.or(intake.expires),
+            };
+            entrants.push(Entrant { admission, groups: groups.clone() });
+        }
+        faults.into_result()?;
+        directory::check_entrants(&entrants)?;
+
+        tokens.save()?;
+        let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));
+        match directory.admit_researchers(entrants).await {
+            Ok(()) => {}
+            Err(refusal @ (DirectoryError::TakenName(_) | DirectoryError::Invalid(_))) => {
+                tokens.take_back()?;
+                return Err(refusal).context("nobody was added");
+            }
+            Err(error) => return Err(error).context(UNFINISHED),
+        }
+        directory.revoke_replaced_tokens(replaced).await.context(UNFINISHED)?;
+        if !report.added.is_empty() {
+            self.note_intake(&admitted).context(UNFINISHED)?;
+        }
+
+        let present = directory.researchers().await.context(UNFINISHED)?;
+        let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
+        let differs = |row: &&Row| present.get(&row.name).is_none_or(|held| !row.is_met_by(held));
+        let sent = rows.iter().filter(|row| tokens.hash_of(&row.name).is_some());
+        report.differing = sent.filter(differs).map(|row| row.name.clone()).collect();
+        Ok(report)
+    }
+}
+
+const UNFINISHED: &str =
+    "either everybody was added or nobody; keep the file of tokens, and repeat the command";

@@ -1,0 +1,113 @@
+//! Checking a sheet's rows, so that all its faults are named at once.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Display;
+
+use anyhow::{Context, bail, ensure};
+use directory::{ResearcherSummary, check_name};
+use formats::Person;
+use time::format_description::well_known::Iso8601;
+use time::{Date, UtcDateTime};
+
+const MOST_FAULTS_SHOWN: usize = 20;
+const SECONDS_A_DAY: i64 = 24 * 3600;
+
+pub(super) struct Row {
+    pub line: u64,
+    pub name: String,
+    pub email: String,
+    pub groups: BTreeSet<String>,
+    /// The end of its date in UTC, in seconds since 1970.
+    pub expires: Option<u64>,
+}
+
+impl Row {
+    fn of(person: Person, common_groups: &[String]) -> anyhow::Result<Row> {
+        let Person { line, name, email, groups, expires, .. } = person;
+        ensure!(!name.is_empty(), "the name is missing");
+        check_name(&name).with_context(|| format!("{} cannot be a name", quoted(&name)))?;
+        let own = groups.split([',', ';', '\n']).map(str::trim).filter(|it| !it.is_empty());
+        let groups =
+            BTreeSet::from_iter(own.map(String::from).chain(common_groups.iter().cloned()));
+        for group in &groups {
+            check_name(group).with_context(|| format!("{} cannot be a group", quoted(group)))?;
+        }
+        let expires = (!expires.is_empty()).then(|| end_of_day(&expires)).transpose()?;
+        Ok(Row { line, name, email, groups, expires })
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|end| end.cast_signed() <= UtcDateTime::now().unix_timestamp())
+    }
+
+    pub fn is_met_by(&self, held: &ResearcherSummary) -> bool {
+        self.groups.iter().all(|group| held.groups.contains(group))
+            && self.expires.is_none_or(|end| held.expires == Some(end))
+    }
+}
+
+/// A spreadsheet may add midnight to a date. `3/4/2031` could be in March or in April.
+fn end_of_day(cell: &str) -> anyhow::Result<u64> {
+    let day = cell.trim_end_matches(" 00:00:00").trim_end_matches(" 00:00");
+    let date = Date::parse(day, &Iso8601::DATE).ok().filter(|date| date.to_string() == day);
+    let date = date.with_context(|| {
+        format!("{} is not a date like 2031-12-31; format the column as YYYY-MM-DD", quoted(cell))
+    })?;
+    Ok((date.midnight().as_utc().unix_timestamp() + SECONDS_A_DAY).try_into().unwrap_or(0))
+}
+
+fn quoted(cell: &str) -> String {
+    format!("{:?}", String::from_iter(cell.chars().take(80)))
+}
+
+pub(super) fn check(people: Vec<Person>, common_groups: &[String]) -> anyhow::Result<Vec<Row>> {
+    let (mut rows, mut faults, mut lines) = (Vec::new(), Faults::default(), HashMap::new());
+    for person in people {
+        let line = person.line;
+        match Row::of(person, common_groups) {
+            Err(error) => faults.note(line, format_args!("{error:#}")),
+            Ok(row) => match lines.insert(row.name.to_ascii_lowercase(), line) {
+                Some(other) => {
+                    faults.note(line, format_args!("{} is in line {other} too", row.name))
+                }
+                None => rows.push(row),
+            },
+        }
+    }
+    faults.into_result().map(|()| rows)
+}
+
+#[derive(Default)]
+pub(super) struct Faults {
+    lines: Vec<String>,
+    has_taken_name: bool,
+}
+
+impl Faults {
+    pub fn note(&mut self, line: u64, fault: impl Display) {
+        self.lines.push(format!("  line {line}: {fault}"));
+    }
+
+    pub fn note_taken(&mut self, row: &Row) {
+        self.note(row.line, format_args!("somebody has or had the name {}", row.name));
+        self.has_taken_name = true;
+    }
+
+    pub fn into_result(mut self) -> anyhow::Result<()> {
+        if self.lines.is_empty() {
+            return Ok(());
+        }
+        if self.lines.len() > MOST_FAULTS_SHOWN {
+            let more = self.lines.split_off(MOST_FAULTS_SHOWN).len();
+            self.lines.push(format!("  and {more} more"));
+        }
+        if self.has_taken_name {
+            self.lines.push(
+                "Give a new person another name. If they are the same people, pass --skip-existing \
+                 to leave them as they are, or --replace to give them new tokens."
+                    .to_owned(),
+            );
+        }
+        bail!("nobody was added, because of these rows:\n{}", self.lines.join("\n"))
+    }
+}

@@ -1,0 +1,74 @@
+//! `admin log`, and what each command writes for it.
+
+use admin::{Act, ActLog};
+use client::printable;
+use serde_json::json;
+use time::UtcDateTime;
+
+use super::researchers::written;
+
+const MOST_SUBJECTS_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Log {
+    /// Show only the acts in which this word occurs, such as a researcher's name or `invite`.
+    word: Option<String>,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Log {
+    pub fn print(self, log: &ActLog) -> anyhow::Result<()> {
+        let (mut acts, damaged) = log.read()?;
+        if damaged > 0 {
+            eprintln!("warning: {damaged} of the log's lines are damaged, and are left out");
+        }
+        if let Some(word) = &self.word {
+            acts.retain(|act| {
+                act.by == *word || act.command.contains(word) || act.subjects.contains(word)
+            });
+        }
+        let mut entries = Vec::new();
+        for Act { time, by, command, outcome, subjects, .. } in acts {
+            let time = written(UtcDateTime::from_unix_timestamp(time)?);
+            let outcome = outcome.unwrap_or_else(|| "not finished".to_owned());
+            if self.json {
+                entries.push(json!({"time": time, "by": by, "command": command, "outcome": outcome, "subjects": subjects}));
+            } else {
+                let line = format!(
+                    "{time}  {by}  {}: {outcome}{}",
+                    command.join(" "),
+                    in_brackets(&subjects)
+                );
+                println!("{}", printable(&line));
+            }
+        }
+        if self.json {
+            println!("{}", json!({ "acts": entries }));
+        }
+        Ok(())
+    }
+}
+
+pub fn in_brackets(names: &[String]) -> String {
+    match names.split_at(names.len().min(MOST_SUBJECTS_SHOWN)) {
+        ([], _) => String::new(),
+        (all, []) => format!(" ({})", all.join(", ")),
+        (first, more) => format!(" ({} and {} more)", first.join(", "), more.len()),
+    }
+}
+
+/// The command that this process was started with.
+pub fn own_act() -> Act {
+    let by = ["SUDO_USER", "LOGNAME", "USER"].iter().find_map(|name| std::env::var(name).ok());
+    let words = std::env::args_os().skip(2).map(|word| word.to_string_lossy().into_owned());
+    Act::new(by.unwrap_or_else(|| "unknown".to_owned()), words.collect())
+}
+
+/// A full disk must not keep anybody from revoking a stolen key.
+pub fn note(log: &ActLog, act: &Act) {
+    if let Err(error) = log.note(act) {
+        eprintln!("warning: {error:#}");
+    }
+}

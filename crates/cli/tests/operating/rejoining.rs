@@ -1,0 +1,48 @@
+//! What an operator meets who repeats a step of the deployment guide, or runs it as root.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+
+use crate::operator::*;
+
+const JOIN: &str = "join hill.invitation --dir hill --no-start --token-file";
+
+#[tokio::test]
+async fn no_join_overwrites_a_token_and_a_new_invitation_brings_its_leaves() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let read = |file| fs::read_to_string(operator.path(file)).unwrap();
+    operator.run(&format!("admin invite hill --registrar {address} --leaf old.invalid:1"));
+    fs::write(operator.path("other.token"), "of another lab").unwrap();
+    assert!(operator.fail(&format!("{JOIN} other.token")).contains("another --token-file"));
+    let printed = operator.run(&format!("{JOIN} curator.token"));
+    let token = read("curator.token");
+    assert!(token.len() == 65 && !printed.contains(token.trim()));
+    operator.run(&format!("{JOIN} curator.token"));
+
+    fs::write(operator.path("hill/node.toml"), format!("# Ours\n{}", read("hill/node.toml")))
+        .unwrap();
+    let before = read("hill/node.toml");
+    operator.run(&format!("admin invite hill --registrar {address} --leaf new.invalid:1"));
+    operator.run(&format!("{JOIN} curator.token"));
+    assert_eq!(read("hill/node.toml"), before.replace("old.invalid", "new.invalid"));
+    assert_eq!([read("curator.token"), read("other.token")], [token.as_str(), "of another lab"]);
+    assert!(operator.run("admin log").contains("registrar  admit hill: done"));
+}
+
+/// Only root can stage it.
+#[tokio::test]
+async fn what_root_writes_belongs_to_the_folders_owner() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let operator = Operator::of_labs(1).await;
+    chown(operator.path("mesh"), Some(4321), Some(4321)).unwrap();
+    operator.run("admin invite hill --registrar registrar.invalid:1");
+    for folder in ["mesh/issued", "mesh/invitations"].map(|name| operator.path(name)) {
+        let record = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+        for path in [folder, record, operator.path("mesh/acts.jsonl")] {
+            assert_eq!(path.metadata().unwrap().uid(), 4321, "{}", path.display());
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A list of people, as an administrator saves it from a spreadsheet.
+
+use std::io::Read;
+use std::path::Path;
+
+use crate::FileError;
+use crate::lines::Lines;
+use crate::problem::{Fault, Finding};
+use crate::sheet::{Header, Opened, Sheet};
+
+/// All folded. A sheet that has both a user name and a name has the full name in the second.
+const NAME: &str = "username user login researcher name";
+const EMAIL: &str = "email emailaddress mail";
+const GROUPS: &str = "groups group";
+const EXPIRES: &str = "expires expiry expirydate expiration expirationdate validuntil";
+const TOKEN: &str = "token";
+
+/// The cells of one row. Those that it lacks are empty.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Person {
+    pub line: u64,
+    /// The address, in a sheet that has no column of names.
+    pub name: String,
+    pub email: String,
+    pub groups: String,
+    pub expires: String,
+    pub token: String,
+}
+
+pub struct People {
+    pub rows: Vec<Person>,
+    pub unread_columns: Vec<String>,
+}
+
+impl People {
+    /// Refuses more than `most` rows.
+    pub fn read(path: &Path, most: usize) -> Result<People, FileError> {
+        Self::read_from(crate::open(path)?, &path.to_string_lossy(), most)
+    }
+
+    fn read_from(input: impl Read + Send, file: &str, most: usize) -> Result<People, FileError> {
+        let unreadable = |reason: String| FileError::Unreadable { file: file.to_owned(), reason };
+        let faulty = |mut finding: Finding| {
+            // A last row that was typed by hand may be short.
+            if matches!(finding.fault, Fault::CutOff) {
+                finding.fault = Fault::EndMayBeCut;
+            }
+            finding.in_sheet(file)
+        };
+        let name_in = |header: &Header| header.column(NAME).or(header.column(EMAIL));
+        // A wrong delimiter leaves one cell, which is a name only if there is one column.
+        let opened = Sheet::open(Lines::open(input, file)?, |header| {
+            name_in(header).is_some_and(|it| !header.written[it].contains([',', ';']))
+        });
+        let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
+            return Err(unreadable(
+                "it has no column called name or email; save it as CSV, with a first row such as \
+                 name,email,groups,expires"
+                    .into(),
+            ));
+        };
+        // Spreadsheets and editors often leave out the last line break.
+        sheet.is_whole = |_| true;
+        let name = name_in(&sheet.header);
+        let [email, groups, expires, token] =
+            [EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| sheet.header.column(names));
+        let is_unread = |(place, title): &(usize, &String)| {
+            !title.is_empty() && ![name, email, groups, expires].contains(&Some(*place))
+        };
+        let unread = sheet.header.written.iter().enumerate().filter(is_unread);
+        let unread_columns = unread.map(|(_, title)| title.clone()).collect();
+        let mut rows = Vec::new();
+        while let Some(row) = sheet.next().map_err(faulty)? {
+            if rows.len() == most {
+                return Err(unreadable(format!("it has more than {most} rows; split it")));
+            }
+            let [name, email, groups, expires, token] = [name, email, groups, expires, token]
+                .map(|column| row.text(column).unwrap_or_default().trim().to_owned());
+            rows.push(Person { line: row.line, name, email, groups, expires, token });
+        }
+        Ok(People { rows, unread_columns })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(bytes: &[u8]) -> Result<Vec<String>, String> {
+        let people = People::read_from(bytes, "people.csv", 2).map_err(|it| it.to_string())?;
+        Ok(people.rows.iter().map(|it| format!("{}/{}", it.name, it.groups)).collect())
+    }
+
+    #[test]
+    fn every_way_of_saving_gives_the_same_people() {
+        let wide = "\u{feff}Name\tGroups\r\nada\ta;b\r\nbo\t\r\n".encode_utf16();
+        for saved in [
+            &b"name,groups\nada,a;b\nbo,\n"[..],
+            b"\xef\xbb\xbfName;Group;;\r\nada ;\"a;b\";;\r\n;;;\r\nbo;;;",
+            b"Our people\r\rName,User name,Groups\rAda M\xfcller,ada,a;b\rBo,bo,\r",
+            b"\"\",\"name\",\"groups\"\n\"1\",\"ada\",\"a;b\"\n\"2\",\"bo\",NA\n",
+            b"sep=,\nE-mail,groups\nada\xc2\xa0,a;b\nbo,\n",
+            &Vec::from_iter(wide.flat_map(u16::to_le_bytes)),
+        ] {
+            assert_eq!(read(saved).unwrap(), ["ada/a;b", "bo/"], "{}", saved.escape_ascii());
+        }
+        assert_eq!(read(b"name,,\nada,,\n").unwrap(), ["ada/"]);
+    }
+
+    #[test]
+    fn a_list_without_a_header_or_with_too_many_rows_is_refused() {
+        assert!(read(b"ada\nbo\n").unwrap_err().contains("first row"));
+        assert!(read(b"name\nada\nbo\ncy\n").unwrap_err().contains("more than 2"));
+    }
+}
