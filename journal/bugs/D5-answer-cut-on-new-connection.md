@@ -63,5 +63,5 @@ So step 4 holds for it on every new connection, unless the gateway first sends h
 | Covering fewer labs so that the answer fits | It is a refusal of those labs, and one lab's answer can be too long by itself |
 | Writing on past the deadline | It turns a cut answer, which every HTTP client notices, into a late one, which few do |
 
-An operator can close it by raising `wmem_max`, and [the guide to deploying](../../deploy/README.md#4-start-the-tiers) now says so. The answer is then written in time. A link that is too slow for it still delivers it late,
+An operator can close it by raising `wmem_max`, and [the guide to deploying](../../deploy/README.md#1-install) now says so. The answer is then written in time. A link that is too slow for it still delivers it late,
 which only the client can see, and our clients drop it.
