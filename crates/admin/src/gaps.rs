@@ -27,6 +27,11 @@ impl<'a> Gaps<'a> {
         Gaps(held.collect())
     }
 
+    /// Whether any gateway has held a roll call.
+    pub fn is_known(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// The gateways that lack the lab, each with its reason.
     pub fn missing_at(&self, lab: LabId) -> BTreeMap<String, String> {
         let reasons = self.0.iter().filter_map(|(&gateway, outcomes)| {

@@ -3,6 +3,9 @@
 mod acts;
 mod calls_under_way;
 mod conduct;
+mod diagnosis;
+mod doctor;
+mod exporter;
 mod files;
 mod folder;
 mod founding;
@@ -11,6 +14,7 @@ mod given_tokens;
 mod intake;
 mod invitation;
 mod join;
+mod mesh_metrics;
 mod overview;
 mod registrar;
 mod releases;
@@ -20,6 +24,9 @@ mod revoking;
 mod tree;
 
 pub use acts::{Act, ActLog};
+pub use diagnosis::{Diagnosis, Finding, LabNode, span};
+pub use doctor::{Examination, examine};
+pub use exporter::Exporter;
 pub use folder::{AdminFolder, Settings};
 pub use founding::{FoundedNode, Founding, found};
 pub use intake::{Intake, IntakeReport, TakenNames};

@@ -6,9 +6,11 @@ use std::time::Duration;
 use directory::{DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
 use net::{Identity, Role};
 use serde::Serialize;
+use spectra::LabId;
 
 use crate::AdminFolder;
 use crate::conduct::Conduct;
+use crate::diagnosis::{Diagnosis, Evidence, Witnesses};
 use crate::gaps::Gaps;
 
 /// Gateways and aggregators check in every two seconds.
@@ -35,6 +37,8 @@ pub struct ReplicaLine {
     pub state: &'static str,
     pub term: Option<u64>,
     pub applied: Option<u64>,
+    /// As a Unix time.
+    pub certificate_ends: Option<i64>,
     pub trouble: Option<String>,
 }
 
@@ -47,6 +51,8 @@ pub struct NodeLine {
     pub region: Option<String>,
     pub address: Option<String>,
     pub draining: bool,
+    /// As a Unix time.
+    pub certificate_ends: Option<i64>,
     pub trouble: Option<String>,
 }
 
@@ -70,6 +76,8 @@ pub struct LabLine {
     pub warnings: Vec<String>,
     /// What the lab's own nodes warn of, such as memory that is nearly full. Nor do these.
     pub node_warnings: Vec<String>,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
 }
 
 impl AdminFolder {
@@ -84,6 +92,8 @@ impl AdminFolder {
 
         let releases = self.releases(&statuses, roster.as_ref(), &last_check_ins, SILENT_AFTER)?;
 
+        let uptimes = statuses.iter().map(|it| it.as_ref().map_or(0, |it| it.vitals.uptime_s));
+        let remembered = Duration::from_secs(uptimes.min().unwrap_or(0).into());
         let directory: Vec<_> =
             self.replicas.in_use().iter().zip(statuses).map(replica_line).collect();
         let mut nodes: Vec<_> = last_check_ins.iter().filter_map(node_line).collect();
@@ -98,9 +108,17 @@ impl AdminFolder {
                 line.draining = station.is_draining;
             }
         }
-        let certified = self.all_certified()?.into_iter().filter(|node| !revoked.covers(node));
-        nodes.extend(unheard_lines(certified, &nodes));
-        let labs = roster.as_ref().map(|roster| lab_lines(roster, &last_check_ins));
+        let (shut_out, certified): (Vec<_>, Vec<_>) =
+            self.all_certified()?.into_iter().partition(|node| revoked.covers(node));
+        let labs_of =
+            |nodes: &[Identity]| BTreeSet::from_iter(nodes.iter().filter_map(Identity::lab_id));
+        let shut_out = &labs_of(&shut_out) - &labs_of(&certified);
+        nodes.extend(unheard_lines(certified.into_iter(), &nodes));
+        let labs = roster.as_ref().map(|roster| {
+            let diagnoses = diagnoses(roster, &last_check_ins, remembered, &shut_out);
+            let lines = lab_lines(roster, &last_check_ins).into_iter().zip(diagnoses);
+            Vec::from_iter(lines.map(|(line, diagnosis)| LabLine { diagnosis, ..line }))
+        });
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
             && labs.as_ref().is_some_and(|labs| labs.iter().all(|line| line.trouble.is_none()));
@@ -127,8 +145,9 @@ fn replica_line(
             }
         }
     };
+    let certificate_ends = status.as_ref().ok().map(|status| status.vitals.certificate_ends);
     let (term, applied) = status.ok().map(|status| (status.term, status.applied_index)).unzip();
-    ReplicaLine { address: address.clone(), state, term, applied, trouble }
+    ReplicaLine { address: address.clone(), state, term, applied, certificate_ends, trouble }
 }
 
 /// With the tier's rank from the top.
@@ -146,9 +165,17 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         true => (seen.report.labs_up.len(), seen.report.problem.clone().or_else(mute)),
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
     };
+    let certificate_ends = Some(seen.report.vitals.certificate_ends).filter(|end| *end > 0);
     Some((
         rank,
-        NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble, ..NodeLine::default() },
+        NodeLine {
+            name: seen.node.name.clone(),
+            tier,
+            labs_up,
+            certificate_ends,
+            trouble,
+            ..NodeLine::default()
+        },
     ))
 }
 
@@ -212,16 +239,35 @@ fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
             has_left: lab.has_left,
             missing_at: if is_searched { gaps.missing_at(lab.id) } else { BTreeMap::new() },
             trouble: (!lab.revoked && !troubles.is_empty()).then(|| troubles.join("; ")),
+            diagnosis: Diagnosis::default(),
         }
     };
     roster.labs.iter().map(line).collect()
+}
+
+/// In the roster's order.
+fn diagnoses(
+    roster: &Roster,
+    check_ins: &[LastCheckIn],
+    remembered: Duration,
+    shut_out: &BTreeSet<LabId>,
+) -> Vec<Diagnosis> {
+    let (gaps, mut witnesses) = (Gaps::of(check_ins), Witnesses::by_lab(check_ins));
+    let evidence = roster.labs.iter().map(|lab| Evidence {
+        lab,
+        witnesses: witnesses.remove(&lab.id).unwrap_or_default(),
+        missing_at: gaps.is_known().then(|| gaps.missing_at(lab.id)),
+        level: roster.level,
+        remembered,
+        is_shut_out: shut_out.contains(&lab.id),
+    });
+    evidence.map(Evidence::diagnose).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use directory::NodeStatus;
     use net::Identity;
-    use spectra::LabId;
 
     use super::*;
 

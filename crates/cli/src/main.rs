@@ -7,6 +7,7 @@ mod commands;
 mod confirmation;
 mod connection;
 mod depositor;
+mod diagnosis;
 mod earlier_search;
 mod filter_flag;
 mod lab_selection;

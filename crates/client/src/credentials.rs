@@ -67,7 +67,7 @@ impl Credentials {
         builder.build().map_err(|error| Error::Tls(error.to_string()))
     }
 
-    fn tls_config(&self, needs_tls: bool) -> Result<rustls::ClientConfig, Error> {
+    pub(crate) fn tls_config(&self, needs_tls: bool) -> Result<rustls::ClientConfig, Error> {
         let mut roots = rustls::RootCertStore::empty();
         if needs_tls {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);

@@ -20,6 +20,8 @@ mod error;
 mod failover;
 #[cfg(feature = "native")]
 mod gateways;
+#[cfg(feature = "native")]
+mod health;
 #[cfg(not(target_family = "wasm"))]
 pub mod identification;
 #[cfg(feature = "native")]
@@ -56,6 +58,8 @@ pub use credentials::{Credentials, RetryListener};
 pub use error::Error;
 #[cfg(feature = "native")]
 pub use gateways::Gateways;
+#[cfg(feature = "native")]
+pub use health::{Health, ask_health};
 #[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};

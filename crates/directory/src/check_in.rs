@@ -16,7 +16,7 @@ const WAIT: Duration = Duration::from_secs(2);
 const WAIT_AT_A_LAB: Duration = Duration::from_secs(4);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Renewal begins with 90 days left, so by now it has failed for a long time.
-const LAST_DAYS_OF_A_CERTIFICATE: u64 = 14;
+pub const LAST_DAYS_OF_A_CERTIFICATE: u64 = 14;
 
 /// What `spectramesh status` says of a node whose certificate is about to end.
 pub(crate) fn certificate_problem(endpoint: &Endpoint) -> Option<String> {
@@ -53,6 +53,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let mut report = NodeStatus { build: endpoint.build(), ..report() };
+        report.vitals = report.vitals.of(&endpoint);
         report.problem = report.problem.or_else(|| certificate_problem(&endpoint));
         // So that the end of a problem is soon told.
         let wait = if report.problem.is_some() { WAIT } else { wait };

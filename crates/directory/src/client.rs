@@ -2,6 +2,7 @@
 
 mod administering;
 mod glancing;
+mod own_lab;
 mod registering;
 pub mod spreading;
 
@@ -248,7 +249,7 @@ impl DirectoryClient {
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {
-        match self.ask_preferred(&Request::CheckIn { report, cursor, wait }).await? {
+        match self.ask_preferred(&Request::CheckIn { report: report.into(), cursor, wait }).await? {
             Reply::News(news) => Ok(news),
             _ => Err(out_of_turn()),
         }
@@ -272,11 +273,7 @@ impl DirectoryClient {
                 all.extend(some);
             }
         }
-        all.sort_by(|a, b| (&a.node.name, a.age).cmp(&(&b.node.name, b.age)));
-        all.dedup_by(|later, first| {
-            later.node.name == first.node.name && later.node.lab == first.node.lab
-        });
-        all
+        latest_of_each(all)
     }
 
     /// What each replica says of itself, in the order of their addresses.
@@ -370,6 +367,14 @@ impl DirectoryClient {
             sleep(PAUSE_BETWEEN_ROUNDS.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
+}
+
+fn latest_of_each(mut all: Vec<LastCheckIn>) -> Vec<LastCheckIn> {
+    all.sort_by(|a, b| (&a.node.name, &a.node.lab, a.age).cmp(&(&b.node.name, &b.node.lab, b.age)));
+    all.dedup_by(|later, first| {
+        later.node.name == first.node.name && later.node.lab == first.node.lab
+    });
+    all
 }
 
 fn out_of_turn() -> DirectoryError {

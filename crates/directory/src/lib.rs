@@ -33,6 +33,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 pub mod tree;
+mod vitals;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
@@ -56,3 +57,4 @@ pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
 pub use seen_histories::SeenHistories;
 pub use state::researchers::{MAX_ENTRANTS, check_entrants};
 pub use state::{Amendment, Command, LabChange, RecordBasis, State, VOLUME, check_name};
+pub use vitals::{Cause, Ending, LabFigures, OwnLab, Symptom, Vitals, unix_time};

@@ -12,7 +12,7 @@ use crate::state::{Amendment, Command, LabChange};
 use crate::tree::{Chart, DrainState, Orders, Registration};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
-    Reading, ReplicaStatus, ResearcherSummary, Roster, SealedRevocation,
+    OwnLab, Reading, ReplicaStatus, ResearcherSummary, Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -34,7 +34,7 @@ pub enum Request {
     ReportLoss,
     DepositPage { after: u32 },
     Changes { cursor: Cursor, page_bytes: u32 },
-    CheckIn { report: NodeStatus, cursor: Cursor, wait: Duration },
+    CheckIn { report: Box<NodeStatus>, cursor: Cursor, wait: Duration },
     LastCheckIns,
     Administer(Command),
     Roster,
@@ -58,6 +58,8 @@ pub enum Request {
     Register(Registration),
     Chart,
     Drain { what: String, is_region: bool, drain: bool },
+    Goodbye,
+    OwnLab,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ pub enum Reply {
     Orders(Orders),
     Chart(Arc<Chart>),
     Draining(Vec<DrainState>),
+    OwnLab(Box<OwnLab>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, History, LabId};
 
 use crate::tree::{TreeNews, TreeQuery};
-use crate::{Cursor, Era, Numbering, Reading, SealedRevocation};
+use crate::{Cursor, Era, Numbering, Reading, SealedRevocation, Vitals};
 
 /// The longest name of a deposit, in bytes.
 pub const MAX_DEPOSIT_NAME: usize = 255;
@@ -208,6 +208,7 @@ pub struct NodeStatus {
     pub roll_call: Option<RollCall>,
     pub tree: TreeQuery,
     pub build: Build,
+    pub vitals: Vitals,
 }
 
 /// What a gateway got when it asked every lab, as for a search without spectra.
@@ -300,6 +301,7 @@ pub struct ReplicaStatus {
     /// What it waits for, in words, unless it is leading or following.
     pub waiting_for: String,
     pub build: Build,
+    pub vitals: Vitals,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

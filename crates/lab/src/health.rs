@@ -1,84 +1,23 @@
-//! What a lab says at `/healthz` and `/metrics`, and to the mesh's administrator.
+//! What a lab says at `/healthz` and `/metrics`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use directory::tree::Tree;
-use directory::{DirectoryClient, Dispute, HeldRevocations, News, NodeStatus, check_in};
+use directory::Dispute;
+use net::Metrics;
 use net::http::Monitored;
-use net::{Endpoint, Metrics};
 
 use crate::chores::index::ScrubCounts;
-use crate::machine::{Event, Health, LabMachine, OperatorReport, Refusal, SearchStatus};
+use crate::machine::{Health, LabMachine, OperatorReport, Refusal};
 use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
-const DISK_HANGS: &str = "its disk hangs, and so it refuses deposits";
-const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
-
-/// Checks in with the directory, and at once whenever the node's health changes.
-pub async fn report_forever(
-    lab: Arc<Lab>,
-    endpoint: Endpoint,
-    directory: DirectoryClient,
-    revocations: Arc<HeldRevocations>,
-    tree: Arc<Tree>,
-) {
-    let driver = &lab.driver;
-    let trouble = || summary(&driver.status().borrow());
-    let report = || {
-        let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
-        let hangs = driver.storage().watch.check().err().map(|_| DISK_HANGS.to_owned());
-        let problem = hangs
-            .or_else(trouble)
-            .or_else(|| unsaved().map(|_| "it cannot save its policy".into()));
-        let warning = driver.storage().memory.warning().borrow().clone();
-        NodeStatus { problem, warning, tree: tree.query(), ..NodeStatus::default() }
-    };
-    let report_changed = || {
-        let reported = trouble();
-        let mut warning = driver.storage().memory.warning();
-        async move {
-            tokio::select! {
-                () = driver.until(move |status| summary(status) != reported) => {}
-                _ = warning.changed() => {}
-            }
-        }
-    };
-    let on_reply = |news: &News| {
-        lab.notices.hear_directory(news);
-        tree.hear(&news.tree);
-        let News { cursor, withdrawn, retired, has_left, .. } = *news;
-        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
-    };
-    check_in::forever_with_hooks(
-        endpoint,
-        directory,
-        revocations,
-        report,
-        report_changed,
-        on_reply,
-    )
-    .await;
-}
-
-/// What the mesh's administrator is told. `/healthz` has the details.
-fn summary(status: &SearchStatus) -> Option<String> {
-    if let Some(dispute) = status.dispute {
-        return Some(damaged_by(dispute));
-    }
-    let trouble = match status.health {
-        Health::Sound => status.lacks_peer.then_some(LACKS_PEER),
-        Health::CatchingUp => Some("it is starting, refilling or rebuilding its index"),
-        Health::Stuck => Some("it lacks deposits, and cannot catch up"),
-        Health::Damaged => Some("deposits must be restored"),
-    };
-    trouble.map(String::from)
-}
+pub const DISK_HANGS: &str = "its disk hangs, and so it refuses deposits";
+pub const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
 
 /// Without the digests, which only curators may see.
-fn damaged_by(Dispute { number, .. }: Dispute) -> String {
+pub fn damaged_by(Dispute { number, .. }: Dispute) -> String {
     format!(
         "the lab is damaged: it and the directory give the number {number} to different files; \
          `spectramesh lab deposits` names both, and `spectramesh lab settle` chooses"
@@ -147,6 +86,7 @@ impl Monitored for LabMonitor {
             .then(|| LACKS_PEER.to_owned())
             .or_else(|| self.lab.load.warning())
             .or_else(of_memory)
+            .or_else(|| self.lab.driver.storage().space.latest()?.warning())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -170,6 +110,14 @@ impl Monitored for LabMonitor {
         metrics.counter("index_rebuilds", "Rebuilds after damage in memory.", rebuilds);
         metrics.counter("queries_received", "Query spectra received.", queries);
         self.lab.driver.storage().memory.measure(metrics);
+        if let Some(free) = self.lab.driver.storage().space.latest() {
+            metrics.gauge("disk_free_bytes", "The room that is left on the node's disk.", free.0);
+        }
+        metrics.gauge(
+            "leaves",
+            "Leaves that the node has a link to.",
+            u32::from(self.lab.link_health.count()),
+        );
         self.lab.load.measure(metrics);
     }
 }

@@ -17,6 +17,7 @@ mod memory;
 mod niceness;
 mod peer_service;
 mod replication;
+mod report;
 mod search_log;
 mod serving;
 mod storage;
@@ -24,6 +25,7 @@ mod synced_file;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use directory::tree::Tree;
@@ -47,6 +49,11 @@ use crate::search_log::SearchLog;
 use crate::serving::lab::Lab;
 use crate::serving::leaves;
 use crate::storage::Storage;
+pub use crate::storage::disk_space::FreeSpace;
+pub use crate::storage::owner::check_folder;
+
+/// Without it, the directory takes a stop for a crash. That is not worth a long wait.
+const TIME_FOR_A_GOODBYE: Duration = Duration::from_millis(500);
 
 /// Runs until `shutdown` is ready. It opens its own `library`, unless the caller has just filled one.
 pub async fn run(
@@ -58,14 +65,7 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let (id, name) = endpoint.identity().lab.clone().context("the certificate names no lab")?;
-    ensure!(
-        config.peers.is_empty() || config.peer_listen.is_some(),
-        "a lab's node with `peers` needs `peer_listen` too"
-    );
-    ensure!(
-        config.index_in_memory || config.shared_memory_dir.is_none(),
-        "a lab's node with `shared_memory_dir` needs `index_in_memory = true` too"
-    );
+    check_config(config)?;
     let curators = Curators::from_hex(&config.curator_token_hashes)?;
     let tree = Tree::open(data_dir, directory, leaves::wishes(config));
     let revocations = HeldRevocations::open(data_dir, &endpoint, tree.replicas.clone())?;
@@ -101,6 +101,7 @@ pub async fn run(
     let scrubs = Arc::new(ScrubCounts::default());
     tokio::spawn(searches.clone().save_forever());
     tokio::spawn(access.clone().save_budgets_forever());
+    tokio::spawn(storage.space.clone().measure_forever(data_dir.to_owned()));
     tokio::spawn(storage.memory.clone().review_forever());
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
@@ -124,10 +125,10 @@ pub async fn run(
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
-    tokio::spawn(health::report_forever(
+    let reporting = tokio::spawn(report::report_forever(
         lab.clone(),
         endpoint.clone(),
-        directory,
+        directory.clone(),
         revocations,
         tree.clone(),
     ));
@@ -136,9 +137,24 @@ pub async fn run(
     budgets::catch_up(driver.peers(), &access).await;
     tokio::spawn(leaves::keep_linked(lab, tree, endpoint));
     shutdown.await;
+    reporting.abort();
+    let _ = tokio::time::timeout(TIME_FOR_A_GOODBYE, directory.say_goodbye()).await;
     // The last minute of the budgets and the search log. Deposits need no such care.
     let _ = spawn_blocking(move || (access.save_budgets(), searches.save())).await;
     Ok(())
+}
+
+/// Refuses settings with which the node cannot start.
+pub fn check_config(config: &LabConfig) -> anyhow::Result<()> {
+    ensure!(
+        config.peers.is_empty() || config.peer_listen.is_some(),
+        "a lab's node with `peers` needs `peer_listen` too"
+    );
+    ensure!(
+        config.index_in_memory || config.shared_memory_dir.is_none(),
+        "a lab's node with `shared_memory_dir` needs `index_in_memory = true` too"
+    );
+    Curators::from_hex(&config.curator_token_hashes).map(drop)
 }
 
 /// It fails on a policy or a ledger that cannot be read, since any guess might undo a removal.

@@ -1,5 +1,6 @@
 //! A node's place on the network: it dials, listens, and turns revoked peers away.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -22,7 +23,7 @@ use crate::versions::{Build, WireVersions};
 use crate::wan::{Route, Wan};
 use crate::{
     Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Signed,
-    Traffic, socket,
+    TooOld, Traffic, socket,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +55,7 @@ struct Shared {
     wan: Option<Wan>,
     counters: Arc<Counters>,
     hosts: KnownHosts,
+    started: Instant,
     /// One lock, so that no link slips in between a revocation and its enforcement.
     peers: Mutex<Peers>,
     is_held_back: watch::Sender<bool>,
@@ -68,6 +70,8 @@ struct Peers {
     accepted: Vec<Weak<Link>>,
     /// Dialled for a hearing.
     asked: Vec<Weak<Link>>,
+    /// By certificate, so only the authority can make it grow.
+    too_old: BTreeMap<u64, TooOld>,
 }
 
 impl Peers {
@@ -104,6 +108,7 @@ impl Endpoint {
             wan,
             counters: Arc::default(),
             hosts: KnownHosts::default(),
+            started: Instant::now(),
             peers: Mutex::default(),
             is_held_back: watch::Sender::new(false),
         };
@@ -147,6 +152,15 @@ impl Endpoint {
         let expiry = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate ends.", expiry);
         metrics
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.0.started.elapsed()
+    }
+
+    /// The members that it has turned away for their releases.
+    pub fn too_old(&self) -> Vec<TooOld> {
+        self.0.peers.lock().too_old.values().cloned().collect()
     }
 
     pub fn config(&self) -> &NetConfig {
@@ -295,6 +309,13 @@ impl Endpoint {
         Ok(Connection { dialled_at: Some(address.to_owned()), ..connection })
     }
 
+    /// Finds out whether a node that offers `service` is at `address`. It hangs up before the
+    /// greeting, so that node gets no link.
+    pub async fn knock(&self, address: &str, service: Service) -> Result<()> {
+        let (_, secured, _) = self.secure(address).await?;
+        service.check(self.identity(), &secured.session.peer()?)
+    }
+
     /// Sets TLS up, and says by when the greetings must be over.
     async fn secure<'a>(&self, address: &'a str) -> Result<(&'a str, Secured, Instant)> {
         let secure =
@@ -357,6 +378,10 @@ impl Endpoint {
         slot.used_by(peer.name.as_str().into());
         let ours = self.0.versions;
         let greeting = secured.greeting::<Hello>(|theirs| ours.agree_with(theirs)).await;
+        if let Err(NetError::Version { theirs, .. }) = greeting {
+            let old = TooOld { node: peer.clone(), newest: theirs, last_try: Instant::now() };
+            self.0.peers.lock().too_old.insert(peer.serial, old);
+        }
         let version = greeting.as_ref().map_or(ours.newest, |(version, _)| *version);
         let hello = greeting.map(|(_, hello)| hello);
         let route = match (&self.0.wan, &hello) {

@@ -43,6 +43,13 @@ pub enum NetError {
 }
 
 impl NetError {
+    /// By this machine's clock, the peer's certificate has ended or has not begun.
+    pub fn is_out_of_date(&self) -> bool {
+        use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+        let Self::Tls(rustls::Error::InvalidCertificate(why)) = self else { return false };
+        matches!(why, Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
+    }
+
     pub(crate) fn file(path: &Path, problem: impl ToString) -> Self {
         Self::File { path: path.to_owned(), problem: problem.to_string() }
     }

@@ -54,6 +54,6 @@ pub use pulse::Pulse;
 pub use receiver::{FrameReceiver, Received};
 pub use sender::{FrameSender, SendError};
 pub use signed::Signed;
-pub use tls::provider as tls_provider;
+pub use tls::{MESH_HOST, provider as tls_provider};
 pub use traffic::{SimulatorLag, Traffic};
-pub use versions::{Build, WireVersions};
+pub use versions::{Build, TooOld, WireVersions};

@@ -18,7 +18,7 @@ use crate::{Identity, NetConfig, NetError, Result};
 
 /// Every node's certificate carries this name. Nodes are told apart by their identity, so they
 /// may move between addresses.
-pub(crate) const MESH_HOST: &str = "node.spectramesh.internal";
+pub const MESH_HOST: &str = "node.spectramesh.internal";
 
 pub(crate) struct Tls {
     pub identity: Identity,

@@ -68,6 +68,14 @@ impl fmt::Display for Build {
     }
 }
 
+/// A member that dialled with no version that this node speaks.
+#[derive(Clone, Debug)]
+pub struct TooOld {
+    pub node: crate::Identity,
+    pub newest: u16,
+    pub last_try: tokio::time::Instant,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -48,6 +48,16 @@ pub fn lock_data_dir(data_dir: &Path) -> anyhow::Result<Vec<File>> {
     lock_all(data_dir, &[], PATIENCE)
 }
 
+/// Whether a node holds `data_dir`, if the file system can say. One that starts just now waits a moment.
+pub fn is_in_use(data_dir: &Path) -> Option<bool> {
+    match File::open(data_dir).map(|folder| folder.try_lock_shared()) {
+        Ok(Ok(())) => Some(false),
+        Ok(Err(TryLockError::WouldBlock)) => Some(true),
+        Ok(Err(TryLockError::Error(_))) => None,
+        Err(error) => (error.kind() == io::ErrorKind::NotFound).then_some(false),
+    }
+}
+
 /// Each save replaces the policy's file, so the lock is on another beside it.
 fn lock_policy(policy: &Path, patience: Duration) -> anyhow::Result<Option<File>> {
     let mut path = policy.as_os_str().to_owned();

@@ -19,7 +19,7 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{NodeConfig, RoleConfig};
-pub use crate::data_dir::lock_data_dir;
+pub use crate::data_dir::{is_in_use, lock_data_dir};
 
 /// Runs a node until SIGINT or SIGTERM.
 ///

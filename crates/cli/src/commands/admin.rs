@@ -3,6 +3,7 @@
 mod drain;
 mod found;
 mod log;
+mod metrics;
 mod raise_level;
 mod researchers;
 mod retire;
@@ -73,6 +74,8 @@ enum Task {
         #[command(flatten)]
         logging: Logging,
     },
+    /// Serve all that `status` knows to Prometheus, also of labs that have no open port.
+    Metrics(metrics::Arguments),
     /// Write an invitation for a new lab, or for another node of a member.
     Invite(Invite),
     /// Give a researcher a token, which is printed once.
@@ -263,6 +266,7 @@ async fn carry_out(
                 () = stop => {}
             }
         }
+        Task::Metrics(metrics) => metrics.serve(folder()?).await?,
         Task::Invite(invite) => invite.write(&folder()?).await?,
         Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
         Task::AddResearchers(newcomers) => *subjects = newcomers.add(&folder()?).await?,

@@ -4,6 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use admin::{AdminFolder, LabLine, NodeLine, Overview, ReplicaLine};
+use anyhow::Context;
+
+use crate::diagnosis;
 
 /// With more lines than this, a table shows only those in trouble.
 const SHORT_TABLE: usize = 40;
@@ -18,6 +21,9 @@ pub struct Arguments {
     /// List every node and lab, however many there are.
     #[arg(long)]
     all: bool,
+    /// Say what is wrong with this lab, since when, and what to do. Exits with 2 if anything is.
+    #[arg(long, value_name = "NAME", conflicts_with = "all")]
+    lab: Option<String>,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -26,6 +32,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let overview = runtime.block_on(AdminFolder::open(&arguments.mesh)?.overview())?;
+    if let Some(name) = &arguments.lab {
+        return explain(&overview, name, arguments.json);
+    }
     if arguments.json {
         println!("{}", serde_json::to_string(&overview)?);
     } else {
@@ -38,9 +47,32 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(if overview.healthy { 0 } else { 2 }))
 }
 
+fn explain(overview: &Overview, name: &str, json: bool) -> anyhow::Result<ExitCode> {
+    let labs = overview.labs.as_ref().context(
+        "the directory has no majority, so no lab can be looked up; `spectramesh status` says why",
+    )?;
+    let lab = labs.iter().find(|lab| lab.name == name).with_context(|| {
+        format!("no lab is named {name}; `spectramesh status --all` lists those that have joined")
+    })?;
+    let healthy = lab.diagnosis.findings.is_empty();
+    if json {
+        let mut object = serde_json::to_value(lab)?;
+        object["healthy"] = healthy.into();
+        println!("{object}");
+    } else {
+        diagnosis::print(name, &lab.diagnosis);
+        println!("It has {} deposits, with {} spectra.", lab.deposits, lab.spectra);
+        lab.warnings.iter().for_each(|warning| println!("Warning: {warning}."));
+        if !lab.contact.is_empty() {
+            println!("Contact: {}", client::printable(&lab.contact));
+        }
+    }
+    Ok(ExitCode::from(if healthy { 0 } else { 2 }))
+}
+
 fn print_directory(replicas: &[ReplicaLine]) {
     println!("Directory");
-    for ReplicaLine { address, state, term, applied, trouble } in replicas {
+    for ReplicaLine { address, state, term, applied, trouble, .. } in replicas {
         let position =
             term.zip(*applied).map(|(term, entry)| format!("term {term}, entry {entry}"));
         let remarks: Vec<_> = position.into_iter().chain(trouble.clone()).collect();
@@ -79,16 +111,30 @@ fn print_members(overview: &Overview, all: bool) {
         members().map(|lab| lab.spectra).sum::<u64>(),
     );
     for LabLine {
-        name, deposits, retired, spectra, revoked, has_left, suspended, trouble, ..
+        name,
+        deposits,
+        retired,
+        spectra,
+        revoked,
+        has_left,
+        suspended,
+        trouble,
+        diagnosis,
+        ..
     } in labs
     {
-        if all || labs.len() <= SHORT_TABLE || trouble.is_some() {
+        let has_findings = !revoked && !diagnosis.findings.is_empty();
+        if all || labs.len() <= SHORT_TABLE || trouble.is_some() || has_findings {
             let gone = if *has_left { "has left" } else { "revoked" };
             let member = if *suspended { "suspended" } else { "ok" };
             let state = trouble.as_deref().unwrap_or(if *revoked { gone } else { member });
             let retired =
                 if *retired > 0 { format!(" ({retired} retired)") } else { String::new() };
             println!("  {name:28} {deposits:5} deposits {spectra:10} spectra   {state}{retired}");
+        }
+        if has_findings {
+            let findings = diagnosis::in_short(&diagnosis.findings);
+            println!("      {findings}: see `spectramesh status --lab {name}`");
         }
     }
     print_conduct(labs);

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use net::{Identity, Role};
+use net::{Build, Identity, Role, TooOld, WireVersions};
 use spectra::LabId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -13,7 +13,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Core;
 use super::signed_notices::SignedNotices;
 use crate::check_in::certificate_problem;
-use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus, RollCall};
+use crate::{
+    Cursor, DirectoryError, Ending, LastCheckIn, News, NodeStatus, OwnLab, RollCall, Vitals,
+    unix_time,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -23,6 +26,11 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 const LONGEST_ROLL_CALL: Duration = Duration::from_secs(3);
 /// A gateway that has not checked in here for so long is not waited for.
 const GONE_AFTER: Duration = Duration::from_secs(4);
+/// A lab's last word is kept much longer, since it says why the lab is missing.
+const LAB_FORGOTTEN_AFTER: Duration = Duration::from_secs(90 * 24 * 3600);
+/// A check-in is noted within this time of its arrival.
+const NOTED_WITHIN: Duration = Duration::from_millis(500);
+const MAX_SYMPTOMS: usize = 8;
 const MAX_PROBLEM_CHARS: usize = 300;
 const MAX_RELEASE_CHARS: usize = 40;
 
@@ -47,15 +55,20 @@ impl CheckIns {
     }
 
     fn note(&self, node: &Identity, mut report: NodeStatus, heard: Cursor) {
-        for text in report.problem.iter_mut().chain(&mut report.warning) {
+        let Vitals { clock, ending, symptoms, .. } = &mut report.vitals;
+        (*clock, *ending) = (clock.saturating_sub(unix_time(SystemTime::now())), None);
+        symptoms.truncate(MAX_SYMPTOMS);
+        symptoms.shrink_to_fit();
+        let symptoms = symptoms.iter_mut().flat_map(|it| [&mut it.cause, &mut it.text]);
+        for text in report.problem.iter_mut().chain(&mut report.warning).chain(symptoms) {
             *text =
                 text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect();
         }
         let release = report.build.release.chars().filter(char::is_ascii_graphic);
         report.build.release = release.take(MAX_RELEASE_CHARS).collect();
         if node.role == Role::Lab {
-            let NodeStatus { problem, warning, build, .. } = report;
-            report = NodeStatus { problem, warning, build, ..NodeStatus::default() };
+            let NodeStatus { problem, warning, build, vitals, .. } = report;
+            report = NodeStatus { problem, warning, build, vitals, ..NodeStatus::default() };
         }
         let has_roll_call = report.roll_call.is_some();
         let mut latest = self.latest.lock().expect("noting a report does not panic");
@@ -63,6 +76,17 @@ impl CheckIns {
         // Whoever is told looks at the map, while it holds the channel's lock.
         drop(latest);
         self.roll_call_came.send_if_modified(|()| has_roll_call);
+    }
+
+    /// Notes why the node's latest report is its last, unless that came after the one that `arrived`.
+    pub fn note_ending(&self, node: &Identity, ending: Ending, arrived: Option<Instant>) {
+        let mut latest = self.latest.lock().expect("noting a report does not panic");
+        if let Some((_, report, _, at)) = latest.get_mut(&node.serial)
+            && arrived.is_none_or(|arrived| *at < arrived + NOTED_WITHIN)
+            && report.vitals.ending != Some(Ending::Stopped)
+        {
+            report.vitals.ending = Some(ending);
+        }
     }
 
     /// Whether some gateway that checks in here has reported no roll call that began after `asked`.
@@ -94,10 +118,13 @@ impl CheckIns {
         about_lab.collect()
     }
 
-    fn last_check_ins(&self) -> Vec<LastCheckIn> {
+    fn select(&self, is_wanted: impl Fn(&Identity, Duration) -> bool) -> Vec<LastCheckIn> {
         let mut latest = self.latest.lock().expect("noting a report does not panic");
-        latest.retain(|_, (.., at)| at.elapsed() < FORGOTTEN_AFTER);
-        let all = latest.values().cloned();
+        latest.retain(|_, (node, .., at)| {
+            at.elapsed()
+                < if node.role == Role::Lab { LAB_FORGOTTEN_AFTER } else { FORGOTTEN_AFTER }
+        });
+        let all = latest.values().filter(|(node, .., at)| is_wanted(node, at.elapsed())).cloned();
         all.map(|(node, report, heard, at)| LastCheckIn { node, report, age: at.elapsed(), heard })
             .collect()
     }
@@ -119,10 +146,36 @@ impl Core {
             let _ = timeout(LONGEST_ROLL_CALL, all_have_come).await;
         }
         let mut all = self.last_check_ins();
+        all.extend(check_ins.select(|_, age| age >= FORGOTTEN_AFTER));
+        all.extend(self.labs_turned_away());
         for LastCheckIn { report, age, .. } in &mut all {
             report.roll_call.take_if(|it| !began_after(asked, it, *age));
         }
         all
+    }
+
+    pub fn own_lab(&self, lab: LabId) -> Result<OwnLab, DirectoryError> {
+        let mut check_ins = self.check_ins.of_tiers(lab);
+        check_ins.extend(self.check_ins.select(|node, _| node.lab_id() == Some(lab)));
+        check_ins.extend(self.labs_turned_away().filter(|seen| seen.node.lab_id() == Some(lab)));
+        let state = &self.machine.read().state;
+        check_ins.retain(|seen| !state.has_revoked(&seen.node));
+        let (summary, level) = (state.summary_of(lab)?, state.level());
+        Ok(OwnLab { summary, level, check_ins, remembered: self.endpoint.uptime() })
+    }
+
+    /// Their tries to connect stand in for the check-ins that they cannot make.
+    fn labs_turned_away(&self) -> impl Iterator<Item = LastCheckIn> {
+        let labs = self.endpoint.too_old().into_iter().filter(|old| old.node.role == Role::Lab);
+        labs.map(|TooOld { node, newest, last_try }| {
+            let versions = WireVersions { oldest: newest, newest };
+            let report = NodeStatus {
+                build: Build { versions, release: "unknown".to_owned() },
+                vitals: Vitals { ending: Some(Ending::TooOld), ..Vitals::default() },
+                ..NodeStatus::default()
+            };
+            LastCheckIn { node, report, age: last_try.elapsed(), heard: Cursor::default() }
+        })
     }
 
     /// For a lab that asks who has heard of its policy.
@@ -135,7 +188,7 @@ impl Core {
 
     /// A replica checks in nowhere, so it lists itself if its certificate is about to end.
     pub fn last_check_ins(&self) -> Vec<LastCheckIn> {
-        let mut all = self.check_ins.last_check_ins();
+        let mut all = self.check_ins.select(|_, age| age < FORGOTTEN_AFTER);
         all.extend(certificate_problem(&self.endpoint).map(|problem| LastCheckIn {
             node: self.endpoint.identity().clone(),
             report: NodeStatus { problem: Some(problem), ..NodeStatus::default() },

@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use net::{Connection, Listener, Role, Service, rpc};
+use net::{Connection, Listener, NetError, Role, Service, rpc};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::MAX_PEER_FRAME;
+use crate::Ending;
 use crate::protocol::{MAX_ADMIN_REQUEST, MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
 use crate::tree::registry::with_host;
 
@@ -58,7 +60,11 @@ impl Core {
             _ => MAX_MEMBER_REQUEST,
         };
         let (from, version) = (connection.peer_ip()?, connection.version());
-        rpc::serve_charging(connection, limit, |mut request| {
+        let mut checked_in = None;
+        let outcome = rpc::serve_charging(connection, limit, |mut request| {
+            if let Request::CheckIn { .. } = request {
+                checked_in = Some(Instant::now());
+            }
             if let Request::Register(own) = &mut request {
                 own.address = with_host(&own.address, from, self.peers.own_address());
             }
@@ -73,6 +79,17 @@ impl Core {
                 }
             }
         })
-        .await
+        .await;
+        if checked_in.is_some() && was_closed_by_peer(&outcome) {
+            self.check_ins.note_ending(&caller, Ending::HungUp, checked_in);
+        }
+        outcome
+    }
+}
+
+fn was_closed_by_peer(outcome: &net::Result<()>) -> bool {
+    match outcome {
+        Err(NetError::Io(error)) => error.kind() == std::io::ErrorKind::ConnectionReset,
+        other => other.is_ok(),
     }
 }

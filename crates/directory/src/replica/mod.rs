@@ -398,6 +398,7 @@ impl Core {
             applied_index: index(applied.meta.last_log_id),
             revision: applied.state.revision(),
             waiting_for,
+            vitals: crate::Vitals::default().of(&self.endpoint),
             build: self.endpoint.build(),
         }
     }

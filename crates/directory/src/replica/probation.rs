@@ -105,6 +105,7 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
         request,
         Request::CheckIn { .. }
             | Request::GiveBack(_)
+            | Request::Goodbye
             | Request::ReportLoss
             | Request::Status
             | Request::LastCheckIns

@@ -11,7 +11,7 @@ use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
 use crate::state::{Amendment, Command};
-use crate::{Census, Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
+use crate::{Census, Cursor, Delta, DirectoryError, Ending, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
@@ -71,13 +71,22 @@ impl Core {
                 Ok(Reply::EraEnds(state.cursor().era, state.era_ends.clone()))
             }
             Request::CheckIn { report, cursor, wait } => {
-                self.check_in(caller, report, cursor, wait).await.map(Reply::News)
+                self.check_in(caller, *report, cursor, wait).await.map(Reply::News)
             }
             Request::LastCheckIns => {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.last_check_ins()))
             }
             Request::TierCheckIns => Ok(Reply::LastCheckIns(self.tier_check_ins(lab_of(caller)?))),
+            Request::Goodbye => {
+                self.check_ins.note_ending(caller, Ending::Stopped, None);
+                Ok(Reply::Done)
+            }
+            Request::OwnLab => {
+                let lab = lab_of(caller)?;
+                self.require_ready()?;
+                Ok(Reply::OwnLab(Box::new(self.own_lab(lab)?)))
+            }
             Request::Register(own) if caller.role == Role::Aggregator => {
                 Ok(Reply::Orders(self.registry().register(&caller.name, own, Instant::now())))
             }

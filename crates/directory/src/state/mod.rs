@@ -237,6 +237,10 @@ impl State {
         }
     }
 
+    pub(crate) fn summary_of(&self, id: LabId) -> Result<crate::LabSummary, DirectoryError> {
+        Ok(self.member(id)?.summary(id))
+    }
+
     /// Whether the id belongs to a lab of another name.
     pub(crate) fn is_anothers(&self, id: LabId, name: &str) -> bool {
         self.labs.get(&id).is_some_and(|lab| lab.name != name)

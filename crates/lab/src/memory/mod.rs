@@ -28,6 +28,7 @@ pub struct MemoryWatch {
     setting: Option<u64>,
     /// As of the last review.
     capacity: AtomicU64,
+    full_share: Mutex<f64>,
     /// The capacity of each peer that answers, by its address.
     peers: Mutex<BTreeMap<String, u64>>,
     warning: watch::Sender<Option<String>>,
@@ -42,8 +43,8 @@ struct Fullness {
 impl MemoryWatch {
     pub fn new(memory_mb: Option<u64>) -> Arc<MemoryWatch> {
         let setting = memory_mb.map(|megabytes| megabytes.saturating_mul(1_000_000));
-        let (capacity, peers, warning) = Default::default();
-        let own = MemoryWatch { setting, capacity, peers, warning };
+        let (capacity, full_share, peers, warning) = Default::default();
+        let own = MemoryWatch { setting, capacity, full_share, peers, warning };
         own.review();
         Arc::new(own)
     }
@@ -55,6 +56,11 @@ impl MemoryWatch {
 
     pub fn capacity(&self) -> u64 {
         self.capacity.load(Relaxed)
+    }
+
+    /// As of the last review.
+    pub fn full_share(&self) -> f64 {
+        *self.full_share.lock()
     }
 
     /// A peer that does not answer has no `capacity`: it may be gone for good.
@@ -112,6 +118,7 @@ impl MemoryWatch {
         let budget = self.budget();
         self.capacity.store(budget.capacity(), Relaxed);
         let Fullness { share, reason } = self.fullness(&budget);
+        *self.full_share.lock() = share;
         self.warning.send_if_modified(|warning| {
             let had_warned = warning.is_some();
             let percent = (share.min(1.0) * 100.0) as u32;

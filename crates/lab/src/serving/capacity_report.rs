@@ -83,6 +83,10 @@ impl CapacityReport {
         total.spectra_shed += u64::from(shed.spectra);
     }
 
+    pub fn shed_share(&self) -> f64 {
+        self.figures().shed_share
+    }
+
     pub fn warning(&self) -> Option<String> {
         let Figures { shed_share, cores_used, cores_needed } = self.figures();
         (shed_share >= WORTH_A_WARNING).then(|| {

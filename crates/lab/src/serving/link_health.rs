@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use directory::Cause;
 use net::NetError;
 use parking_lot::Mutex;
 
@@ -27,6 +28,19 @@ impl LinkHealth {
             (self.failure.lock(), matches!(error, NetError::Refused(_)));
         if is_refusal || !matches!(*failure, Some((true, _))) {
             *failure = Some((is_refusal, error.to_string()));
+        }
+    }
+
+    pub fn count(&self) -> u16 {
+        self.open.load(Relaxed) as u16
+    }
+
+    /// For the node's check-ins.
+    pub fn complaint(&self) -> Option<(Cause, String)> {
+        let alone = "it has a link to only one leaf, so one more fault would leave it out";
+        match self.count() {
+            1 => Some((Cause::OneLeaf, alone.to_owned())),
+            _ => Some((Cause::NoLeaf, self.problem()?)),
         }
     }
 

@@ -1,9 +1,10 @@
 //! A node's disk: the library of deposits, the ledger file and the policy file.
 
+pub mod disk_space;
 pub mod disk_watch;
 pub mod encrypted_names;
 pub mod ledger_file;
-mod owner;
+pub mod owner;
 pub mod policy_file;
 
 use std::fs;
@@ -18,6 +19,7 @@ use net::Endpoint;
 use spectra::LabId;
 use tokio::task::spawn_blocking;
 
+use self::disk_space::SpaceWatch;
 use self::disk_watch::{DiskHangs, DiskWatch};
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
@@ -35,6 +37,7 @@ pub struct Storage {
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
     pub watch: DiskWatch,
+    pub space: Arc<SpaceWatch>,
     pub memory: Arc<MemoryWatch>,
 }
 
@@ -76,6 +79,7 @@ impl Storage {
             ledger_file,
             policy_file,
             watch: DiskWatch::default(),
+            space: Arc::default(),
             memory,
         })
     }

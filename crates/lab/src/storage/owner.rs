@@ -5,11 +5,15 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
+const MARK: &str = "belongs-to-";
+
 /// Refuses another lab's disk, whose deposits would otherwise be recorded as this lab's own. The
 /// owner is a file's name and not its content, which corruption could turn into a false alarm.
-pub fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
-    const MARK: &str = "belongs-to-";
-    fs::create_dir_all(folder)?;
+/// Says whether the folder has its mark.
+pub fn check_folder(folder: &Path, lab: &str) -> anyhow::Result<bool> {
+    if !folder.try_exists()? {
+        return Ok(false);
+    }
     let mut is_marked = false;
     for file in fs::read_dir(folder)? {
         if let Some(owner) = file?.file_name().to_string_lossy().strip_prefix(MARK) {
@@ -17,8 +21,13 @@ pub fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
             is_marked = true;
         }
     }
+    Ok(is_marked)
+}
+
+pub fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
+    fs::create_dir_all(folder)?;
     // A disk that has its mark may be full or read-only. The first deposit's sync covers a new one.
-    if !is_marked {
+    if !check_folder(folder, lab)? {
         fs::write(folder.join(format!("{MARK}{lab}")), [])
             .context("cannot mark it as this lab's")?;
     }

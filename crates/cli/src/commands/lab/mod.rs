@@ -3,6 +3,7 @@
 pub mod approve;
 pub mod deposit_context;
 pub mod deposits;
+pub mod doctor;
 pub mod log;
 pub mod settle;
 pub mod watch;
@@ -23,6 +24,11 @@ pub enum Command {
     Watch(Box<watch::Arguments>),
     /// List the files that `lab watch` holds back, and approve or decline them.
     Approve(approve::Arguments),
+    /// Say what is wrong with the lab's node on this machine, and what to do.
+    ///
+    /// Run it as the node's user and with the node's HTTPS_PROXY. The node need not run, and nothing
+    /// is changed. Exits with 0 if all is well, and with 2 if anything is wrong.
+    Doctor(doctor::Arguments),
 }
 
 impl Command {
@@ -30,6 +36,7 @@ impl Command {
         match self {
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Context(arguments) => deposit_context::run(*arguments),
+            Self::Doctor(arguments) => doctor::run(arguments),
             Self::Log(arguments) => log::run(arguments),
             Self::Settle(arguments) => settle::run(arguments),
             Self::Watch(arguments) => watch::run(*arguments),

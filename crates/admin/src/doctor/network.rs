@@ -1,0 +1,81 @@
+//! Dialling every address in a lab's file, and sorting the failures by their causes.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use directory::{Cause, unix_time};
+use futures::future::join_all;
+use net::{Endpoint, NetError, Service};
+use node::config::{LabConfig, NodeConfig};
+
+use crate::diagnosis::{Finding, date, ending_certificate};
+
+pub(super) async fn check(
+    config: &NodeConfig,
+    lab: &LabConfig,
+    endpoint: &Endpoint,
+) -> Vec<Finding> {
+    let settings = [
+        ("directory", &config.directory, Service::Directory),
+        ("leaves", &lab.leaves, Service::Search),
+        ("peers", &lab.peers, Service::Replication),
+    ];
+    let tries = settings.into_iter().flat_map(|(setting, addresses, service)| {
+        addresses.iter().map(move |address| async move {
+            // Only a greeting shows whether the mesh accepts this certificate and this release.
+            let outcome = match service {
+                Service::Directory => endpoint.dial(address, service).await.map(drop),
+                _ => endpoint.knock(address, service).await,
+            };
+            (setting, address, outcome)
+        })
+    });
+    let outcomes = join_all(tries).await;
+    let errors = || outcomes.iter().filter_map(|(.., outcome)| outcome.as_ref().err());
+
+    // All the other machines' certificates do not end at once.
+    let replicas = || outcomes.iter().take(config.directory.len()).map(|(.., outcome)| outcome);
+    if replicas().all(Result::is_err) && errors().filter(|it| it.is_out_of_date()).count() > 1 {
+        let what = format!(
+            "this machine's clock says {}, and by that time the mesh's certificates are not valid",
+            date(unix_time(SystemTime::now()))
+        );
+        return vec![Finding::new(Cause::Clock, what)];
+    }
+    let ending = ending_certificate(unix_time(endpoint.expires()));
+    if !endpoint.is_valid() {
+        let (own, authority) = (config.net.certificate.display(), config.net.authority.display());
+        let what = format!("{own} is not valid yet, or was not issued by {authority}");
+        return vec![ending.unwrap_or_else(|| Finding::new(Cause::Certificate, what))];
+    }
+    let revoked = NetError::Revoked(endpoint.identity().to_string()).to_string();
+    if errors().any(|error| matches!(error, NetError::Refused(why) if *why == revoked)) {
+        let what =
+            "the mesh turns its certificate away: that or the lab was revoked, or the lab left";
+        return vec![Finding::new(Cause::Revoked, what)];
+    }
+
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for (setting, address, outcome) in &outcomes {
+        let Err(error) = outcome else { continue };
+        let (cause, what) = match error {
+            NetError::Proxy { problem, .. } => (Cause::Proxy, problem.clone()),
+            NetError::Dial { problem, .. } => (Cause::Address, problem.clone()),
+            NetError::NotListening(_) => (Cause::Address, "nothing listens there".to_owned()),
+            NetError::Version { .. } => (Cause::Outdated, error.to_string()),
+            NetError::Tls(_) => (
+                Cause::Address,
+                format!(
+                    "what answers has no good certificate of this node's mesh ({error}). It may be \
+                     another server or mesh, or a proxy that opens TLS"
+                ),
+            ),
+            _ => (Cause::Address, error.to_string()),
+        };
+        by_cause.entry((cause, what)).or_default().push(format!("{address} (in `{setting}`)"));
+    }
+    let finding = |((cause, what), addresses): ((Cause, String), Vec<String>)| {
+        Finding::new(cause, format!("it cannot use {}: {what}", addresses.join(", ")))
+    };
+    by_cause.into_iter().map(finding).chain(ending).collect()
+}
