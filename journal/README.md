@@ -69,6 +69,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [baseline.md](baseline.md) | The commit that version 0.1 was timed against |
 | [proxies.md](proxies.md) | How a hospital gets out, and how a node notices a dead tunnel without a ping |
 | [healing-tree.md](healing-tree.md) | How nodes find their parents, and other ones when a region is lost |
+| [missing-labs.md](missing-labs.md) | How a stopped lab is told from a crashed, frozen or misconfigured one |
+| [metrics.md](metrics.md) | How Prometheus watches labs that have no open port, and what that costs |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |

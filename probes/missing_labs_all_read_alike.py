@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -44,6 +45,29 @@ def shift_clock(lab, days):
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).resolve().parents[1] / "check/clock.c"], check=True)
     shift.write_bytes(struct.pack("qq", 0, days * 86400 * 10**9))
     lab.environment = {"LD_PRELOAD": str(library), "CHECK_CLOCK": str(shift)}
+
+
+def slow_way_to(address, is_quick):
+    """An address from which 80 KB a second go to this one and back, until `is_quick` is set."""
+    def carry(source, sink):
+        with suppress(OSError), source, sink:
+            while piece := source.recv(8000):
+                sink.sendall(piece)
+                is_quick.wait(len(piece) / 80_000)
+
+    def accept():
+        while near := server.accept()[0]:
+            try:
+                far = socket.create_connection(tuple(address.rsplit(":", 1)))
+            except OSError:
+                near.close()
+                continue
+            for ends in ((near, far), (far, near)):
+                threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    server = socket.create_server(("127.0.0.1", 0))
+    threading.Thread(target=accept, daemon=True).start()
+    return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def well(lab):
@@ -93,7 +117,9 @@ def switched_off(lab):
 
 def suspended(lab):
     lab.mesh.run("admin", "suspend-lab", lab.lab)
-    assert f"reinstate-lab {lab.lab}" in lab.both_read("suspended", searched=False)[0]["advice"]
+    time.sleep(25)
+    finding = lab.both_read("suspended", searched=False)[0]
+    assert f"reinstate-lab {lab.lab}" in finding["advice"] and finding["for_seconds"] >= 10, finding
 
 
 def revoked(lab):
@@ -209,7 +235,7 @@ def each_fault_reads_as_itself():
 
 
 def a_lab_with_two_nodes_loses_one_and_falls_behind():
-    with staged("--labs", 1, "--lab-replicas", 2, "--spectra-per-lab", 200) as mesh:
+    with staged("--labs", 1, "--lab-replicas", 2, "--spectra-per-lab", 20_000) as mesh:
         first, second = (Patient(mesh, node) for node in mesh.nodes("lab"))
         first.both_read(searched=True)
         second.reads(second.doctor)
@@ -217,9 +243,13 @@ def a_lab_with_two_nodes_loses_one_and_falls_behind():
         assert first.reads(first.status, "stopped", "no_peer", searched=True)["node"] == second.node["name"]
         stop(first.node)
         shutil.rmtree(first.data)
+        first.set(peers=[slow_way_to(first.settings["role"]["lab"]["peers"][0], is_quick := threading.Event())])
         first.start()
-        first.reads(first.status, "stuck", searched=False)
+        first.reads(first.status, "stuck", "stopped", searched=False)
+        first.reads(first.doctor, "stuck", "stopped", "no_peer", searched=False)
         second.start()
+        assert first.both_read("behind", searched=True)[0]["node"] == first.node["name"]
+        is_quick.set()
         first.both_read(searched=True)
 
 

@@ -1,6 +1,7 @@
 //! Which gateways lack which labs, by their roll calls. A lab is well only if none lacks it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use directory::{LastCheckIn, RollCall};
 use net::Role;
@@ -55,6 +56,15 @@ impl<'a> Gaps<'a> {
             Vec::from_iter(BTreeSet::from_iter(missing_at.values()).into_iter().map(phrase));
         (!phrases.is_empty()).then(|| format!("missing {}", phrases.join(" and ")))
     }
+}
+
+/// For how long each lab has been missing at the gateway that has lacked it longest.
+pub(crate) fn absences(check_ins: &[LastCheckIn]) -> BTreeMap<LabId, Duration> {
+    let gateways = check_ins.iter().filter(|seen| seen.node.role == Role::Gateway);
+    let roll_calls = gateways.filter_map(|seen| seen.report.roll_call.as_ref());
+    let mut all = Vec::from_iter(roll_calls.flat_map(|roll_call| &roll_call.absent_s));
+    all.sort();
+    all.into_iter().map(|&(lab, seconds)| (lab, Duration::from_secs(seconds.into()))).collect()
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use spectra::LabId;
 use crate::AdminFolder;
 use crate::conduct::Conduct;
 use crate::diagnosis::{Diagnosis, Evidence, Witnesses};
-use crate::gaps::Gaps;
+use crate::gaps::{Gaps, absences};
 
 /// Gateways and aggregators check in every two seconds.
 const SILENT_AFTER: Duration = Duration::from_secs(8);
@@ -253,10 +253,12 @@ fn diagnoses(
     shut_out: &BTreeSet<LabId>,
 ) -> Vec<Diagnosis> {
     let (gaps, mut witnesses) = (Gaps::of(check_ins), Witnesses::by_lab(check_ins));
+    let absences = absences(check_ins);
     let evidence = roster.labs.iter().map(|lab| Evidence {
         lab,
         witnesses: witnesses.remove(&lab.id).unwrap_or_default(),
         missing_at: gaps.is_known().then(|| gaps.missing_at(lab.id)),
+        absent_for: absences.get(&lab.id).copied(),
         level: roster.level,
         remembered,
         is_shut_out: shut_out.contains(&lab.id),

@@ -219,6 +219,8 @@ pub struct RollCall {
     pub covered: Vec<LabId>,
     /// By the reason that an answer would give.
     pub missing: BTreeMap<String, Vec<LabId>>,
+    /// For how many seconds the gateway has been unable to ask each of the labs that it once had.
+    pub absent_s: Vec<(LabId, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -128,7 +128,7 @@ fn advice(cause: Cause) -> &'static str {
         Cause::MemoryFull => {
             "Add memory, or raise `memory_mb` or the container's limit. Searches go on."
         }
-        Cause::NoPeer => "Start the lab's other nodes, or take those that are gone out of `peers`.",
+        Cause::NoPeer => "Start the lab's other nodes, or correct `peers` in this node's file.",
         Cause::OneLeaf => {
             "The administrator should start the leaves that are down. If all run, check the lab's \
              firewall, and `leaves` and `allowed_leaves` in its file."

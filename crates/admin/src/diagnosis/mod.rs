@@ -80,6 +80,8 @@ pub(crate) struct Evidence<'a> {
     pub witnesses: Witnesses<'a>,
     /// Each gateway that lacks the lab, with its reason. Nothing if no gateway has said.
     pub missing_at: Option<BTreeMap<String, String>>,
+    /// By the gateways' account.
+    pub absent_for: Option<Duration>,
     pub level: u16,
     /// For so long, every replica has been listening.
     pub remembered: Duration,
@@ -89,7 +91,11 @@ pub(crate) struct Evidence<'a> {
 
 impl Evidence<'_> {
     pub fn diagnose(self) -> Diagnosis {
-        let mut findings = self.findings();
+        let date = |finding: Finding| match self.absent_for {
+            Some(age) if finding.since.is_none() && finding.node.is_none() => finding.lasting(age),
+            _ => finding,
+        };
+        let mut findings = Vec::from_iter(self.findings().into_iter().map(date));
         findings.sort_by_key(|finding| finding.cause);
         let nodes = self.witnesses.nodes.iter().copied().filter_map(lab_node).collect();
         let searched = Some(self.is_searched());
@@ -157,7 +163,8 @@ impl Evidence<'_> {
                 build.versions.newest,
                 span(seen.age.as_secs())
             );
-            return vec![Finding::new(Cause::Outdated, what).at(&seen.node.name)];
+            let finding = Finding::new(Cause::Outdated, what).at(&seen.node.name);
+            return vec![self.absent_for.into_iter().fold(finding, Finding::lasting)];
         }
         let is_gone = self.is_gone(seen);
         let mut all = Vec::from_iter(is_gone.then(|| self.silence_of(seen)));

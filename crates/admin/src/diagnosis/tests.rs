@@ -34,6 +34,7 @@ fn diagnose(nodes: &[LastCheckIn], reason: Option<&str>, level: u16) -> Vec<Find
         lab: &lab,
         witnesses: Witnesses::by_lab(nodes).remove(&lab.id).unwrap_or_default(),
         missing_at: Some(reason.map(|it| ("gateway".into(), it.into())).into_iter().collect()),
+        absent_for: None,
         level,
         remembered: Duration::from_secs(100),
         is_shut_out: false,

@@ -69,7 +69,11 @@ pub async fn examine(config: &Path) -> Examination {
     let mut diagnosis = standing.as_ref().map(as_the_mesh_sees_it).unwrap_or_default();
     let is_own = |it: &Finding| it.node.as_ref().is_none_or(|own| own == node);
     let (remote, of_others) = diagnosis.findings.into_iter().partition(is_own);
-    diagnosis.findings = [combine(node, local, process.weigh(node, remote)), of_others].concat();
+    let mut remote = process.weigh(node, remote);
+    // A node that cannot connect complains of just what has been found above.
+    remote.retain(|it| standing.is_ok() || it.cause != Cause::Other);
+    diagnosis.findings = [combine(node, local, remote), of_others].concat();
+    diagnosis.searched = diagnosis.searched.map(|has_path| has_path && can_answer(&diagnosis));
     diagnosis.findings.sort_by_key(|finding| finding.cause);
     Examination {
         healthy: diagnosis.findings.is_empty(),
@@ -102,8 +106,26 @@ fn as_the_mesh_sees_it(OwnLab { summary, level, check_ins, remembered }: &OwnLab
     });
     let witnesses = Witnesses::by_lab(check_ins).remove(&summary.id).unwrap_or_default();
     let (level, remembered) = (*level, *remembered);
-    Evidence { lab: summary, witnesses, missing_at, level, remembered, is_shut_out: false }
-        .diagnose()
+    Evidence {
+        lab: summary,
+        witnesses,
+        missing_at,
+        absent_for: None,
+        level,
+        remembered,
+        is_shut_out: false,
+    }
+    .diagnose()
+}
+
+/// A gateway also has a path to a node that is damaged or has just frozen.
+fn can_answer(Diagnosis { nodes, findings, .. }: &Diagnosis) -> bool {
+    use Cause::{Behind, Crashed, Damaged, Frozen, NoLeaf, Silent, Stopped, Stuck};
+    let is_grave = |it: &&Finding| {
+        matches!(it.cause, Behind | Crashed | Damaged | Frozen | NoLeaf | Silent | Stopped | Stuck)
+    };
+    let unable = Vec::from_iter(findings.iter().filter(is_grave).filter_map(|it| it.node.as_ref()));
+    unable.is_empty() || nodes.iter().any(|node| !unable.contains(&&node.name))
 }
 
 /// What was measured here just now replaces the node's last report of it, apart from the date.
@@ -117,5 +139,6 @@ fn combine(node: &str, local: Vec<Finding>, mut remote: Vec<Finding>) -> Vec<Fin
     };
     let local = Vec::from_iter(local.into_iter().map(dated));
     remote.retain(|it| !matches!(it.cause, Cause::Certificate | Cause::Clock | Cause::DiskFull));
+    remote.retain(|it| local.iter().all(|own| own.cause != it.cause));
     [local, remote].concat()
 }

@@ -72,6 +72,8 @@ pub(super) async fn check(
             ),
             _ => (Cause::Address, error.to_string()),
         };
+        let cause =
+            if (*setting, cause) == ("peers", Cause::Address) { Cause::NoPeer } else { cause };
         by_cause.entry((cause, what)).or_default().push(format!("{address} (in `{setting}`)"));
     }
     let finding = |((cause, what), addresses): ((Cause, String), Vec<String>)| {

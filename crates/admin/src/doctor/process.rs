@@ -102,9 +102,11 @@ impl Process {
                     )
                 };
                 let what = format!("it says: {complaint}");
-                match all.iter_mut().find(is_about_it) {
-                    Some(finding) => finding.what += &format!(". In its own words: {complaint}"),
-                    None => all.push(seen(Other, &what)),
+                match &mut Vec::from_iter(all.iter_mut().filter(is_about_it))[..] {
+                    // Its own port says more than it tells the directory.
+                    [finding] => finding.what = complaint,
+                    [] => all.push(seen(Other, &what)),
+                    [first, ..] => first.what += &format!("; at its own port {what}"),
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
 
+mod absences;
 mod answer;
 mod batch_counts;
 mod batch_search;
@@ -46,6 +47,7 @@ use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
 use tokio::sync::watch;
 
+use self::absences::Absences;
 use self::batch_counts::BatchCounts;
 use self::directory_cache::DirectoryCache;
 use self::directory_reads::DirectoryReads;
@@ -73,6 +75,7 @@ struct Gateway {
     shares: ResourceShares,
     top_hit_counts: TopHitCounts,
     roll_calls: RollCalls,
+    absences: Absences,
     batches: BatchCounts,
     lease_refreshes: AtomicU64,
 }
@@ -103,6 +106,7 @@ pub async fn run(
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
         roll_calls: RollCalls::default(),
+        absences: Absences::default(),
         batches: BatchCounts::default(),
         lease_refreshes: AtomicU64::new(0),
     });
@@ -173,6 +177,13 @@ impl Parents for Regionals {
 }
 
 impl Gateway {
+    fn note_labs_up(&self) -> Vec<spectra::LabId> {
+        let (labs, cache) = (self.driver.labs_up(), self.directory_cache.read());
+        let asked = labs.iter().copied().filter(|lab| !cache.view.is_suspended(*lab));
+        self.absences.note_present(asked);
+        labs
+    }
+
     /// Checks in with the directory, and at once after a roll call.
     async fn report_forever(
         self: Arc<Self>,
@@ -184,7 +195,7 @@ impl Gateway {
     ) {
         let report = || NodeStatus {
             problem: self.problem(),
-            labs_up: self.driver.labs_up(),
+            labs_up: self.note_labs_up(),
             labs_blocking_nobody: self.driver.labs_blocking_nobody(),
             aggregators_below: self.driver.aggregators_below(),
             first_hits: self.top_hit_counts.recent(std::time::Instant::now()),

@@ -68,6 +68,7 @@ pub(super) async fn hold_when_asked(gateway: Arc<Gateway>) {
                 }
             }
         }
+        roll_call.absent_s = gateway.absences.beside(&roll_call.covered);
         *own.latest.lock() = Some((began, roll_call));
         own.ended.notify_one();
     }
