@@ -40,8 +40,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } else {
         print_directory(&overview.directory);
         print_tiers(&overview.nodes, arguments.all);
-        print_members(&overview, arguments.all);
         super::releases::print(&overview.releases, arguments.all);
+        print_members(&overview, arguments.all);
         overview.warning.iter().for_each(|warning| println!("\nWARNING: {warning}"));
     }
     Ok(ExitCode::from(if overview.healthy { 0 } else { 2 }))
