@@ -38,6 +38,7 @@ These were weighed and not built.
 - "A path to the lab means that it is searched." The first staging had the doctor say `searched` of a damaged lab and of one whose index did not fit. It now also needs a node with no grave finding.
 - The same run showed a second finding, `other`, beside each wrong address, certificate and clock: the node's own complaint of the same thing. It is dropped when the doctor has found why the node cannot connect.
 - That staging itself first expected only `stuck` of a lab whose second node it had stopped. The command rightly named the stopped node too.
+  It also expected `behind` as soon as that node was back. But a lab says `stuck` until the first whole file has come, as the guide to deposits always stated. The advice now says so, and the staged lab has 40 files in place of one.
 - A share of the disk is no measure of a full one: 5% of a large array is months of deposits. The warning comes under 1 GB.
 
 ## What stays unknown

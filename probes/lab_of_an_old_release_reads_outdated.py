@@ -13,7 +13,8 @@ def it_reads_outdated_until_it_is_upgraded():
         lab = Patient(mesh, mesh.nodes("lab")[0])
         stop(lab.node)
         shutil.rmtree(lab.data)
-        lab.file.write_text("".join(line for line in lab.file.read_text().splitlines(True) if not line.startswith(("keeps_leaves", "region"))).split("[tuning]")[0])
+        lines = lab.file.read_text().split("[tuning]")[0].splitlines(True)
+        lab.file.write_text("".join(line for line in lines if not line.startswith(("keeps_leaves", "region"))))
         lab.start(os.environ["SPECTRAMESH_OLD"])
         assert "wire version 14" in lab.reads(lab.status, "outdated", searched=False)["what"]
         stop(lab.node)

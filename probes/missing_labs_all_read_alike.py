@@ -235,7 +235,7 @@ def each_fault_reads_as_itself():
 
 
 def a_lab_with_two_nodes_loses_one_and_falls_behind():
-    with staged("--labs", 1, "--lab-replicas", 2, "--spectra-per-lab", 20_000) as mesh:
+    with staged("--labs", 1, "--lab-replicas", 2, "--spectra-per-lab", 20_000, "--deposit-size", 500) as mesh:
         first, second = (Patient(mesh, node) for node in mesh.nodes("lab"))
         first.both_read(searched=True)
         second.reads(second.doctor)

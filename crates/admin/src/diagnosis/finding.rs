@@ -105,7 +105,8 @@ fn advice(cause: Cause) -> &'static str {
         }
         Cause::Stuck => {
             "`spectramesh lab doctor` on the lab's machine says what is in the way. Usually the \
-             lab's other node is down, or the disk or the memory is full."
+             lab's other node is down, or the disk or the memory is full. Once that is mended, this \
+             stays until the first missing deposit is back."
         }
         Cause::Behind => {
             "Wait, since the node catches up by itself. If it takes more than a few minutes, run \
