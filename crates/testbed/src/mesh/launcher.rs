@@ -39,7 +39,7 @@ pub struct Mesh {
     /// Those that the launcher had at first. It may have moved since.
     cores: Cores,
     _ports: Ports,
-    _lock: File,
+    lock: File,
 }
 
 impl Deref for Mesh {
@@ -134,7 +134,7 @@ impl Mesh {
             running: HashMap::new(),
             cores: Cores::ours(),
             _ports: ports,
-            _lock: lock,
+            lock,
         })
     }
 
@@ -290,5 +290,7 @@ impl Drop for Mesh {
         let _ = fs::remove_file(self.folder.path().join(MeshFile::NAME));
         self.running.values_mut().for_each(|child| drop(child.kill()));
         self.running.values_mut().for_each(|child| drop(child.wait()));
+        // Closing is not enough while a child of another thread has a copy, between fork and exec.
+        let _ = self.lock.unlock();
     }
 }
