@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use library::{Digest, TempFile};
-use net::{Connection, FrameReceiver, FrameSender, Identity};
+use net::{Connection, FrameReceiver, FrameSender, Identity, Received};
 use serde::{Deserialize, Serialize};
 use spectra::Provenance;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::access::{Cursor, UsageNews};
 use crate::machine::SyncMessage;
@@ -184,13 +184,24 @@ impl PeerLink {
     }
 }
 
+/// `time_limit` is for silence. A frame that keeps coming has as long as any chunk.
 async fn receive(receiver: &mut FrameReceiver, time_limit: Duration) -> Result<Message, LinkError> {
+    let mut frame_began = None;
     loop {
-        let frame = timeout(time_limit, receiver.next()).await;
-        let frame = frame.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
-        match Message::decode(&frame.ok_or_else(|| LinkError::connection("it was closed"))?)? {
-            Message::Working => {}
-            message => return Ok(message),
+        let received = timeout(time_limit, receiver.next_or_part()).await;
+        let received = received.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
+        match received.ok_or_else(|| LinkError::connection("it was closed"))? {
+            Received::Frame(frame) => match Message::decode(&frame)? {
+                Message::Working => frame_began = None,
+                message => return Ok(message),
+            },
+            Received::Part => {
+                if frame_began.get_or_insert_with(Instant::now).elapsed()
+                    > CHUNK_TIMEOUT.max(time_limit)
+                {
+                    return Err(LinkError::Silent);
+                }
+            }
         }
     }
 }

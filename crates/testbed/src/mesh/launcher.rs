@@ -129,13 +129,7 @@ impl Mesh {
         folder.note_launch(&Launch { options: options.clone(), base_port })?;
         let file = setup.mesh_file(binary);
         let local = LocalMesh::new(folder, plan, file, base_port)?;
-        Ok(Mesh {
-            local,
-            running: HashMap::new(),
-            cores: Cores::ours(),
-            _ports: ports,
-            lock,
-        })
+        Ok(Mesh { local, running: HashMap::new(), cores: Cores::ours(), _ports: ports, lock })
     }
 
     fn spawn(&mut self, name: &str) -> Result<(), LaunchError> {
