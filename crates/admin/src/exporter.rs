@@ -35,7 +35,7 @@ impl Exporter {
     pub fn new(folder: AdminFolder) -> anyhow::Result<Exporter> {
         let token_file = folder.path.join(TOKEN_FILE);
         if !is_present(&token_file)? {
-            net::replace_file(&token_file, &format!("{}\n", Token::generate().secret), 0o600)?;
+            folder.write(&token_file, &format!("{}\n", Token::generate().secret), 0o600)?;
         }
         let token = Token::of(read_text(&token_file)?.trim().to_owned());
         ensure!(

@@ -206,7 +206,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .mesh
         .context("give the administrator's folder with --mesh, or in SPECTRAMESH_MESH")?;
     let (task, log, mut act) = (arguments.task, ActLog::in_folder(&path), log::own_act());
-    let only_reads = matches!(task, Task::Researchers { .. } | Task::Groups { .. } | Task::Log(_));
+    let only_reads = matches!(
+        task,
+        Task::Researchers { .. } | Task::Groups { .. } | Task::Log(_) | Task::Metrics(_)
+    );
     // The registrar logs each lab that it admits.
     let is_act = !only_reads && !matches!(task, Task::Serve { .. });
     let note = |act: &_| {
