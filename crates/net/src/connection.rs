@@ -7,6 +7,7 @@ use tokio::net::TcpStream;
 
 use crate::identity::hosts_of;
 use crate::link::{Link, LinkEnd};
+use crate::records::Inbox;
 use crate::silence::SilenceWatch;
 use crate::{FrameReceiver, FrameSender, Identity, Pulse, Result, Service};
 
@@ -16,8 +17,9 @@ pub struct Connection {
     pub(crate) service: Service,
     /// At the end that dialled, which must notice a dead path and dial again.
     pub(crate) dialled_at: Option<String>,
+    pub(crate) peer_certificate: Vec<u8>,
     /// What arrived together with the greeting.
-    pub(crate) early_plaintext: Vec<u8>,
+    pub(crate) inbox: Inbox,
 }
 
 impl Connection {
@@ -27,7 +29,7 @@ impl Connection {
 
     /// The host names on the certificate that the peer showed.
     pub fn peer_hosts(&self) -> Result<Vec<String>> {
-        hosts_of(self.link.session.lock().peer_certificate()?)
+        hosts_of(&self.peer_certificate)
     }
 
     /// The address that this end dialled, if it did.
@@ -73,7 +75,7 @@ impl Connection {
         let (read_half, write_half) = self.socket.into_split();
         let sender = FrameSender::start(write_half, self.link.clone());
         let watch = self.dialled_at.is_some().then(SilenceWatch::new);
-        (sender, FrameReceiver::new(read_half, self.link, watch, max_frame, &self.early_plaintext))
+        (sender, FrameReceiver::new(read_half, self.link, watch, max_frame, self.inbox))
     }
 }
 
@@ -94,7 +96,6 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
-    use crate::session::Session;
     use crate::{Authority, Endpoint, NetError, Received, Role};
 
     sockopt_impl!(LowestTtl, SetOnly, libc::IPPROTO_IP, libc::IP_MINTTL, u32);
@@ -143,9 +144,9 @@ mod tests {
         let halves =
             [(&b"\x04\0\0\0ab"[..], Received::Part), (b"cd", Received::Frame("abcd".into()))];
         for (half, expected) in halves {
-            let mut records = vec![0; Session::sealed_size(half.len())];
-            let size = lab.link.session.lock().seal(half, &mut records).unwrap();
-            lab.socket.write_all(&records[..size]).await.unwrap();
+            let mut sealed = Vec::new();
+            lab.link.records.lock().seal(&mut sealed, |record| record.extend(half)).unwrap();
+            lab.socket.write_all(&sealed).await.unwrap();
             let received = timeout(Duration::from_secs(5), receiver.next_or_part()).await;
             assert_eq!(received.unwrap().unwrap(), Some(expected));
         }

@@ -453,8 +453,9 @@ impl Endpoint {
         if peers.turns_away(&peer, self.1) {
             return Err(NetError::Revoked(peer.to_string()));
         }
-        let link =
-            Arc::new(Link::new(peer, version, secured.session, self.0.counters.clone(), route));
+        let peer_certificate = secured.session.peer_certificate()?.to_vec();
+        let (records, inbox) = secured.session.into_records(&secured.plaintext)?;
+        let link = Arc::new(Link::new(peer, version, records, self.0.counters.clone(), route));
         let links = list(&mut peers);
         links.retain(|link| link.strong_count() > 0);
         links.push(Arc::downgrade(&link));
@@ -463,7 +464,8 @@ impl Endpoint {
             link,
             service,
             dialled_at: None,
-            early_plaintext: secured.plaintext,
+            peer_certificate,
+ inbox,
         })
     }
 }

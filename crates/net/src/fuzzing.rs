@@ -6,7 +6,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 
-use crate::frame::Decoder;
+use crate::frame::cut_into_frames;
 use crate::handshake::{Hello, Welcome, parse_greeting};
 use crate::session::{HEADROOM, Session};
 use crate::tls::Tls;
@@ -65,9 +65,7 @@ pub fn certificate_seeds() -> Vec<Vec<u8>> {
 pub fn frames(bytes: &[u8]) {
     const LIMIT: usize = 1000;
     let _ = (parse_greeting::<Hello>(bytes, Ok), parse_greeting::<Welcome>(bytes, Ok));
-    let mut decoder = Decoder::new(LIMIT);
-    let _ =
-        reads(bytes).try_for_each(|read| decoder.feed(read, |frame| assert!(frame.len() <= LIMIT)));
+    let _ = cut_into_frames(reads(bytes), LIMIT, |frame| assert!(frame.len() <= LIMIT));
 }
 
 /// A call or its reply.

@@ -26,6 +26,7 @@ mod link;
 mod metrics;
 mod pulse;
 mod receiver;
+mod records;
 pub mod rpc;
 mod sender;
 mod session;

@@ -8,7 +8,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::session::Session;
+use crate::records::Records;
 use crate::traffic::Counters;
 use crate::wan::Route;
 use crate::{Identity, Pulse};
@@ -16,7 +16,7 @@ use crate::{Identity, Pulse};
 pub(crate) struct Link {
     pub peer: Identity,
     pub version: u16,
-    pub session: Mutex<Session>,
+    pub records: Mutex<Records>,
     pub counters: Arc<Counters>,
     pub route: Route,
     pub pulse: Arc<Pulse>,
@@ -45,7 +45,7 @@ impl Link {
     pub fn new(
         peer: Identity,
         version: u16,
-        session: Session,
+        records: Records,
         counters: Arc<Counters>,
         route: Route,
     ) -> Self {
@@ -54,7 +54,7 @@ impl Link {
         Self {
             peer,
             version,
-            session: Mutex::new(session),
+            records: Mutex::new(records),
             counters,
             route,
             pulse,

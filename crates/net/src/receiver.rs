@@ -1,32 +1,36 @@
 //! The receiving half of a connection. It has no task: whoever waits for a frame reads the socket.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, ReadBuf};
+use bytes::{BufMut, Bytes, BytesMut};
+use tokio::io::AsyncReadExt;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::Sleep;
 
-use crate::frame::Decoder;
+use crate::frame::take_frames;
 use crate::link::{Direction, Link, LinkEnd};
-use crate::session::HEADROOM;
+use crate::records::Inbox;
 use crate::silence::SilenceWatch;
 use crate::wan::Line;
 use crate::{NetError, Result};
 
-/// Bytes per system call: four records. More is no faster, and is resident in every lab.
-const READ_SIZE: usize = 65 * 1024;
+/// The most bytes for one system call. Only those that come take any memory.
+const READ_SIZE: usize = 256 * 1024;
+/// With less room than this, what is left in a buffer moves to another.
+const LEAST_ROOM: usize = 32 * 1024;
 /// How often a frame that keeps coming is reported, at most.
 const PART_EVERY: Duration = Duration::from_millis(20);
 
 thread_local! {
-    static RECORDS: RefCell<Vec<u8>> = RefCell::new(vec![0; HEADROOM + READ_SIZE]);
+    /// Frames are read, opened and used in this buffer, which stays in the cache. A connection
+    /// keeps it only while it has a part of a frame.
+    static SPARE: Cell<BytesMut> = Cell::default();
 }
 
 #[derive(Debug, PartialEq)]
@@ -39,7 +43,10 @@ pub enum Received {
 pub struct FrameReceiver {
     socket: OwnedReadHalf,
     link: Arc<Link>,
-    decoder: Decoder,
+    inbox: Inbox,
+    /// The inbox is in a buffer that was made for one long frame.
+    has_long_buffer: bool,
+    max_frame: usize,
     /// Frames, and behind them the way in which the stream ended.
     line: Line<Result<Option<Bytes>>>,
     reading: bool,
@@ -56,22 +63,20 @@ impl FrameReceiver {
         link: Arc<Link>,
         silence: Option<SilenceWatch>,
         max_frame: usize,
-        early_plaintext: &[u8],
+        inbox: Inbox,
     ) -> Self {
-        let mut decoder = Decoder::new(max_frame);
-        let mut line = link.route.inward.line();
-        let outcome = decode(&mut decoder, &mut line, early_plaintext);
+        let line = link.route.inward.line();
         let mut receiver = Self {
             socket,
             link,
-            decoder,
+inbox, has_long_buffer: false, max_frame,
             line,
             reading: true,
             silence,
             next_part: Instant::now(),
             timer: None,
         };
-        if let Err(error) = outcome {
+        if let Err(error) = receiver.take_in() {
             receiver.end(Err(error));
         }
         receiver
@@ -138,7 +143,7 @@ impl FrameReceiver {
             let trickle = self.line.trickle().filter(|trickle| now < trickle.end);
             let is_coming = match &trickle {
                 Some(trickle) => trickle.start <= now,
-                None => has_read && next_wake.is_none() && !self.decoder.is_between_frames(),
+                None => has_read && next_wake.is_none() && self.inbox.opened > 0,
             };
             if is_coming && self.next_part <= now {
                 self.next_part = now + PART_EVERY;
@@ -162,7 +167,7 @@ impl FrameReceiver {
     fn read_ahead(&mut self, context: &mut Context<'_>) -> bool {
         let mut has_read = false;
         while self.reading && self.line.bytes() <= self.line.window() {
-            match RECORDS.with_borrow_mut(|records| self.poll_read(context, records)) {
+            match self.poll_read(context) {
                 Poll::Ready(Ok(())) => has_read = true,
                 Poll::Ready(Err(error)) => self.end(Err(error)),
                 Poll::Pending if self.is_path_dead(context) => self.end(Err(NetError::TimedOut)),
@@ -177,22 +182,54 @@ impl FrameReceiver {
         self.silence.as_mut().is_some_and(|watch| watch.poll_dead(socket, context).is_ready())
     }
 
-    fn poll_read(&mut self, context: &mut Context<'_>, records: &mut [u8]) -> Poll<Result<()>> {
-        let mut space = ReadBuf::new(&mut records[HEADROOM..]);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut space))?;
-        let size = space.filled().len();
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        ready!(self.socket.as_ref().poll_read_ready(context))?;
+        let bytes = &mut self.inbox.bytes;
+        if bytes.is_empty() {
+            *bytes = SPARE.take();
+            // Back to its start, unless a frame in it is still being used.
+            let _ = bytes.try_reclaim(READ_SIZE);
+        }
+        if bytes.capacity() - bytes.len() < LEAST_ROOM {
+            make_room(bytes, 0);
+        }
+        let read = pin!(self.socket.read_buf(&mut bytes.limit(READ_SIZE))).poll(context);
+        let outcome = read.map(|read| self.take_in_read(read?));
+        if self.inbox.bytes.is_empty() {
+            let bytes = std::mem::take(&mut self.inbox.bytes);
+            if !std::mem::take(&mut self.has_long_buffer) {
+                SPARE.set(bytes);
+            }
+        }
+        outcome
+    }
+
+    fn take_in_read(&mut self, size: usize) -> Result<()> {
         if size == 0 {
-            self.end(if self.decoder.is_between_frames() {
-                Ok(None)
-            } else {
-                Err(NetError::Closed)
-            });
-            return Poll::Ready(Ok(()));
+            self.end(if self.inbox.opened == 0 { Ok(None) } else { Err(NetError::Closed) });
+            return Ok(());
         }
         self.link.counters.wire_bytes_received.fetch_add(size as u64, Relaxed);
-        let deliver = &mut |plaintext: &[u8]| decode(&mut self.decoder, &mut self.line, plaintext);
-        let mut session = self.link.session.lock();
-        Poll::Ready(session.open(&mut records[..HEADROOM + size], deliver))
+        self.take_in()
+    }
+
+    /// Puts the frames that are whole on the line, even if a bad record follows them.
+    fn take_in(&mut self) -> Result<()> {
+        let outcome = self.link.records.lock().open(&mut self.inbox);
+        let mut has_taken = false;
+        let lacking = take_frames(&mut self.inbox, self.max_frame, |frame| {
+            let length = frame.len();
+            self.line.push(Ok(Some(frame)), length, Instant::now());
+            has_taken = true;
+        })?;
+        // A long frame gets a buffer of its own at once, and leaves it to no other.
+        let bytes = &mut self.inbox.bytes;
+        let is_too_short = lacking > 0 && bytes.capacity() < bytes.len() + lacking;
+        if is_too_short || self.has_long_buffer && has_taken && !bytes.is_empty() {
+            make_room(bytes, lacking);
+            self.has_long_buffer = bytes.capacity() > READ_SIZE;
+        }
+        outcome
     }
 
     fn end(&mut self, ending: Result<Option<Bytes>>) {
@@ -201,13 +238,9 @@ impl FrameReceiver {
     }
 }
 
-fn decode(
-    decoder: &mut Decoder,
-    line: &mut Line<Result<Option<Bytes>>>,
-    plaintext: &[u8],
-) -> Result<()> {
-    decoder.feed(plaintext, |frame| {
-        let length = frame.len();
-        line.push(Ok(Some(frame)), length, Instant::now());
-    })
+/// Moves the bytes to a new buffer, with room for so many `more` and for some reading beyond.
+fn make_room(bytes: &mut BytesMut, more: usize) {
+    let mut moved = BytesMut::with_capacity(READ_SIZE.max(bytes.len() + more + 2 * LEAST_ROOM));
+    moved.extend_from_slice(bytes);
+    *bytes = moved;
 }

@@ -21,18 +21,19 @@ use tokio::time::{sleep, timeout_at};
 use crate::Result;
 use crate::congestion::BbrRestarts;
 use crate::link::{Direction, Link, LinkEnd};
-use crate::session::{RECORD, Session};
+use crate::records::RECORD;
 use crate::wan::Line;
 
 const DEFAULT_QUEUE_LIMIT: usize = 32 << 20;
 /// Plaintext per system call.
 const WRITE_SIZE: usize = 256 * 1024;
+/// What TCP puts into one packet on a usual path.
+const PACKET: usize = 1448;
 /// How long a closed connection keeps trying to deliver what was queued.
 const LINGER: Duration = Duration::from_secs(10);
 
 thread_local! {
-    static RECORDS: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_SIZE + Session::sealed_size(RECORD)]);
-    static GATHERED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(RECORD));
+    static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +63,7 @@ struct Queue {
     /// The socket is full, so what waits here is a backlog and not merely in simulated flight.
     blocked: bool,
     finished: bool,
+    chaser: Option<Bytes>,
 }
 
 impl FrameSender {
@@ -76,6 +78,7 @@ impl FrameSender {
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,
+chaser: None,
         };
         let outbox = Arc::new(Outbox {
             link,
@@ -142,6 +145,18 @@ impl FrameSender {
         self.outbox().queue.lock().limit = bytes.max(1);
     }
 
+    /// From now on, a write of a single packet is followed by one of this frame, which must say nothing.
+    ///
+    /// TCP takes 200 ms to miss a lone packet, and only a round trip if another has come after it.
+    pub fn chase_lone_packets_with(&self, frame: Bytes) {
+        self.outbox().queue.lock().chaser = Some(frame);
+    }
+
+    /// Whether frames are waiting for the writer's task to run.
+    pub fn has_queued(&self) -> bool {
+        self.outbox().queue.lock().line.bytes() > 0
+    }
+
     /// Ends the connection in both directions. Frames already queued are still delivered.
     pub fn close(&self) {
         self.outbox().finish();
@@ -171,6 +186,14 @@ impl Drop for Handle {
 }
 
 impl Outbox {
+    /// Returns whether it has. Any other frame that waits does as well.
+    fn queue_chaser(&self) -> bool {
+        let Queue { line, chaser: Some(chaser), .. } = &mut *self.queue.lock() else {
+            return false;
+        };
+        line.bytes() == 0 && line.push(vec![chaser.clone()], chaser.len(), Instant::now())
+    }
+
     fn finish(&self) {
         self.queue.lock().finished = true;
         self.wake_writer.notify_one();
@@ -208,7 +231,7 @@ impl Writer {
     }
 
     async fn write_until_finished(&mut self) -> Result<()> {
-        let outbox = self.outbox.clone();
+        let (outbox, mut is_chasing) = (self.outbox.clone(), false);
         loop {
             if outbox.link.route.outward.is_cut() {
                 outbox.link.route.outward.opened().await;
@@ -220,7 +243,8 @@ impl Writer {
                 if let Some(restarts) = &mut self.restarts {
                     restarts.before_burst(self.socket.as_ref());
                 }
-                self.write_pieces().await?;
+                let is_lone = self.write_pieces().await? <= PACKET && !is_chasing;
+                is_chasing = is_lone && outbox.queue_chaser();
                 continue;
             }
             match next_arrival {
@@ -243,8 +267,13 @@ impl Writer {
         {
             let length: usize = parts.iter().map(Bytes::len).sum();
             let header = (length as u32).to_le_bytes();
-            self.pieces.push_back(Bytes::copy_from_slice(&header));
-            self.pieces.extend(parts);
+            if self.pieces.is_empty() {
+                self.pieces = parts.into();
+                self.pieces.push_front(Bytes::copy_from_slice(&header));
+            } else {
+                self.pieces.push_back(Bytes::copy_from_slice(&header));
+                self.pieces.extend(parts);
+            }
             taken += header.len() + length;
             counters.frames_sent.fetch_add(1, Relaxed);
         }
@@ -254,9 +283,12 @@ impl Writer {
         (queue.line.next_wake(), queue.finished)
     }
 
-    async fn write_pieces(&mut self) -> Result<()> {
+    /// Returns how many bytes that took.
+    async fn write_pieces(&mut self) -> Result<usize> {
+        let mut total = 0;
         while !self.pieces.is_empty() {
-            let unwritten = RECORDS.with_borrow_mut(|records| self.seal_and_write(records))?;
+            let (size, unwritten) = SEALED.with_borrow_mut(|sealed| self.seal_and_write(sealed))?;
+ total += size;
             if !unwritten.is_empty() {
                 self.outbox.queue.lock().blocked = true;
                 self.socket.write_all(&unwritten).await?;
@@ -266,43 +298,34 @@ impl Writer {
             }
             tokio::task::consume_budget().await;
         }
-        Ok(())
+        Ok(total)
     }
 
-    /// Returns what the socket would not take.
-    fn seal_and_write(&mut self, records: &mut [u8]) -> Result<Vec<u8>> {
-        let mut size = 0;
-        while size < WRITE_SIZE && !self.pieces.is_empty() {
-            size += self.seal_record(&mut records[size..])?;
+    /// Returns how much it has sealed, and what the socket would not take of that.
+    fn seal_and_write(&mut self, sealed: &mut Vec<u8>) -> Result<(usize, Vec<u8>)> {
+        let link = &self.outbox.link;
+        sealed.clear();
+        while sealed.len() < WRITE_SIZE && !self.pieces.is_empty() {
+            link.records.lock().seal(sealed, |record| gather(&mut self.pieces, record))?;
         }
-        self.outbox.link.counters.wire_bytes_sent.fetch_add(size as u64, Relaxed);
-        let written = match self.socket.try_write(&records[..size]) {
+        link.counters.wire_bytes_sent.fetch_add(sealed.len() as u64, Relaxed);
+        let written = match self.socket.try_write(sealed) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             outcome => outcome?,
         };
-        Ok(records[written..size].to_vec())
+        Ok((sealed.len(), sealed[written..].to_vec()))
     }
+}
 
-    /// Seals a full record straight from a large piece, or else gathers one from small pieces.
-    fn seal_record(&mut self, records: &mut [u8]) -> Result<usize> {
-        let session = &self.outbox.link.session;
-        if let Some(piece) = self.pieces.front_mut().filter(|piece| piece.len() > RECORD) {
-            let size = session.lock().seal(&piece[..RECORD], records)?;
-            piece.advance(RECORD);
-            return Ok(size);
-        }
-        GATHERED.with_borrow_mut(|gathered| {
-            gathered.clear();
-            while let Some(piece) = self.pieces.front_mut() {
-                let count = piece.len().min(RECORD - gathered.len());
-                gathered.extend_from_slice(&piece[..count]);
-                piece.advance(count);
-                if !piece.is_empty() {
-                    break;
-                }
-                self.pieces.pop_front();
-            }
-            session.lock().seal(gathered, records)
-        })
+/// Moves as much as one record holds from the pieces to the end of `record`.
+fn gather(pieces: &mut VecDeque<Bytes>, record: &mut Vec<u8>) {
+    let end = record.len() + RECORD;
+    while let Some(piece) = pieces.pop_front_if(|piece| record.len() + piece.len() <= end) {
+        record.extend_from_slice(&piece);
+    }
+    if let Some(piece) = pieces.front_mut() {
+        let count = end - record.len();
+        record.extend_from_slice(&piece[..count]);
+        piece.advance(count);
     }
 }

@@ -1,20 +1,14 @@
-//! One connection's TLS state. It owns no socket and no large buffer.
-//!
-//! rustls's stream API reads 4 KB at a time into a buffer of its own. Its unbuffered API works on
-//! the caller's bytes, so one system call can move many records, and idle connections stay small.
+//! One connection's TLS state, until its handshake and its greetings are over. It owns no socket.
 
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
+use crate::records::{Inbox, KeySchedule, RECORD, RECORD_OVERHEAD, Records};
 use crate::tls::{MESH_HOST, Tls};
 use crate::{Identity, NetError, Result};
 
-/// The most plaintext in one TLS record.
-pub(crate) const RECORD: usize = 16 * 1024;
-/// What TLS 1.3 adds to each record: header, content type and tag.
-pub(crate) const RECORD_OVERHEAD: usize = 22;
 /// The free bytes that [`Session::open`] needs in front of what was read.
 pub(crate) const HEADROOM: usize = 20 * 1024;
 /// Handshake messages waiting for a peer that does not read them.
@@ -71,6 +65,25 @@ impl Session {
     pub fn peer_certificate(&self) -> Result<&[u8]> {
         let certificate = self.side.common().peer_certificates().and_then(<[_]>::first);
         Ok(certificate.ok_or(NetError::Protocol("it showed no certificate"))?)
+    }
+
+    /// Hands the connection over, with what has arrived: `plaintext`, and the start of a record.
+    pub fn into_records(self, plaintext: &[u8]) -> Result<(Records, Inbox)> {
+        if !self.control.is_empty() {
+            return Err(NetError::Protocol("it asked for new keys before it had greeted"));
+        }
+        let records = match self.side {
+            Side::Dialer(tls) => {
+                let (secrets, rest) = tls.dangerous_into_kernel_connection()?;
+                Records::new(secrets, KeySchedule::Dialer(Box::new(rest)))?
+            }
+            Side::Acceptor(tls) => {
+                let (secrets, rest) = tls.dangerous_into_kernel_connection()?;
+                Records::new(secrets, KeySchedule::Acceptor(Box::new(rest)))?
+            }
+        };
+        let bytes = plaintext.iter().chain(&self.incomplete).collect();
+        Ok((records, Inbox { bytes, opened: plaintext.len() }))
     }
 
     pub fn take_control(&mut self) -> Vec<u8> {

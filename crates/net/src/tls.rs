@@ -80,6 +80,8 @@ impl Tls {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
+        // The keys go to `records`.
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         let (client, server) = (Arc::new(client), Arc::new(server));
         let key = provider.key_provider.load_private_key(key)?;
         Ok(Self { identity, expires, client, server, certificate, key, verifier })
