@@ -43,7 +43,14 @@ impl BinIndex {
         holders
     }
 
-    fn in_run(&self, run: RangeInclusive<u32>) -> u64 {
+    /// Brings these bins into the processor's cache. In one tight loop the waits for memory overlap.
+    pub fn prefetch(bin_indexes: &[BinIndex], bins: impl Iterator<Item = u32>) {
+        let words = bins.flat_map(|bin| bin_indexes.iter().map(move |it| it.by_bin[bin as usize]));
+        std::hint::black_box(words.fold(0, |all, word| all | word));
+    }
+
+    /// The labs that have one of these bins.
+    pub fn in_run(&self, run: RangeInclusive<u32>) -> u64 {
         let union = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
         let (start, end) = (*run.start() as usize, *run.end() as usize + 1);
         let whole_spans = start.div_ceil(BINS_PER_SPAN)..end / BINS_PER_SPAN;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spectra::{Bins, LabId, Outline, Query, Summary, score};
+use spectra::{Bins, LabId, Outline, Query, Summary, bins, score};
 
 use crate::bin_index::BinIndex;
 use crate::protocol::packed_batch::EntryMask;
@@ -55,9 +55,21 @@ pub(crate) struct Outlines {
 /// One packed batch, routed to all of a leaf's labs at once.
 #[derive(Default)]
 pub(crate) struct Routing {
-    by_lab_bit: Vec<EntryMask>,
+    /// For each bin index, and within it for each query entry: the labs that it concerns.
+    holders: Vec<u64>,
     /// The query entries whose ceilings are worth a look: place, threshold and query.
     demanding: Vec<(usize, u32, Query)>,
+}
+
+impl Routing {
+    fn entries_for(&self, lab_bit: usize, entries: usize) -> EntryMask {
+        let holders = &self.holders[lab_bit / BinIndex::LABS * entries..][..entries];
+        let (mut chosen, bit) = (EntryMask::default(), lab_bit % BinIndex::LABS);
+        for (word, holders) in chosen.iter_mut().zip(holders.chunks(64)) {
+            *word = holders.iter().rfold(0, |later, labs| later << 1 | labs >> bit & 1);
+        }
+        chosen
+    }
 }
 
 impl Default for Outlines {
@@ -106,22 +118,23 @@ impl Outlines {
 
     pub fn route(&self, packed: &PackedBatch, params: &BatchParams, ceilings_from: u32) -> Routing {
         let mut routing = Routing::default();
-        routing.by_lab_bit.resize(self.labs.len(), EntryMask::default());
+        routing.holders.resize(self.bin_indexes.len() * packed.len(), 0);
+        let mut runs = Vec::with_capacity(packed.len());
         for (place, entry) in packed.iter().enumerate() {
             if entry.query.peak_count() == 0 {
                 continue;
             }
-            for (bin_index, choices) in
-                self.bin_indexes.iter().zip(routing.by_lab_bit.chunks_mut(BinIndex::LABS))
-            {
-                let holders = bin_index.holders(entry.query, &params.options);
-                for (bit, choice) in choices.iter_mut().enumerate() {
-                    choice[place / 64] |= (holders >> bit & 1) << (place % 64);
-                }
-            }
+            let (key, charge) = (entry.query.key(), entry.query.charge());
+            bins::visit_window(&params.options, key, charge, |run| runs.push((place, run)));
             let threshold = entry.threshold.max(params.options.floor);
             if threshold >= ceilings_from {
                 routing.demanding.push((place, threshold, entry.query.unpack()));
+            }
+        }
+        BinIndex::prefetch(&self.bin_indexes, runs.iter().map(|(_, run)| *run.start()));
+        for (number, bin_index) in self.bin_indexes.iter().enumerate() {
+            for (place, run) in &runs {
+                routing.holders[number * packed.len() + place] |= bin_index.in_run(run.clone());
             }
         }
         routing
@@ -149,7 +162,7 @@ impl Outlines {
             self.pairs.routed += packed.len() as u64;
             return QuerySubset::all(packed.clone());
         };
-        let mut chosen = routing.by_lab_bit[known.lab_bit];
+        let mut chosen = routing.entries_for(known.lab_bit, packed.len());
         self.pairs.routed += chosen.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
         if known.summary_through >= target.pin.deposits {
             for (place, threshold, query) in &routing.demanding {
