@@ -21,7 +21,7 @@ use self::hit_checks::HitChecks;
 use self::holding::Holding;
 use self::link_lags::Pings;
 use self::outlines::Outlines;
-use self::ticks::Ticks;
+use self::ticks::{LabTicks, Ticks};
 use crate::overload::company::{Company, LONG_BUDGET};
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
 use crate::relay::child::{Child, Health};
@@ -57,6 +57,7 @@ pub(crate) struct LabLink {
     /// What has been shed for it since its last frame.
     shed: ShedCounts,
     pings: Pings,
+    ticks: LabTicks,
 }
 
 impl Leaf {
@@ -74,8 +75,8 @@ impl Leaf {
 
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
-        let (shedder, holding, shed, pings) = Default::default();
-        LabLink { lab, version: 0, shedder, holding, shed, pings }
+        let (shedder, holding, shed, pings, ticks) = Default::default();
+        LabLink { lab, version: 0, shedder, holding, shed, pings, ticks }
     }
 
     /// The lab has spoken of a request, and so has read it.
@@ -92,9 +93,9 @@ impl Tier for Leaf {
     /// Here each child is a node of its own. Only one that is catching up will not do.
     const DEAREST_OTHER_NODE: u8 = Route::DOWN / 2 - 1;
 
-    /// At its tick, so that a lab's state is fetched from memory once for all the tick's requests.
-    fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
-        self.ticks.next(fanout.is_first_wave || fanout.expires < now + SHORT_BUDGET, now)
+    /// At a beat, so that a lab's state is fetched from memory once for several requests.
+    fn start_at(&mut self, now: Instant) -> Instant {
+        self.ticks.next_beat(now)
     }
 
     fn send(
@@ -110,9 +111,9 @@ impl Tier for Leaf {
         };
         let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
         let budget = fanout.expires.saturating_duration_since(now);
-        // A first try has waited for its tick. A retry has lost time already, and is urgent.
+        // A retry has lost time already.
         let is_retry = fanout.slots.iter().any(|slot| slot.tries().next().is_some());
-        let tick = if is_retry { self.ticks.next(true, now) } else { now };
+        let is_urgent = is_retry || fanout.is_first_wave || budget < SHORT_BUDGET;
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let bearable = match params.work {
@@ -153,7 +154,9 @@ impl Tier for Leaf {
                 fanout.give_up(place, Self::without_path(children, target.lab));
                 continue;
             };
-            let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);
+            let round_trip = child.round_trip();
+            let tick = self.ticks.next(&mut child.link.ticks, round_trip, is_urgent, now);
+            let (due, lab) = (tick + round_trip, &mut child.link.shedder);
             let is_sent = offer.is_none_or(|offer| match is_long {
                 true => self.shedder.lets_through(lab, offer, now),
                 false => self.shedder.admit(lab, offer, due, now),
@@ -261,7 +264,9 @@ impl Tier for Leaf {
 
     fn after_message(&mut self, child: &mut Child<LabLink>, now: Instant) {
         if child.link.holding.wants_frame(now) {
-            child.send_at = earlier(child.send_at, Some(self.ticks.next(false, now)));
+            let round_trip = child.round_trip();
+            let tick = self.ticks.next(&mut child.link.ticks, round_trip, false, now);
+            child.send_at = earlier(child.send_at, Some(tick));
         }
     }
 
@@ -290,7 +295,8 @@ impl Tier for Leaf {
         // A full machine must get cheaper to run and not dearer, or it would not recover. So labs
         // that are all behind get fewer frames, and are not hedged for being as late as the rest.
         let usual_wait = self.shedder.usual_wait();
-        self.ticks.stretch(usual_wait);
+        let trips: Duration = children.by_id.values().map(Child::round_trip).sum();
+        self.ticks.adapt(usual_wait, trips / children.by_id.len().max(1) as u32);
         for child in children.by_id.values_mut() {
             child.extra_patience = 2 * usual_wait + child.link.holding.extra_patience();
             let for_its_queue = child.link.holding.excused_silence(child.last_heard);
@@ -301,6 +307,7 @@ impl Tier for Leaf {
     }
 
     fn before_frame(child: &mut Child<LabLink>, now: Instant) {
+        child.link.ticks.note_frame(now);
         let round_trip = child.round_trip();
         while let Some(request) = child.link.holding.release(round_trip, now) {
             child.link.pings.note_request();

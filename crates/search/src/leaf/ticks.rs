@@ -1,61 +1,95 @@
 //! When a leaf sends to its labs.
 //!
-//! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the next
+//! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the lab's next
 //! tick, and one frame carries them all: the rate of frames stops depending on the rate of batches.
-//! All of a leaf's labs share the ticks, so that their replies can go up together too.
+//!
+//! A batch waits for its last lab, so a far lab has shorter ticks than a near one. That also spreads
+//! the leaf's work, and the labs', over the time. All ticks fall on the leaf's *beats*, at which it
+//! splits the requests that have gathered.
 
 use std::time::{Duration, Instant};
 
+use crate::tuning::ms;
+
 /// Urgent requests have ticks of their own, this many times as frequent.
 const URGENT_TICKS: u32 = 4;
-const LONGEST_STRETCH: Duration = Duration::from_millis(60);
+const LONGEST_STRETCH: Duration = ms(60);
+const LONGEST_BEAT: Duration = ms(12);
 
 pub(super) struct Ticks {
     length: Duration,
     stretch: Duration,
-    /// The latest tick that was handed out, ordinary and urgent.
-    latest: [Option<Instant>; 2],
+    /// The mean of the labs' round trips.
+    usual_trip: Duration,
+    /// The latest that was handed out.
+    beat: Option<Instant>,
+}
+
+/// The ticks of one lab.
+#[derive(Default)]
+pub(super) struct LabTicks {
+    last: Option<Instant>,
+    /// Requests are waiting for it.
+    coming: Option<Instant>,
+}
+
+impl LabTicks {
+    /// Whatever a frame leaves for, it takes the waiting requests along.
+    pub fn note_frame(&mut self, now: Instant) {
+        self.last = self.coming.take().map(|tick| tick.min(now)).or(self.last);
+    }
 }
 
 impl Ticks {
     pub fn new(length: Duration) -> Ticks {
-        Ticks { length, stretch: Duration::ZERO, latest: [None; 2] }
+        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, beat: None }
     }
 
     /// Lengthens the ticks by a third of the time for which frames wait at the labs anyway.
-    pub fn stretch(&mut self, usual_wait: Duration) {
+    pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration) {
         self.stretch = (usual_wait / 3).min(LONGEST_STRETCH);
+        self.usual_trip = usual_trip;
+    }
+
+    fn beat_length(&self) -> Duration {
+        (self.length / URGENT_TICKS).min(LONGEST_BEAT)
     }
 
     /// On an idle leaf, that is now.
-    pub fn next(&mut self, is_urgent: bool, now: Instant) -> Instant {
-        let length = (self.length + self.stretch) / if is_urgent { URGENT_TICKS } else { 1 };
-        let [ordinary, _] = self.latest;
-        let latest = &mut self.latest[usize::from(is_urgent)];
-        let next = match (*latest, ordinary) {
-            (Some(coming), _) if coming >= now => coming,
-            // Counted back from the ordinary tick, so that the last urgent one shares its frames.
-            (_, Some(coming)) if coming >= now => {
-                coming - length * (coming - now).div_duration_f64(length) as u32
-            }
-            (Some(past), _) => now.max(past + length),
-            (None, _) => now,
-        };
-        *latest.insert(next)
+    pub fn next_beat(&mut self, now: Instant) -> Instant {
+        self.beat.take_if(|past| *past + self.length <= now);
+        *self.beat.insert(self.beat_from(now))
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::tuning::ms;
+    /// The first beat that is not before `time`.
+    fn beat_from(&self, time: Instant) -> Instant {
+        let length = self.beat_length();
+        let Some(known) = self.beat.filter(|_| !length.is_zero()) else { return time };
+        known
+            + length * time.saturating_duration_since(known).div_duration_f64(length).ceil() as u32
+    }
 
-    #[test]
-    fn the_last_urgent_tick_before_an_ordinary_one_falls_on_it() {
-        let (start, mut ticks) = (Instant::now(), Ticks::new(ms(40)));
-        let mut next = |is_urgent, at| (ticks.next(is_urgent, start + ms(at)) - start).as_millis();
-        assert_eq!([next(false, 0), next(true, 1), next(false, 2)], [0, 1, 40]);
-        assert_eq!([3, 9, 23, 31, 39].map(|at| next(true, at)), [10, 10, 30, 40, 40]);
-        assert_eq!([next(true, 100), next(false, 100)], [100, 100], "an idle leaf sends at once");
+    /// When a request may leave for a lab that is so long a `round_trip` away.
+    pub fn next(
+        &self,
+        lab: &mut LabTicks,
+        round_trip: Duration,
+        is_urgent: bool,
+        now: Instant,
+    ) -> Instant {
+        if let Some(coming) = lab.coming.filter(|_| !is_urgent) {
+            return coming.max(now);
+        }
+        let usual = self.length + self.stretch;
+        let length = match is_urgent {
+            true => usual / URGENT_TICKS,
+            false => (usual + self.usual_trip)
+                .saturating_sub(round_trip)
+                .clamp(usual * 2 / 3, usual * 3 / 2),
+        };
+        // The nearest beat.
+        let earliest = lab.last.map(|last| last + length - self.beat_length() / 2);
+        let tick = earliest.filter(|&it| it > now).map_or(now, |it| self.beat_from(it));
+        now.max(*lab.coming.insert(lab.coming.map_or(tick, |coming| coming.min(tick))))
     }
 }
