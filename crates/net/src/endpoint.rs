@@ -465,7 +465,7 @@ impl Endpoint {
             service,
             dialled_at: None,
             peer_certificate,
- inbox,
+            inbox,
         })
     }
 }

@@ -69,7 +69,9 @@ impl FrameReceiver {
         let mut receiver = Self {
             socket,
             link,
-inbox, has_long_buffer: false, max_frame,
+            inbox,
+            has_long_buffer: false,
+            max_frame,
             line,
             reading: true,
             silence,

@@ -78,7 +78,7 @@ impl FrameSender {
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,
-chaser: None,
+            chaser: None,
         };
         let outbox = Arc::new(Outbox {
             link,
@@ -288,7 +288,7 @@ impl Writer {
         let mut total = 0;
         while !self.pieces.is_empty() {
             let (size, unwritten) = SEALED.with_borrow_mut(|sealed| self.seal_and_write(sealed))?;
- total += size;
+            total += size;
             if !unwritten.is_empty() {
                 self.outbox.queue.lock().blocked = true;
                 self.socket.write_all(&unwritten).await?;

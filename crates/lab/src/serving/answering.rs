@@ -54,6 +54,7 @@ pub(super) async fn answer(
             biased;
             changed = review => {
                 changed?;
+                answerer.let_replies_out().await;
                 answerer.act(LeafLink::review_held);
             }
             frame = receiver.next() => {
@@ -69,6 +70,7 @@ pub(super) async fn answer(
                     answerer.lab.notices.post(notice);
                     continue;
                 }
+                answerer.let_replies_out().await;
                 let messages = decoder.decode(&frame)?;
                 answerer.act(|link, state, access, now| {
                     link.handle_frame(messages, state, access, now)
@@ -76,8 +78,6 @@ pub(super) async fn answer(
             }
             () = async { sleep_until(heartbeat_at.into()).await }, if !is_idle => continue,
         }
-        // Lets the replies out before anything more is searched.
-        tokio::task::yield_now().await;
     }
 }
 
@@ -91,6 +91,13 @@ impl Answerer {
             cancellations: Cancellations::default(),
             lab,
             sender,
+        }
+    }
+
+    /// Call it before searching more. Mostly they have left while this task waited for a frame.
+    async fn let_replies_out(&mut self) {
+        if self.sender.has_queued() {
+            tokio::task::yield_now().await;
         }
     }
 
