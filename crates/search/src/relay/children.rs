@@ -1,5 +1,6 @@
 //! All links downward, and which of them is the best way to each lab.
 
+use std::cell::OnceCell;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -7,6 +8,7 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, Health};
+use super::ways::Ways;
 use crate::tuning::ms;
 use crate::{BatchParams, CatchUpHint, ChildId, Down, GuardedSearches, Route, Work};
 
@@ -18,6 +20,8 @@ const AVOIDED_COST: u8 = 2;
 const WAY_ABROAD: Duration = ms(120);
 /// Round trips are compared in such steps, so that twins count as equally far.
 const DISTANCE_STEP_MS: u128 = 25;
+/// With fewer labs than this for each child, sorting them into ways does not pay.
+const LABS_FOR_WAYS: usize = 4;
 
 /// What one child offers for one lab.
 #[derive(Clone, Copy)]
@@ -36,6 +40,8 @@ pub(crate) struct Children<Link> {
     changed: Vec<ChildId>,
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
     paths: FxHashMap<LabId, SmallVec<[Path; 4]>>,
+    /// Worked out from the paths when it is first needed.
+    ways: OnceCell<Ways>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
     guards: FxHashMap<LabId, GuardedSearches>,
     /// The labs that are stalled behind one child and up behind another, and since when they are covered.
@@ -44,8 +50,8 @@ pub(crate) struct Children<Link> {
 
 impl<Link> Default for Children<Link> {
     fn default() -> Self {
-        let (by_id, changed, paths, guards, disputed) = Default::default();
-        Children { by_id, changed, paths, guards, disputed }
+        let (by_id, changed, paths, ways, guards, disputed) = Default::default();
+        Children { by_id, changed, paths, ways, guards, disputed }
     }
 }
 
@@ -128,6 +134,7 @@ impl<Link> Children<Link> {
 
     pub fn set_routes(&mut self, id: ChildId, routes: Vec<Route>) {
         let Some(child) = self.by_id.get_mut(&id) else { return };
+        self.ways.take();
         for route in &child.routes {
             self.paths.entry(route.lab).or_default().retain(|path| path.child != id);
         }
@@ -146,8 +153,29 @@ impl<Link> Children<Link> {
         child.routes = routes;
     }
 
+    /// For a `question` about a lab's best path that is put for many labs in a row.
+    pub fn for_each_way<Answer: Copy>(
+        &self,
+        question: impl Fn(LabId) -> Answer,
+    ) -> impl Fn(LabId) -> Answer {
+        self.ways().unwrap_or(Ways::NONE).remember(question)
+    }
+
+    /// Absent if few labs share one, as at a leaf, or if a lab's best path rests on more than its way.
+    fn ways(&self) -> Option<&Ways> {
+        let are_shared = self.paths.len() >= LABS_FOR_WAYS * self.by_id.len()
+            && self.by_id.values().all(|child| child.shunned_until.is_empty());
+        let up = self.paths.iter().filter(|(_, all)| all.iter().all(|it| it.cost < Route::DOWN));
+        let way = |path: &Path| (path.child, path.cost, path.is_abroad);
+        let labs = up.map(|(&lab, all)| (lab, SmallVec::<[_; 4]>::from_iter(all.iter().map(way))));
+        are_shared.then(|| self.ways.get_or_init(|| Ways::of(labs)))
+    }
+
     /// Brings these labs' paths into the processor's cache. In one tight loop the waits for memory overlap.
     pub fn prefetch(&self, labs: impl Iterator<Item = LabId>) {
+        if self.ways().is_some() {
+            return;
+        }
         let paths = labs.filter_map(|lab| self.paths.get(&lab));
         std::hint::black_box(paths.map(SmallVec::len).sum::<usize>());
     }

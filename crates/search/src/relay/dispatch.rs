@@ -21,7 +21,8 @@ impl<T: Tier> Dispatcher<'_, T> {
     pub fn start(&mut self, fanout: &mut Fanout) {
         self.children.prefetch(fanout.slots.iter().map(|slot| slot.target.lab));
         let best = |lab| self.children.best(lab, |_| true).map(|(child, _)| child);
-        let plan = fanout.slots.iter().map(|slot| best(slot.target.lab)).enumerate().collect();
+        let labs = fanout.slots.iter().map(|slot| slot.target.lab);
+        let plan = labs.map(self.children.for_each_way(best)).enumerate().collect();
         self.send(fanout, plan);
         // A slow node is soon given up, which must not cost the lab its coverage if it has another.
         let slow = fanout.slow.clone();

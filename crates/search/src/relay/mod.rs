@@ -17,6 +17,7 @@ mod slot;
 pub(crate) mod slow_links;
 pub(crate) mod tier;
 pub(crate) mod upper_tier;
+mod ways;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
