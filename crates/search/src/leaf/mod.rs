@@ -86,6 +86,10 @@ impl LabLink {
     }
 }
 
+fn is_urgent(fanout: &Fanout, now: Instant) -> bool {
+    fanout.is_first_wave || fanout.expires < now + SHORT_BUDGET
+}
+
 impl Tier for Leaf {
     type Link = LabLink;
     const SILENCE: Reason = Reason::Stalled;
@@ -93,9 +97,9 @@ impl Tier for Leaf {
     /// Here each child is a node of its own. Only one that is catching up will not do.
     const DEAREST_OTHER_NODE: u8 = Route::DOWN / 2 - 1;
 
-    /// At a beat, so that a lab's state is fetched from memory once for several requests.
-    fn start_at(&mut self, now: Instant) -> Instant {
-        self.ticks.next_beat(now)
+    /// Together with others, so that a lab's state is fetched from memory once for them all.
+    fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
+        self.ticks.next(is_urgent(fanout, now), now)
     }
 
     fn send(
@@ -111,9 +115,10 @@ impl Tier for Leaf {
         };
         let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
         let budget = fanout.expires.saturating_duration_since(now);
-        // A retry has lost time already.
+        // A first try has waited for a shared tick. A retry has lost time already, and is urgent.
         let is_retry = fanout.slots.iter().any(|slot| slot.tries().next().is_some());
-        let is_urgent = is_retry || fanout.is_first_wave || budget < SHORT_BUDGET;
+        let shared_tick = if is_retry { self.ticks.next(true, now) } else { now };
+        let is_urgent = is_retry || is_urgent(fanout, now);
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let bearable = match params.work {
@@ -155,7 +160,8 @@ impl Tier for Leaf {
                 continue;
             };
             let round_trip = child.round_trip();
-            let tick = self.ticks.next(&mut child.link.ticks, round_trip, is_urgent, now);
+            let own_tick = self.ticks.next_of(&mut child.link.ticks, round_trip, is_urgent, now);
+            let tick = own_tick.unwrap_or(shared_tick);
             let (due, lab) = (tick + round_trip, &mut child.link.shedder);
             let is_sent = offer.is_none_or(|offer| match is_long {
                 true => self.shedder.lets_through(lab, offer, now),
@@ -265,7 +271,8 @@ impl Tier for Leaf {
     fn after_message(&mut self, child: &mut Child<LabLink>, now: Instant) {
         if child.link.holding.wants_frame(now) {
             let round_trip = child.round_trip();
-            let tick = self.ticks.next(&mut child.link.ticks, round_trip, false, now);
+            let own_tick = self.ticks.next_of(&mut child.link.ticks, round_trip, false, now);
+            let tick = own_tick.unwrap_or_else(|| self.ticks.next(false, now));
             child.send_at = earlier(child.send_at, Some(tick));
         }
     }

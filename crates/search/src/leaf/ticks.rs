@@ -1,30 +1,29 @@
 //! When a leaf sends to its labs.
 //!
-//! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the lab's next
+//! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the next
 //! tick, and one frame carries them all: the rate of frames stops depending on the rate of batches.
 //!
-//! A batch waits for its last lab, so a far lab has shorter ticks than a near one. That also spreads
-//! the leaf's work, and the labs', over the time. All ticks fall on the leaf's *beats*, at which it
-//! splits the requests that have gathered.
+//! Short ticks are shared by all labs. With long ones, every batch would wait for the leaf to work
+//! through such a burst. So the leaf then splits its requests at frequent *beats*, and each lab has
+//! ticks of its own: the farther it is, the shorter, since a batch waits for its last lab.
 
 use std::time::{Duration, Instant};
 
-use crate::tuning::ms;
+use crate::tuning::earlier;
 
 /// Urgent requests have ticks of their own, this many times as frequent.
 const URGENT_TICKS: u32 = 4;
-const LONGEST_STRETCH: Duration = ms(60);
-/// A far lab has no shorter ticks than this, since a large one searches small frames slowly.
-const SHORTEST_SPREAD: Duration = ms(40);
-const LONGEST_BEAT: Duration = ms(12);
+const LONGEST_STRETCH: Duration = Duration::from_millis(60);
+const SHORTEST_LONG_TICK: Duration = Duration::from_millis(56);
+const BEAT: Duration = Duration::from_millis(12);
 
 pub(super) struct Ticks {
     length: Duration,
     stretch: Duration,
     /// The mean of the labs' round trips.
     usual_trip: Duration,
-    /// The latest that was handed out.
-    beat: Option<Instant>,
+    /// The latest tick or beat that was handed out, ordinary and urgent.
+    latest: [Option<Instant>; 2],
 }
 
 /// The ticks of one lab.
@@ -44,62 +43,84 @@ impl LabTicks {
 
 impl Ticks {
     pub fn new(length: Duration) -> Ticks {
-        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, beat: None }
+        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
     }
 
-    /// Lengthens the ticks by a third of the time for which frames wait at the labs anyway.
+    /// Lengthens the ticks by the time for which frames wait at the labs anyway. Short ones gain a
+    /// third of it, since they are for large labs, where most of that wait is the search itself.
     pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration) {
-        self.stretch = (usual_wait / 3).min(LONGEST_STRETCH);
+        self.stretch = (usual_wait / if self.are_long() { 1 } else { 3 }).min(LONGEST_STRETCH);
         self.usual_trip = usual_trip;
     }
 
-    fn beat_length(&self) -> Duration {
-        (self.length / URGENT_TICKS).min(LONGEST_BEAT)
+    fn are_long(&self) -> bool {
+        self.length >= SHORTEST_LONG_TICK
     }
 
-    /// On an idle leaf, that is now.
-    pub fn next_beat(&mut self, now: Instant) -> Instant {
-        self.beat.take_if(|past| *past + self.length <= now);
-        *self.beat.insert(self.beat_from(now))
+    fn length(&self, is_urgent: bool) -> Duration {
+        (self.length + self.stretch) / if is_urgent { URGENT_TICKS } else { 1 }
     }
 
-    /// The first beat that is not before `time`.
-    fn beat_from(&self, time: Instant) -> Instant {
-        let length = self.beat_length();
-        let Some(known) = self.beat.filter(|_| !length.is_zero()) else { return time };
-        known
-            + length * time.saturating_duration_since(known).div_duration_f64(length).ceil() as u32
+    /// When a new request is split among the labs. On an idle leaf, that is now.
+    pub fn next(&mut self, is_urgent: bool, now: Instant) -> Instant {
+        let are_long = self.are_long();
+        let (length, is_urgent) =
+            if are_long { (BEAT, false) } else { (self.length(is_urgent), is_urgent) };
+        let [ordinary, _] = self.latest;
+        let latest = &mut self.latest[usize::from(is_urgent)];
+        let next = match (*latest, ordinary) {
+            (Some(coming), _) if coming >= now => coming,
+            // Counted back from the ordinary tick, so that the last urgent one shares its frames.
+            (_, Some(coming)) if coming >= now => {
+                coming - length * (coming - now).div_duration_f64(length) as u32
+            }
+            // The labs' ticks fall on beats, so those keep their rhythm through a lull.
+            (Some(past), _) if are_long && now < past + self.length => beat_from(past, now),
+            (Some(past), _) => now.max(past + length),
+            (None, _) => now,
+        };
+        *latest.insert(next)
     }
 
-    /// When a request may leave for a lab that is so long a `round_trip` away.
-    pub fn next(
+    /// When a request may leave for a lab that is so long a `round_trip` away, unless ticks are shared.
+    pub fn next_of(
         &self,
         lab: &mut LabTicks,
         round_trip: Duration,
         is_urgent: bool,
         now: Instant,
-    ) -> Instant {
-        if let Some(coming) = lab.coming.filter(|_| !is_urgent) {
-            return coming.max(now);
+    ) -> Option<Instant> {
+        let beat = self.latest[0].filter(|_| self.are_long())?;
+        if lab.coming.is_none() || is_urgent {
+            let usual = self.length(is_urgent);
+            let own = (usual + self.usual_trip).saturating_sub(round_trip);
+            let length = own.clamp(usual * 2 / 3, usual * 4 / 3);
+            // The nearest beat.
+            let earliest = lab.last.map(|last| last + length - BEAT / 2).filter(|&it| it > now);
+            lab.coming = earlier(lab.coming, Some(earliest.map_or(now, |it| beat_from(beat, it))));
         }
-        let usual = self.length + self.stretch;
-        let spread = self.length.saturating_sub(SHORTEST_SPREAD).min(self.length / 3);
-        let own = (usual + self.usual_trip).saturating_sub(round_trip);
-        let length = if is_urgent {
-            usual / URGENT_TICKS
-        } else {
-            own.clamp(usual - spread, usual + spread)
-        };
-        // The nearest beat.
-        let earliest = lab.last.map(|last| last + length - self.beat_length() / 2);
-        let tick = earliest.filter(|&it| it > now).map_or(now, |it| self.beat_from(it));
-        now.max(*lab.coming.insert(lab.coming.map_or(tick, |coming| coming.min(tick))))
+        lab.coming.max(Some(now))
     }
+}
+
+/// The first beat that is before neither a `known` one nor `time`.
+fn beat_from(known: Instant, time: Instant) -> Instant {
+    known + BEAT * time.saturating_duration_since(known).div_duration_f64(BEAT).ceil() as u32
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tuning::ms;
+
+    #[test]
+    fn the_last_urgent_tick_before_an_ordinary_one_falls_on_it() {
+        let (start, mut ticks) = (Instant::now(), Ticks::new(ms(40)));
+        let mut next = |is_urgent, at| (ticks.next(is_urgent, start + ms(at)) - start).as_millis();
+        assert_eq!([next(false, 0), next(true, 1), next(false, 2)], [0, 1, 40]);
+        assert_eq!([3, 9, 23, 31, 39].map(|at| next(true, at)), [10, 10, 30, 40, 40]);
+        assert_eq!([next(true, 100), next(false, 100)], [100, 100], "an idle leaf sends at once");
+    }
 
     /// When a lab that is so far away gets frames, if requests come at these times.
     fn frames(length: u64, round_trip: u64, requests: &[(u64, bool)]) -> Vec<u64> {
@@ -109,27 +130,13 @@ mod tests {
         let has_frame = |&at: &u64| {
             let now = start + ms(at);
             let new = requests.iter().filter(|(came, _)| *came == at);
-            gathered.extend(new.map(|&(_, is_urgent)| (ticks.next_beat(now), is_urgent)));
+            gathered.extend(new.map(|&(_, is_urgent)| (ticks.next(is_urgent, now), is_urgent)));
             for (_, is_urgent) in gathered.extract_if(.., |(beat, _)| *beat <= now) {
-                send_at = Some(ticks.next(&mut lab, ms(round_trip), is_urgent, now));
+                send_at = ticks.next_of(&mut lab, ms(round_trip), is_urgent, now).or(Some(now));
             }
             send_at.take_if(|due| *due <= now).inspect(|_| lab.note_frame(now)).is_some()
         };
         (0..300).filter(has_frame).collect()
-    }
-
-    #[test]
-    fn an_urgent_request_waits_a_quarter_of_a_tick_and_takes_the_others_along() {
-        assert_eq!(frames(40, 24, &[(0, false), (2, false), (39, false)]), [0, 40]);
-        assert_eq!(frames(40, 24, &[(0, false), (2, false), (3, true), (9, true)]), [0, 10]);
-        assert_eq!(frames(40, 24, &[(0, false), (2, false), (23, true), (31, false)]), [0, 30, 70]);
-        assert_eq!(frames(40, 24, &[(0, false), (2, false), (31, true), (39, true)]), [0, 40]);
-    }
-
-    #[test]
-    fn an_idle_leaf_sends_at_once_and_so_does_one_without_ticks() {
-        assert_eq!(frames(40, 24, &[(3, false), (101, true), (207, false)]), [3, 101, 207]);
-        assert_eq!(frames(0, 5, &[(3, false), (4, true), (5, false)]), [3, 4, 5]);
     }
 
     #[test]
@@ -138,5 +145,16 @@ mod tests {
         let all = [12, 24, 36, 300].map(|round_trip| frames(96, round_trip, &steady)[1]);
         assert_eq!(all, [108, 96, 84, 60]);
         assert_eq!(frames(40, 5, &steady), frames(40, 40, &steady));
+    }
+
+    #[test]
+    fn an_urgent_request_cuts_a_long_tick_short_and_takes_the_others_along() {
+        assert_eq!(frames(96, 24, &[(0, false), (2, false), (95, false)]), [0, 96]);
+        assert_eq!(frames(96, 24, &[(0, false), (2, false), (3, true), (30, false)]), [0, 24, 120]);
+    }
+
+    #[test]
+    fn an_idle_leaf_sends_at_once_however_long_its_ticks() {
+        assert_eq!(frames(96, 24, &[(3, false), (101, true), (207, false)]), [3, 101, 207]);
     }
 }

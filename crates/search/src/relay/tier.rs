@@ -48,7 +48,7 @@ pub(crate) trait Tier {
     }
 
     /// When a new fan-out is split among the children.
-    fn start_at(&mut self, now: Instant) -> Instant {
+    fn start_at(&mut self, _fanout: &Fanout, now: Instant) -> Instant {
         now
     }
 
