@@ -34,14 +34,16 @@ fn for_each_seed(seeds: std::ops::Range<u64>, schedule: fn(Mesh)) {
     });
 }
 
-/// Up to three regions of two or three tiers, in which every node has two ways up.
 fn random_mesh(seed: u64) -> Mesh {
+    tuned_mesh(seed, Tuning::default())
+}
+
+/// Up to three regions of two or three tiers, in which every node has two ways up.
+fn tuned_mesh(seed: u64, tuning: Tuning) -> Mesh {
     let mut random = StdRng::seed_from_u64(seed);
     let ceilings_from = *[0, 500_000].choose(&mut random).unwrap();
-    let mut mesh = Mesh::new(
-        random,
-        Tuning { ceilings_from, labs_per_first_wave_lab: 3, ..Tuning::default() },
-    );
+    let mut mesh =
+        Mesh::new(random, Tuning { ceilings_from, labs_per_first_wave_lab: 3, ..tuning });
     for _ in 0..mesh.random.random_range(1..=3) {
         let mut tier = vec![GATEWAY];
         for _ in 0..mesh.random.random_range(2..=3) {
@@ -196,6 +198,14 @@ fn check_under_any_faults(mut mesh: Mesh) {
 #[test]
 fn answers_are_exact_and_on_time_under_any_faults_and_the_mesh_heals() {
     for_each_seed(0..10_000, check_under_any_faults);
+}
+
+#[test]
+fn answers_are_exact_when_each_lab_has_ticks_of_its_own() {
+    for seed in 900_000..901_000 {
+        println!("seed {seed}");
+        check_under_any_faults(tuned_mesh(seed, Tuning { tick_ms: 70, ..Tuning::default() }));
+    }
 }
 
 #[test]
