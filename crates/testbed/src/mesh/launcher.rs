@@ -38,6 +38,7 @@ pub struct Mesh {
     running: HashMap<String, Child>,
     /// Those that the launcher had at first. It may have moved since.
     cores: Cores,
+    is_crowded: bool,
     _ports: Ports,
     lock: File,
 }
@@ -129,7 +130,14 @@ impl Mesh {
         folder.note_launch(&Launch { options: options.clone(), base_port })?;
         let file = setup.mesh_file(binary);
         let local = LocalMesh::new(folder, plan, file, base_port)?;
-        Ok(Mesh { local, running: HashMap::new(), cores: Cores::ours(), _ports: ports, lock })
+        Ok(Mesh {
+            local,
+            running: HashMap::new(),
+            cores: Cores::ours(),
+            is_crowded: options.crowding() > 0.0,
+            _ports: ports,
+            lock,
+        })
     }
 
     fn spawn(&mut self, name: &str) -> Result<(), LaunchError> {
@@ -139,7 +147,9 @@ impl Mesh {
         let node = node.unwrap_or_else(|| panic!("there is no node {name} here"));
         let cores = self.cores.count();
         let niceness = if node.lab.is_some() { process::lab_niceness(labs, cores) } else { 0 };
-        let child = process::spawn(&node.argv, &log, niceness, &self.cores)
+        // Random addresses are a defence, which a node keeps if other machines can reach it.
+        let shares_addresses = self.is_crowded && self.local.plan.options.hosts.is_empty();
+        let child = process::spawn(&node.argv, &log, niceness, &self.cores, shares_addresses)
             .map_err(LaunchError::at(node.argv[0].as_ref()))?;
         node.pid = child.id();
         self.running.insert(name.to_owned(), child);

@@ -51,16 +51,18 @@ pub(super) fn spawn(
     log: &Path,
     niceness: i32,
     cores: &Cores,
+    shares_addresses: bool,
 ) -> io::Result<Child> {
     // The kernel signals a child when the *thread* that started it ends, so one that never ends
     // starts them all.
-    type Order = (Command, Cores, mpsc::SyncSender<io::Result<Child>>);
+    type Order = (Command, Cores, bool, mpsc::SyncSender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
         let (orders, queue) = mpsc::sync_channel::<Order>(0);
         std::thread::spawn(move || {
-            for (mut command, cores, reply) in queue {
+            for (mut command, cores, shares_addresses, reply) in queue {
                 // A child begins on the cores of this thread.
                 cores.hold_this_thread();
+                fix_addresses(shares_addresses);
                 let _ = reply.send(command.spawn());
             }
         });
@@ -75,8 +77,22 @@ pub(super) fn spawn(
     command.env(NICENESS, niceness.to_string());
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let (reply, child) = mpsc::sync_channel(1);
-    PARENT.send((command, cores.clone(), reply)).expect("the thread never ends");
+    PARENT.send((command, cores.clone(), shares_addresses, reply)).expect("the thread never ends");
     child.recv().expect("the thread never ends")
+}
+
+/// Has the programs that this thread starts load at the same addresses, or at random ones as usual.
+///
+/// A processor predicts branches by their addresses. Labs that take turns on a core each find it
+/// untrained, unless their code lies at the same place. That is a tenth of a thin lab's time.
+fn fix_addresses(_are_fixed: bool) {
+    #[cfg(target_os = "linux")]
+    {
+        use nix::sys::personality::{self, Persona};
+        static USUAL: LazyLock<nix::Result<Persona>> = LazyLock::new(personality::get);
+        let more = if _are_fixed { Persona::ADDR_NO_RANDOMIZE } else { Persona::empty() };
+        let _ = USUAL.and_then(|usual| personality::set(usual | more));
+    }
 }
 
 /// Whether there was such a process.

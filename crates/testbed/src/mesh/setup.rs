@@ -152,6 +152,8 @@ impl<'a> Setup<'a> {
                     allowed_aggregators: options.regionals_per_gateway.map(|_| Vec::new()),
                     example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
                     generated_data: options.spectra_per_lab > 0,
+                    // With no core to spare, more threads only wake each other.
+                    threads: (options.crowding() > 0.0).then_some(1),
                     ..Default::default()
                 }),
             ),
