@@ -456,3 +456,12 @@ None of these is checked yet.
 | `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Not yet checked |
 | `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Not yet checked |
 | `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Not yet checked |
+
+## Records and frames
+
+| Old | New | Why |
+|---|---|---|
+| `frames_survive_any_cutting` and `garbage_never_yields_a_frame_over_the_limit` in `crates/net/src/frame.rs`, and the fuzz target `frames` | The same | `Decoder` is gone, so they call `cut_into_frames`. Inputs and assertions are the same. Not yet checked |
+| `the_first_half_of_a_frame_is_a_sign_of_life` | The same | It seals its two halves with `Records`. Not yet checked |
+| `random_mesh` in `crates/search/tests/simulation/main.rs` | The same | It calls the new `tuned_mesh` with the default tuning, and draws the same numbers. Not yet checked |
+| "a full leaf sends fewer frames" in `scripts/switch-off-rules` | The same | It follows the new name `Ticks::adapt`. Not yet checked |
