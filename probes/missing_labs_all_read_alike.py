@@ -163,6 +163,15 @@ def wrong_file(lab):
     assert "leafs" in lab.reads(lab.doctor, "configuration")["what"]
 
 
+def read_only_disk(lab):
+    stop(lab.node)
+    subprocess.run(["mount", "--bind", "-o", "ro", lab.data, lab.data], check=True)
+    try:
+        assert "Read-only" in lab.reads(lab.doctor, "configuration", "stopped")["what"]
+    finally:
+        subprocess.run(["umount", lab.data], check=True)
+
+
 def clock_two_days_ahead(lab):
     shift_clock(lab, 2)
     restart(lab)
@@ -226,7 +235,7 @@ def full_disk(lab):
 
 def each_fault_reads_as_itself():
     faults = [well, stopped, killed, frozen, switched_off, suspended, revoked, one_leaf, wrong_leaves, wrong_directory, wrong_certificate, wrong_file,
-              clock_two_days_ahead, clock_three_years_ahead, refusing_proxy, damaged, full_memory, full_disk]
+              read_only_disk, clock_two_days_ahead, clock_three_years_ahead, refusing_proxy, damaged, full_memory, full_disk]
     with staged("--labs", len(faults), "--spectra-per-lab", 200) as mesh, ThreadPoolExecutor(len(faults)) as pool:
         labs = [Patient(mesh, node) for node in mesh.nodes("lab")]
         list(pool.map(lambda lab: lab.both_read(searched=True), labs))

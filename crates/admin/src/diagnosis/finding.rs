@@ -81,7 +81,9 @@ fn advice(cause: Cause) -> &'static str {
              a firewall is in the way or those machines are down, which looks the same from here. \
              If the only way out is a proxy, set HTTPS_PROXY."
         }
-        Cause::Stopped => "Start the node on the lab's machine.",
+        Cause::Stopped => {
+            "Start the node on the lab's machine. If it does not stay up, its log says why."
+        }
         Cause::Crashed => {
             "On the lab's machine, read the end of the node's log, look for a lack of memory with \
              `journalctl -k`, run `spectramesh lab doctor`, and start the node."

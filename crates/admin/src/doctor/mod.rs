@@ -15,6 +15,8 @@ use directory::{Cause, DirectoryClient, OwnLab, unix_time};
 use lab::FreeSpace;
 use net::{Endpoint, Role};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 use serde::Serialize;
 
 use self::process::Process;
@@ -49,7 +51,7 @@ pub async fn examine(config: &Path) -> Examination {
     let (process, mut local, standing, (now, replicas)) = tokio::join!(
         Process::of(&config, &lab),
         network::check(&config, &lab, &endpoint),
-        directory.own_lab(),
+        async { directory.own_lab().await.map(|own| as_the_mesh_sees_it(&own)) },
         clocks,
     );
     // If it agrees with any replica's, this machine's clock is not the wrong one.
@@ -63,10 +65,11 @@ pub async fn examine(config: &Path) -> Examination {
         let what = format!("cannot use {}: {error:#}", config.data_dir.display());
         local.push(Finding::new(Cause::Configuration, what));
     }
+    local.extend(unwritable(&config, &lab));
     let is_full = FreeSpace::in_folder(&config.data_dir).and_then(FreeSpace::warning);
     local.extend(is_full.map(|what| Finding::new(Cause::DiskFull, what)));
 
-    let mut diagnosis = standing.as_ref().map(as_the_mesh_sees_it).unwrap_or_default();
+    let mut diagnosis = standing.clone().unwrap_or_default();
     let is_own = |it: &Finding| it.node.as_ref().is_none_or(|own| own == node);
     let (remote, of_others) = diagnosis.findings.into_iter().partition(is_own);
     let mut remote = process.weigh(node, remote);
@@ -94,6 +97,22 @@ fn read_files(path: &Path) -> anyhow::Result<(NodeConfig, LabConfig, Endpoint)> 
     let own = endpoint.identity();
     own.lab_id().with_context(|| format!("a lab cannot run on the certificate of {own}"))?;
     Ok((config, lab, endpoint))
+}
+
+/// As after `join` was run as root, or when a failing disk has become read-only.
+fn unwritable(config: &NodeConfig, lab: &LabConfig) -> Option<Finding> {
+    let inner = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
+    let folders = inner
+        .map(|entry| entry.path())
+        .filter(|path| path.is_dir() && !path.ends_with("lost+found"));
+    let of_policy = lab.policy_path(&config.net.certificate).parent().map(Path::to_owned);
+    [config.data_dir.clone()].into_iter().chain(folders).chain(of_policy).find_map(|folder| {
+        let error = access(&folder, Access::WRITE_OK).err().filter(|it| *it != Errno::NOENT)?;
+        let what = format!("this user cannot write in {}: {error}", folder.display());
+        let advice = "Give the folder to the node's user with `chown -R`, and run this command as \
+            that user. If the disk has become read-only, have it checked.";
+        Some(Finding::new(Cause::Configuration, what).advising(advice))
+    })
 }
 
 /// A lab may not have the gateways ask all labs, so this goes by the paths that they report.
@@ -132,10 +151,8 @@ fn can_answer(Diagnosis { nodes, findings, .. }: &Diagnosis) -> bool {
 fn combine(node: &str, local: Vec<Finding>, mut remote: Vec<Finding>) -> Vec<Finding> {
     let dated = |finding: Finding| {
         let reported = remote.iter().find(|it| it.cause == finding.cause);
-        match finding.for_seconds.or(reported.and_then(|it| it.for_seconds)) {
-            Some(age) => finding.lasting(Duration::from_secs(age)).at(node),
-            None => finding.at(node),
-        }
+        let Finding { since, for_seconds, .. } = reported.unwrap_or(&finding).clone();
+        Finding { since, for_seconds, ..finding.at(node) }
     };
     let local = Vec::from_iter(local.into_iter().map(dated));
     remote.retain(|it| !matches!(it.cause, Cause::Certificate | Cause::Clock | Cause::DiskFull));

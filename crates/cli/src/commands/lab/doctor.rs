@@ -2,6 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,7 +20,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let found = runtime.block_on(admin::examine(&arguments.config));
+    // No timer of the runtime could end a read from a disk that hangs.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send(runtime.block_on(admin::examine(&arguments.config))).ok()
+    });
+    let found = receiver.recv_timeout(PATIENCE).ok().context(
+        "the checks did not end within a minute, so this machine's disk or name server hangs",
+    )?;
     if arguments.json {
         println!("{}", serde_json::to_string(&found)?);
     } else {
