@@ -28,6 +28,23 @@ Every reason is there from the start with 0, since `rate` does not see the first
 
 A lab sends four figures with each check-in. Its cause is mapped to a fixed list, and its release counts only if it is three small numbers.
 
+## What it costs
+
+300 labs of 200 spectra on a busy Zen 5, one run of 20 s each, in ms of CPU a second, summed over the processes of each kind.
+
+| | Labs | Aggregators | Gateways | Replicas | `admin metrics` |
+|---|---|---|---|---|---|
+| Idle, before this work | 77.8 | 10.3 | 11.6 | 74.3 | |
+| Idle, with vitals | 77.6 | 10.0 | 11.1 | 71.2 | |
+| Idle, and scraped each second | 148.0 | 51.5 | 13.2 | 70.8 | 15.8 |
+
+The first two ran side by side. Their builds differ in other work too, so this bounds the cost of vitals and does not isolate it.
+A scrape costs 130 ms in all, nearly all of it for the roll call. At the shipped 30 s that is 0.4% of one core, and would be about 3% among 2,000 labs, which we did not run.
+The page had 2,139 series in 156 KB, and came in 0.14 s, or 0.25 s under load. What a gateway spends on counting one batch, a lock and a histogram's bucket, was not timed.
+
+Then eight clients searched without a pause, at about 55 batches a second. Ten scrapes made no answer partial, and found nothing. One lab was frozen, one killed and one stopped.
+All of the next 30 scrapes named those three and no other. The frozen one read `slow` seven times, and then `frozen`. The clients counted 1,672 answers without it, and the gateway as many with a `stalled` lab.
+
 ## The alerts
 
 `LabMissing` has no `cause` label, since a frozen lab reads `slow` for its first seconds, and a changed label would start the delay again. Its summary looks the cause up.

@@ -1,7 +1,7 @@
 # Watches a whole mesh. docs/guide/watching.md says where the files go. Change only the gateways' addresses.
 global:
   scrape_interval: 30s
-  # Without a directory majority, `admin metrics` needs over 10 s to be sure.
+  # Without a directory majority, `admin metrics` may need over 10 s to be sure.
   scrape_timeout: 25s
   evaluation_interval: 30s
 

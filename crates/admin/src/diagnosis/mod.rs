@@ -237,7 +237,7 @@ impl Evidence<'_> {
             return Finding::new(Cause::Revoked, "the certificates of all its nodes are revoked");
         }
         let what = format!(
-            "no replica remembers a report from it, and their memory is whole for the last {}. It \
+            "no replica remembers a report from it, and all have listened for the last {}. It \
              may never have been started, have gone before that, or have a wrong address, \
              certificate, clock or proxy, which all look the same from here",
             span(self.remembered.as_secs())
