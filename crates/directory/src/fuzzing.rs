@@ -5,9 +5,9 @@ use std::path::Path;
 
 use spectra::{Bins, LabId};
 
-use crate::protocol::{Request, Response};
+pub use crate::protocol::{Request, Response};
 use crate::raft::SnapshotMeta;
-use crate::replica::peers::{PeerRequest, PeerResponse};
+pub use crate::replica::peers::{PeerRequest, PeerResponse};
 use crate::state::{Command, State};
 use crate::storage::{self, file};
 use crate::{NewDeposit, NewLab, NewResearcher, Reading, SealedName};

@@ -7,7 +7,7 @@ use search::Budgets;
 
 use crate::access::budget_file;
 use crate::machine::{Boot, Event, LabMachine, Request, RequestId};
-use crate::replication::link::Message;
+pub use crate::replication::link::Message;
 use crate::search_log::SearchLog;
 use crate::storage::encrypted_names::EncryptedNames;
 use crate::storage::ledger_file::LedgerFile;

@@ -7,7 +7,8 @@ use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 
 use crate::frame::cut_into_frames;
-use crate::handshake::{Hello, Welcome, parse_greeting};
+use crate::handshake::parse_greeting;
+pub use crate::handshake::{Hello, Welcome};
 use crate::session::{HEADROOM, Session};
 use crate::tls::Tls;
 use crate::{Authority, CertificateRequest, Identity, Role, identity, rpc};

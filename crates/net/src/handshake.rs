@@ -16,14 +16,14 @@ const READ_SIZE: usize = 4096;
 
 /// The dialer's greeting.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Hello {
+pub struct Hello {
     pub service: Service,
     /// Where the dialer is on the simulated WAN, if it is on one.
-    pub site: Option<Site>,
+    pub(crate) site: Option<Site>,
 }
 
 /// The acceptor's greeting: why it refuses, if it does.
-pub(crate) type Welcome = std::result::Result<(), String>;
+pub type Welcome = std::result::Result<(), String>;
 
 /// A socket on which TLS has been set up.
 pub(crate) struct Secured {
