@@ -32,7 +32,8 @@ import verdict
 from episodes import DRAWN
 from history import History
 from mesh import Mesh
-from scenes import REGIONAL, STAGED, Scenes
+from scenes import REGIONAL, STAGED
+from upgrade import Upgrade
 from wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
@@ -119,11 +120,13 @@ def run(options):
         os.sched_setaffinity(0, cores[split:] or cores)
         mesh.arrange(options.tls)
         mesh.layout["has_contexts"] = not options.short
+        mesh.layout["is_upgraded"] = bool(options.upgrade)
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Scenes(mesh, record, shared, options.seed, 0)
+        faults = Upgrade(mesh, record, shared, options.seed, 0)
+        faults.next_binary = options.upgrade
         if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
@@ -180,6 +183,7 @@ def main():
     parser.add_argument("--seconds", type=float, help="of faults and the calms between them; by default 300, or just enough for --part or --only")
     parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
     parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
+    parser.add_argument("--upgrade", type=os.path.abspath, metavar="BINARY", help="as --short, but upgrade the mesh to the binary that `python3 check/next_level` builds")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
@@ -199,6 +203,8 @@ def main():
     options = parser.parse_args()
     if options.wan == "lan" and set(options.only or ()) & set(REGIONAL):
         parser.error("a region can be lost only if there are several: add --wan global")
+    if options.upgrade:
+        options.short, options.only, options.share = True, ["upgrade"], options.share or [0.7]
     if options.short:
         options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
     options.seconds = options.seconds or (0 if options.part or options.only else 300)

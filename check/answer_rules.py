@@ -3,13 +3,14 @@ from bisect import bisect_left, bisect_right
 
 import contexts
 import data
+import upgrade_rules
 from history import FRESH, NEVER, RECOVERY, VIEW
 from lab_rules import is_problem
 
 STALL_NOTICE = 1.5  # Half a second is promised, from when a lab is first asked.
 HEALING = 15  # A lab whose region is lost is covered again so soon.
 HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of TLS counts against the deadline.
-REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended"}
+REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended", "outdated"}
 
 
 def sigterm_that_met(h, ask, own):
@@ -119,7 +120,8 @@ def policy(h, ask):
 
 def exact(h, ask):
     body = ask["body"]
-    live = h.oracle.searched(body["coverage"]["covered"], body["coverage"].get("retired", {}), ask["scope"].get("after", {}))
+    after = dict.fromkeys(h.labs, ask["scope"]["from_deposit"] - 1) if "from_deposit" in ask["scope"] else ask["scope"].get("after", {})
+    live = h.oracle.searched(body["coverage"]["covered"], body["coverage"].get("retired", {}), after)
     is_filtered = "where" in ask["scope"]
     if ask["kind"] == "lookup" and is_filtered:
         yield from contexts.counts(h, ask, live)
@@ -146,7 +148,7 @@ def exact(h, ask):
 def owed(h, ask, tally):
     """A lab is healthy unless faults touched all its nodes in the batch or the 5 s before."""
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
-    missing = {lab: reason for lab, reason in ask["body"]["coverage"]["missing"].items() if reason not in ("excluded", "declined", "suspended") and got < h.leaving.get(lab, NEVER)}
+    missing = {lab: reason for lab, reason in ask["body"]["coverage"]["missing"].items() if reason not in ("excluded", "declined", "suspended", "outdated") and got < h.leaving.get(lab, NEVER)}
     if ask["stream"] == "sweep" and missing:
         yield "LIV-6", "an answer at rest is partial", got, str(missing)
     near = h.faults(sent - RECOVERY, got) if missing else []
@@ -193,6 +195,8 @@ def owed(h, ask, tally):
 
 def check_search(h, ask, tally):
     yield from on_time(h, ask)
+    yield from upgrade_rules.new_option(h, ask, tally)
+    upgrade_rules.count_good(h, ask, tally)
     if ask["status"] == 200 and ask["kind"] != "bad":
         for check in (coverage, policy, exact, contexts.shown):
             yield from check(h, ask)

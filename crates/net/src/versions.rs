@@ -2,7 +2,7 @@
 //!
 //! The dialer names its newest version. The acceptor answers with the lower of that and its own
 //! newest, and each end refuses a version that is older than it can speak. The same numbers name the
-//! mesh's [levels](crate::Level).
+//! mesh's [levels](crate::Level). `docs/design/levels.md` has the rules for adding one.
 
 use std::fmt;
 
