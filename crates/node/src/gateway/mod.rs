@@ -27,6 +27,7 @@ mod search_endpoint;
 mod selection;
 mod top_hit_counts;
 mod waiters;
+mod warming_up;
 mod web;
 
 use std::sync::Arc;
@@ -90,10 +91,6 @@ pub async fn run(
     let wishes = Wishes { seeker: Seeker::Gateway, listed, allowed, ..Wishes::default() };
     let tree = Tree::open(&node.data_dir, &node.directory, wishes);
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, tree.replicas.clone())?;
-    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?.noting_pauses();
-    if let Some(files) = &config.tls {
-        listener = listener.with_tls(files.clone())?;
-    }
     let notices = NoticeBoard::new(endpoint.clone());
     let gateway = Arc::new(Gateway {
         endpoint: endpoint.clone(),
@@ -139,6 +136,11 @@ pub async fn run(
     ));
     tokio::spawn(tree::keep_linked(tree, endpoint.clone(), Regionals(gateway.driver.clone())));
 
+    warming_up::wait(&gateway).await;
+    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?.noting_pauses();
+    if let Some(files) = &config.tls {
+        listener = listener.with_tls(files.clone())?;
+    }
     let own = gateway.clone();
     let listener = listener.with_clients(move |headers| {
         own.directory_cache.read().researcher(net::http::bearer_token(headers)?)
