@@ -196,6 +196,7 @@ def owed(h, ask, tally):
 def check_search(h, ask, tally):
     yield from on_time(h, ask)
     yield from upgrade_rules.new_option(h, ask, tally)
+    yield from upgrade_rules.warming_up(h, ask)
     upgrade_rules.count_good(h, ask, tally)
     if ask["status"] == 200 and ask["kind"] != "bad":
         for check in (coverage, policy, exact, contexts.shown):

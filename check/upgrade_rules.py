@@ -26,6 +26,13 @@ def new_option(h, ask, tally):
         yield "UPG-5", "a lab was outdated although a node of it runs the new release", ask["got"], str(wronged)
 
 
+def warming_up(h, ask):
+    """A gateway keeps its port closed until it can answer, or for 2 s."""
+    if h.layout.get("is_upgraded") and ask["status"] == 503 and "not yet heard from the directory" in ask["body"]["detail"]:
+        if any(ask["gateway"] in fault["nodes"] and fault["end"] < ask["got"] for fault in h.faults(ask["got"] - 1, ask["got"])):
+            yield "UPG-1", "a gateway opened its port before it could answer", ask["got"], ask["body"]["detail"]
+
+
 def count_good(h, ask, tally):
     """A batch is good if it covers every healthy lab within 1 s of when it was due. Only a lab of one node is unhealthy, around its restart."""
     if ask["stream"] != "main" or ask.get("handed_on") or not any(each["start"] <= ask["due"] <= each["end"] for each in h.of("upgrade")):

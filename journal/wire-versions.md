@@ -20,7 +20,9 @@ A greeting's body is read before the version is known, so it may only gain bytes
 The directory took any record that it could not decode for damage. It dropped the rest of its log, or deleted its snapshot. That was safe only while every new command raised the files' format, which in turn keeps a node from going back.
 Now a record whose checksum holds and that does not decode stops the replica, and the file is left alone.
 
-## What is not done
+## What was not done then
+
+[levels.md](levels.md) has since done all of this.
 
 This release speaks one version, so nothing reads `Connection::version` yet, and only the tests link ends that differ. Still to come:
 

@@ -380,6 +380,7 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F910 | [A lab that outgrew its memory died again and again](F910-full-memory-takes-a-lab-down.md) |
 | F1170 | [A stopped, frozen, misconfigured and outdated lab all read alike](F1170-missing-labs-read-alike.md) |
 | F1171 | [Prometheus could not say which lab was missing, or how long researchers waited](F1171-prometheus-sees-no-lab.md) |
+| F1150 | [A gateway that had just started refused its first batches](F1150-starting-gateway-refuses.md) |
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |
