@@ -46,5 +46,23 @@ With the debug build, on a machine with a load of 100, in one run of `probes/lab
 | The lab's proxy, for old and new connections | Could not join | 503 and a line in the log after 10.0 s. Searched 3.6 s after the repair |
 | A proxy between all other nodes | Could not start | Searched again after 7.2 s |
 
-Two cases are slower. A tunnel that carries only the leaf's bytes is left to the 30 s rule, since it looks like an overloaded lab. And one that keeps both sides open and carries nothing,
-while the directory can be reached, is found only after the next search or `status` has made the leaf ask.
+That first version missed a proxy which keeps both sides of its old connections open and carries nothing, while new ones work. An idle leaf believes that it hears the lab, and the directory soon says so again.
+The lab had not noticed after 20 s, and would have only after a search had lacked it. But it had a sign: its connection to a replica had died. Now that ends every quiet tunnel of the node too, here after 9.3 s.
+The price is that a frozen replica makes the labs behind proxies replace their idle links once.
+
+Two cases are still slower. A tunnel that carries only the leaf's bytes is left to the 30 s rule, since it looks like an overloaded lab. And if only the tunnel to a leaf goes quiet with both sides open,
+that is found after the next search or `status` has made the leaf ask. Only a ping on idle links would mend that.
+
+## With a real proxy
+
+We put a lab alone in a network namespace, with no route but to Tinyproxy, which allowed port 443 and wanted a password. The mesh came from `admin found` with `public_port = 443`.
+Tinyproxy answers a wrong password with 401, which we had called "could not connect there". One client searched 25 times a second:
+
+| Phase | Answers | Without the lab's hit |
+|---|---|---|
+| Calm, 25 s | 623 | 0 |
+| The proxy is frozen for 14 s. The lab drops both links, and `/healthz` names the proxy | 338 | 338, all `partial` |
+| It wakes | 248 | 2 |
+| It is killed and started again | 247 | 0 |
+| One leaf is frozen for 15 s, and wakes | 522 | 0 |
+| No directory for 90 s, with only six searches in the last 50. Idle links were replaced seven times | 988 | 0 |

@@ -44,7 +44,12 @@ class Tunnels:
             for side in select.select([near, far], [], [])[0]:
                 if not (data := side.recv(1 << 16)):
                     return
-                (far if side is near else near).sendall(data)
+                if far in self.far_sides:
+                    (far if side is near else near).sendall(data)
+
+    def stop_carrying(self):
+        """Both sides of each connection stay open."""
+        self.far_sides = []
 
     def lose_far_sides(self):
         lost, self.far_sides = self.far_sides, []

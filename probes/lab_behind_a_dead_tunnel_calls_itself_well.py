@@ -48,6 +48,15 @@ def proxy_to_everything():
         return soon("the lab is searched again", is_searched)
 
 
+def proxy_that_keeps_both_sides_open():
+    with proxied() as mesh:
+        (mesh.folder / "run.mgf").write_text(library([1]))
+        settle(mesh, is_searched := lambda: peptide_number(1) in mesh.search_file("run.mgf").stdout)
+        mesh.proxy.stop_carrying()
+        has_noticed = lambda: len(mesh.logged("hill", "nothing comes from it")) >= 2
+        return soon("it gives up both links without a search", has_noticed) or soon("the lab is searched again", is_searched)
+
+
 def proxy_between_all_other_nodes():
     with proxied() as mesh:
         (mesh.folder / "run.mgf").write_text(library([1]))
@@ -56,4 +65,4 @@ def proxy_between_all_other_nodes():
         return soon("the lab is searched again", is_searched)
 
 
-judge(tunnels_to_the_leaves, proxy_to_everything, proxy_between_all_other_nodes)
+judge(tunnels_to_the_leaves, proxy_to_everything, proxy_that_keeps_both_sides_open, proxy_between_all_other_nodes)

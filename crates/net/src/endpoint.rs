@@ -56,6 +56,7 @@ struct Shared {
     counters: Arc<Counters>,
     hosts: KnownHosts,
     started: Instant,
+    last_silent_link: Mutex<Option<std::time::Instant>>,
     /// One lock, so that no link slips in between a revocation and its enforcement.
     peers: Mutex<Peers>,
     is_held_back: watch::Sender<bool>,
@@ -109,6 +110,7 @@ impl Endpoint {
             counters: Arc::default(),
             hosts: KnownHosts::default(),
             started: Instant::now(),
+            last_silent_link: Mutex::default(),
             peers: Mutex::default(),
             is_held_back: watch::Sender::new(false),
         };
@@ -169,6 +171,16 @@ impl Endpoint {
 
     pub fn traffic(&self) -> Traffic {
         self.0.counters.read()
+    }
+
+    /// When a connection was last closed because its calls got no answer. Others that take the same
+    /// way may be dead too.
+    pub fn last_silent_link(&self) -> Option<std::time::Instant> {
+        *self.0.last_silent_link.lock()
+    }
+
+    pub(crate) fn note_silent_link(&self) {
+        *self.0.last_silent_link.lock() = Some(std::time::Instant::now());
     }
 
     /// Reads the certificate files again, for new connections. Open ones are not disturbed.

@@ -149,7 +149,9 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         let channel = tokio::time::timeout_at(deadline, self.dialer.channel()).await;
         let channel = channel.map_err(|_| NetError::TimedOut)??;
         let Ok(frame) = tokio::time::timeout_at(deadline, channel.exchange(request)).await else {
-            channel.close_if_silent();
+            if channel.close_if_silent() {
+                self.dialer.endpoint.note_silent_link();
+            }
             return Err(NetError::TimedOut);
         };
         let (_, reply): (u64, Reply) = decode(&frame?)?;
@@ -223,10 +225,14 @@ impl Channel {
         reply.await.map_err(|_| NetError::Closed)
     }
 
-    fn close_if_silent(&self) {
-        if self.calls.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE) {
+    /// Says whether it was.
+    fn close_if_silent(&self) -> bool {
+        let is_silent =
+            self.calls.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE);
+        if is_silent {
             self.sender.close();
         }
+        is_silent
     }
 }
 

@@ -13,13 +13,13 @@ const MAX_HEADERS: usize = 100;
 /// Each completes a sentence that begins with the [`Proxy`].
 #[derive(Debug, thiserror::Error)]
 pub enum TunnelError {
-    #[error("asks for a password (407); give it as http://USER:PASSWORD@HOST:PORT")]
-    NeedsPassword,
+    #[error("asks for a password ({0}); give it as http://USER:PASSWORD@HOST:PORT")]
+    NeedsPassword(u16),
     #[error(
-        "does not accept the user and password (407); check them, and ask whether it allows Basic \
+        "does not accept the user and password ({0}); check them, and ask whether it allows Basic \
          authentication"
     )]
-    WrongPassword,
+    WrongPassword(u16),
     #[error(
         "forbids this connection (403); ask its operator to allow the host and port, or list the \
          host in NO_PROXY if it is inside your network. Many proxies allow only port 443"
@@ -36,7 +36,7 @@ pub enum TunnelError {
 impl TunnelError {
     /// Whether it is the proxy's own decision, which waiting will not change.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::NeedsPassword | Self::WrongPassword | Self::Forbidden)
+        matches!(self, Self::NeedsPassword(_) | Self::WrongPassword(_) | Self::Forbidden)
     }
 }
 
@@ -58,10 +58,13 @@ impl Proxy {
         match read_status(socket).await? {
             status if status.is_success() => Ok(()),
             StatusCode::FORBIDDEN => Err(TunnelError::Forbidden),
-            StatusCode::PROXY_AUTHENTICATION_REQUIRED => Err(match self.authorization {
-                Some(_) => TunnelError::WrongPassword,
-                None => TunnelError::NeedsPassword,
-            }),
+            // Tinyproxy answers a wrong password with 401.
+            status @ (StatusCode::PROXY_AUTHENTICATION_REQUIRED | StatusCode::UNAUTHORIZED) => {
+                Err(match self.authorization {
+                    Some(_) => TunnelError::WrongPassword(status.as_u16()),
+                    None => TunnelError::NeedsPassword(status.as_u16()),
+                })
+            }
             status => Err(TunnelError::Failed(status)),
         }
     }
@@ -101,6 +104,7 @@ mod tests {
             ("HTTP/1.0 200 Connection established\r\nProxy-agent: x\r\n\r\n", "Ok"),
             ("HTTP/1.1 403 Forbidden\r\nContent-Length: 2\r\n\r\nno", "Forbidden"),
             ("HTTP/1.1 407 Who\r\n\r\n", "NeedsPassword"),
+            ("HTTP/1.0 401 Who\r\n\r\n", "NeedsPassword"),
             ("HTTP/1.1 503 Sorry\r\n\r\n", "Failed(503)"),
             ("SSH-2.0-OpenSSH\r\n", "Unintelligible"),
             (&endless, "Unintelligible"),

@@ -97,7 +97,7 @@ async fn redial<P: Parents>(
                     (Instant::now(), Vec::from_iter(stripes.iter().map(Connection::closer)));
                 set_up(true);
                 let is_chosen = tree.wishes.has_chosen(&candidate);
-                let watch = Watch::of(&stripes);
+                let watch = Watch::of(&endpoint, &stripes);
                 let (cost, is_abroad) = (cost.subscribe(), candidate.class == Class::Abroad);
                 let mut served =
                     Box::pin(parents.serve(Uplink { stripes, cost, is_chosen, is_abroad }));

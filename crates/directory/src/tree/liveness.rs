@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use net::{Connection, Pulse};
+use net::{Connection, Endpoint, Pulse};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -39,6 +39,9 @@ struct Signs {
     /// Only at a gateway, of whose links the directory says nothing.
     asked: Option<Instant>,
     hearsay: Hearsay,
+    /// When another connection of the node was found dead. A proxy that has lost its way may keep
+    /// both sides open, and the aggregator then believes that it hears the node.
+    other_died: Option<Instant>,
     /// On any other link, the far end's own kernel answers the keep-alive probes.
     is_tunnel: bool,
 }
@@ -58,9 +61,12 @@ pub(super) enum Death {
 
 impl Signs {
     fn verdict(self, now: Instant) -> Option<Death> {
-        let Signs { received, asked, hearsay, is_tunnel } = self;
+        let Signs { received, asked, hearsay, other_died, is_tunnel } = self;
         if hearsay.unheard_at.is_some_and(|said| said - received >= UNPINGED) {
             return Some(Death::Unheard);
+        }
+        if is_tunnel && other_died.is_some_and(|then| then - received >= UNPINGED) {
+            return Some(Death::Unconfirmed);
         }
         let confirmed = hearsay.heard_at.map_or(received, |said| said.max(received));
         let expects_a_sign = asked.is_none_or(|asked| now - asked < STILL_ASKING);
@@ -70,18 +76,20 @@ impl Signs {
 }
 
 pub(super) struct Watch {
+    endpoint: Endpoint,
     stripes: Vec<Arc<Pulse>>,
     /// The address that was dialled, by name and by number. Empty behind a proxy.
     leads_to: Vec<String>,
 }
 
 impl Watch {
-    pub fn of(stripes: &[Connection]) -> Watch {
+    pub fn of(endpoint: &Endpoint, stripes: &[Connection]) -> Watch {
         let first = &stripes[0];
         let leads_to = first.direct_address().into_iter().flat_map(|address| {
             [address.to_string(), first.dialled_at().unwrap_or_default().to_owned()]
         });
         Watch {
+            endpoint: endpoint.clone(),
             stripes: stripes.iter().map(Connection::pulse).collect(),
             leads_to: leads_to.collect(),
         }
@@ -120,6 +128,7 @@ impl Watch {
             received: latest(Pulse::last_received).expect("a link has a stripe"),
             asked: latest(Pulse::last_sent).filter(|_| tree.wishes.seeker == Seeker::Gateway),
             hearsay,
+            other_died: self.endpoint.last_silent_link(),
             is_tunnel: self.leads_to.is_empty() || candidate.is_listed && is_elsewhere,
         }
     }
@@ -145,7 +154,13 @@ mod tests {
         let after_a_minute = |signs: Signs| signs.verdict(at(60).unwrap());
         let heard = |second| Hearsay { heard_at: at(second), unheard_at: None };
         let unheard = |second| Hearsay { heard_at: None, unheard_at: at(second) };
-        let idle = Signs { received: start, asked: None, hearsay: heard(1), is_tunnel: false };
+        let idle = Signs {
+            received: start,
+            asked: None,
+            hearsay: heard(1),
+            other_died: None,
+            is_tunnel: false,
+        };
         let tunnel = Signs { is_tunnel: true, ..idle };
 
         assert_eq!(after_a_minute(idle), None);
@@ -155,6 +170,10 @@ mod tests {
         assert_eq!(after_a_minute(tunnel), Some(Death::Unconfirmed));
         assert_eq!(after_a_minute(Signs { hearsay: heard(55), ..tunnel }), None);
         assert_eq!(after_a_minute(Signs { received: at(55).unwrap(), ..tunnel }), None);
+        let bereaved = Signs { hearsay: heard(59), other_died: at(58), ..tunnel };
+        assert_eq!(after_a_minute(bereaved), Some(Death::Unconfirmed));
+        assert_eq!(after_a_minute(Signs { received: at(57).unwrap(), ..bereaved }), None);
+        assert_eq!(after_a_minute(Signs { is_tunnel: false, ..bereaved }), None);
         assert_eq!(after_a_minute(Signs { asked: at(30), ..tunnel }), None);
         assert_eq!(after_a_minute(Signs { asked: at(59), ..tunnel }), Some(Death::Unconfirmed));
     }
