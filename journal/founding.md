@@ -44,7 +44,7 @@ and a restored directory would forget. Replicas still log each command that they
 | A node that cannot start restarted for ever | The unit gives up after 20 starts in ten minutes. A special exit code for hopeless errors would need a list of those, and a port in use is on both sides of it. The price: a node that fails at once for half a minute stays down |
 | A gzipped body got 400, and nginx's 413 was blamed on `--url` | Gateways already took gzip, and runs already split their batches. The message for a deposit now names nginx's setting |
 | Certificates began at the founding, and so outgrew Apple's 825 days | They begin 459 days back at most. That keeps the protection against a signer whose clock is ahead. We had no Apple machine to try |
-| The binary needed glibc 2.34 | `scripts/build-wheels` links with zig against 2.28. It comes from PyPI like the script's other tools, where conda-forge's sysroot would need micromamba. auditwheel passed an unoptimised build as `manylinux_2_28`. CI still links as usual, to spare a second build |
+| The binary needed glibc 2.34 | `scripts/build-wheels` links with zig against 2.28. It comes from PyPI like the script's other tools, where conda-forge's sysroot would need micromamba. auditwheel passed an unoptimised build as `manylinux_2_28`, and it ran on conda-forge's glibc 2.28, where the usual build did not start. CI still links as usual, to spare a second build |
 
 We ran the units under real systemd, in Debian 12 in QEMU. The registrar, three replicas, a leaf and a gateway all listened on 443. The kernel offered only Reno and CUBIC after its boot, and 100 of 100 sockets ran BBR
 once the units had started. A gateway whose key belonged to root was in `systemctl --failed` after 131 s of emulation. That was with a limit of 25 starts in 90 s, which a slower failure would never reach, so we widened it.
