@@ -23,6 +23,8 @@ use crate::{
 const HINT_EVERY: Duration = Duration::from_secs(1);
 /// First waves go to the same labs for this long. Those that meet in a tick then share a frame.
 const TURN_LENGTH: Duration = Duration::from_millis(250);
+/// Labs with more delay than this are spared a repair that may prove needless.
+const BUSY_AT: f64 = 0.04;
 /// Bounds memory, however quick the labs.
 const MAX_BATCHES: usize = 20_000;
 
@@ -231,7 +233,8 @@ impl Coordinator {
     fn advance(&mut self, id: BatchId, now: Instant) {
         let Entry::Occupied(mut entry) = self.pending_batches.entry(id) else { return };
         let pending_batch = entry.get_mut();
-        let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now };
+        let is_busy = self.relay.backlog().delay() > BUSY_AT;
+        let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now, is_busy };
         if let Some(verdict) = pending_batch.advance(&mut outbox) {
             self.alarms.remove(&(pending_batch.alarm(now), id));
             let batch = pending_batch.batch();

@@ -11,7 +11,7 @@
 //! a pin, so a wrong one costs a second request, and never a right answer.
 
 use std::collections::BTreeMap;
-use std::ops::{BitAnd, BitOr};
+use std::ops::BitAnd;
 
 use spectra::{HitRef, SearchOptions};
 
@@ -51,14 +51,6 @@ impl BitAnd for Spectra {
     }
 }
 
-impl BitOr for Spectra {
-    type Output = Spectra;
-
-    fn bitor(self, other: Spectra) -> Spectra {
-        Spectra(std::array::from_fn(|word| self.0[word] | other.0[word]))
-    }
-}
-
 /// One request of the gateway.
 pub(super) struct Round {
     pub fanout: u64,
@@ -66,9 +58,7 @@ pub(super) struct Round {
     pub is_tentative: bool,
     pub requires_lease: bool,
     pub is_repair: bool,
-    /// The batch's number of each spectrum that was sent, unless all were.
-    pub numbers: Option<Vec<u8>>,
-    /// For each of the batch's spectra. One that was not sent has `u32::MAX`.
+    /// For each of the batch's spectra.
     pub thresholds: Vec<u32>,
     /// By ordinal: whether the lab has had an outcome.
     pub is_heard: Vec<bool>,
@@ -84,7 +74,7 @@ struct Part {
     hits: Hits,
 }
 
-/// The highest score that an unheard lab could give each of a round's spectra.
+/// The highest score that an unheard lab could give each spectrum.
 struct Ceilings {
     round: usize,
     lab: u16,
@@ -111,6 +101,8 @@ pub(super) struct Verdict {
     pub thresholds: Vec<u32>,
     /// The labs for which some spectra are not settled, in order.
     pub unsettled: Vec<(u16, Spectra)>,
+    /// Those of them that have replied, and were given up.
+    dropped: Vec<u16>,
 }
 
 impl Findings {
@@ -118,7 +110,7 @@ impl Findings {
     pub fn add(
         &mut self,
         round: usize,
-        mut reply: Reply,
+        reply: Reply,
         (covers, disowned): (Vec<(u16, u32)>, Vec<u16>),
         options: &SearchOptions,
     ) {
@@ -126,9 +118,6 @@ impl Findings {
         self.ceilings.extend(ceilings.map(|(lab, scores)| Ceilings { round, lab, scores }));
         for (lab, count) in reply.counts.into_iter().filter(|(lab, _)| !disowned.contains(lab)) {
             self.add_count(lab, self.rounds[round].pins[lab].retired.len(), count);
-        }
-        if let Some(numbers) = &self.rounds[round].numbers {
-            reply.hits = reply.hits.filter_map(|entry, _| Some(numbers[usize::from(entry)]));
         }
         if !covers.is_empty() {
             self.parts.push(Part { round, covers, disowned, hits: reply.hits });
@@ -185,27 +174,49 @@ impl Findings {
         &self.best.0
     }
 
+    /// Thresholds that would still hold if any one lab were lost: it has at most k of the 2k best hits.
+    pub fn lasting_thresholds(
+        &self,
+        verdict: &Verdict,
+        labs: &Standings,
+        params: &BatchParams,
+    ) -> Vec<u32> {
+        let options = SearchOptions { k: 2 * params.options.k, ..params.options.clone() };
+        self.best_without_void(labs, &verdict.dropped, &options)
+            .thresholds(params.spectra.into(), &options)
+    }
+
+    fn is_void(&self, part: &Part, hit: HitRef, labs: &Standings, dropped: &[u16]) -> bool {
+        // A lab that keeps sending hits which its pin forbids must not make others repeat their work.
+        is_out(hit.lab, labs, dropped)
+            || part.disowned.contains(&hit.lab)
+            || is_retired(&labs.pins, hit) && !is_retired(&self.rounds[part.round].pins, hit)
+    }
+
+    fn best_without_void(
+        &self,
+        labs: &Standings,
+        dropped: &[u16],
+        options: &SearchOptions,
+    ) -> Hits {
+        let clean = |part: &Part| {
+            part.hits.filter_map(|n, hit| (!self.is_void(part, hit, labs, dropped)).then_some(n))
+        };
+        Hits::top_k(Vec::from_iter(self.parts.iter().map(clean)).iter(), options)
+    }
+
     /// The verdict on an answer with the hits of all labs that are current and not `dropped`.
     pub fn verify(&mut self, labs: &Standings, dropped: &[u16], params: &BatchParams) -> Verdict {
-        let is_out = |lab| !labs[lab].is_current() || dropped.binary_search(&lab).is_ok();
-        let is_retired = |pins: &Pins, hit: HitRef| pins[hit.lab].retired.contains(&hit.deposit);
         let best = self.best(&params.options).iter();
-        let void = best.filter(|&(_, hit)| is_out(hit.lab) || is_retired(&labs.pins, hit));
+        let void =
+            best.filter(|&(_, hit)| is_out(hit.lab, labs, dropped) || is_retired(&labs.pins, hit));
         let mut tainted = Spectra::from_iter(void.map(|(number, _)| number));
         // Such a hit may pass for the twin of a sound one, and so be missing from the best.
         if self.parts.iter().any(|part| !part.disowned.is_empty()) {
             tainted = Spectra::ALL;
         }
-        // A lab that keeps sending hits which its pin forbids must not make others repeat their work.
-        let is_void = |part: &Part, hit: HitRef| {
-            is_out(hit.lab)
-                || part.disowned.contains(&hit.lab)
-                || is_retired(&labs.pins, hit) && !is_retired(&self.rounds[part.round].pins, hit)
-        };
-        let cleaned = (tainted != Spectra::NONE).then(|| {
-            let clean = |it: &Part| it.hits.filter_map(|n, hit| (!is_void(it, hit)).then_some(n));
-            Hits::top_k(Vec::from_iter(self.parts.iter().map(clean)).iter(), &params.options)
-        });
+        let cleaned = (tainted != Spectra::NONE)
+            .then(|| self.best_without_void(labs, dropped, &params.options));
         let hits = cleaned.as_ref().unwrap_or(&self.best.0);
         let thresholds = hits.thresholds(params.spectra.into(), &params.options);
 
@@ -217,7 +228,9 @@ impl Findings {
             let too_high = asked.filter(|((asked, kth), _)| asked > kth).map(|(_, number)| number);
             let hits = part.hits.iter().take_while(|_| cleaned.is_some());
             let hiding = hits.filter(|&(n, hit)| {
-                tainted.contains(n) && hit.score >= thresholds[usize::from(n)] && is_void(part, hit)
+                tainted.contains(n)
+                    && hit.score >= thresholds[usize::from(n)]
+                    && self.is_void(part, hit, labs, dropped)
             });
             let doubted = Spectra::from_iter(too_high.chain(hiding.map(|(number, _)| number)));
             // Nothing can be taken out of a count.
@@ -232,22 +245,18 @@ impl Findings {
             }
         }
         for &Ceilings { round: place, lab, ref scores } in &self.ceilings {
-            let round = &self.rounds[place];
-            let number = |sent: u8| round.numbers.as_ref().map_or(sent, |it| it[usize::from(sent)]);
-            // A tie could win on the lab's name, so only a ceiling strictly below counts.
-            let below = (scores.iter().zip((0..=u8::MAX).map(number)))
-                .filter_map(|(&score, n)| (score < thresholds[usize::from(n)]).then_some(n));
-            let (below, all) = (Spectra::from_iter(below), (0..=u8::MAX).take(thresholds.len()));
-            if labs[lab].is_served_by(round.pins[lab].deposits)
+            if labs[lab].is_served_by(self.rounds[place].pins[lab].deposits)
                 && labs[lab].first_round as usize <= place
             {
-                let doubted = all.filter(|&number| !below.contains(number)).collect();
+                // A tie could win on the lab's name, so only a ceiling strictly below counts.
+                let all = scores.iter().zip(&thresholds).zip(0..=u8::MAX);
+                let doubted = all.filter(|((score, kth), _)| score >= kth).map(|it| it.1).collect();
                 open[usize::from(lab)] = open[usize::from(lab)] & doubted;
             }
         }
         dropped.iter().for_each(|&lab| open[usize::from(lab)] = Spectra::ALL);
         let unsettled = (0..=u16::MAX).zip(open).filter(|&(_, open)| open != Spectra::NONE);
-        Verdict { cleaned, thresholds, unsettled: unsettled.collect() }
+        Verdict { cleaned, thresholds, unsettled: unsettled.collect(), dropped: dropped.into() }
     }
 
     /// The hits and the counts of the labs that the latest `verdict` covers.
@@ -259,4 +268,12 @@ impl Findings {
         let counts = counts.collect();
         (verdict.cleaned.unwrap_or(self.best.0), counts)
     }
+}
+
+fn is_out(lab: u16, labs: &Standings, dropped: &[u16]) -> bool {
+    !labs[lab].is_current() || dropped.binary_search(&lab).is_ok()
+}
+
+fn is_retired(pins: &Pins, hit: HitRef) -> bool {
+    pins[hit.lab].retired.contains(&hit.deposit)
 }

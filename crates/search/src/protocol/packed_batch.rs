@@ -74,17 +74,14 @@ impl PackedBatch {
         Ok(PackedBatch { bytes, bounds })
     }
 
-    /// The query entries that are given a threshold, numbered anew.
-    pub(crate) fn with_thresholds(&self, thresholds: &[Option<u32>]) -> PackedBatch {
-        let (mut bytes, mut bounds) = (Vec::with_capacity(self.bytes.len()), smallvec![0]);
-        let all = self.bounds.windows(2).zip(thresholds);
-        let chosen = all.filter_map(|(ends, &threshold)| Some((ends, threshold?)));
-        for ((ends, threshold), number) in chosen.zip(0..) {
-            bytes.extend((threshold << 8 | number).to_le_bytes());
-            bytes.extend(&self.bytes[usize::from(ends[0]) + PREFIX_BYTES..usize::from(ends[1])]);
-            bounds.push(bytes.len() as u16);
+    /// The same query entries, each with its threshold.
+    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> PackedBatch {
+        let mut bytes = self.bytes.to_vec();
+        for (&start, threshold) in self.bounds.iter().zip(thresholds) {
+            let prefix = &mut bytes[usize::from(start)..][..PREFIX_BYTES];
+            prefix[1..].copy_from_slice(&threshold.to_le_bytes()[..PREFIX_BYTES - 1]);
         }
-        PackedBatch { bytes: bytes.into(), bounds }
+        PackedBatch { bytes: bytes.into(), bounds: self.bounds.clone() }
     }
 
     pub fn len(&self) -> usize {

@@ -22,12 +22,13 @@ fn a_guess_holds_if_k_hits_reach_it() {
 }
 
 #[test]
-fn only_the_spectrum_whose_guess_was_too_high_is_searched_again() {
+fn a_batch_is_searched_again_if_one_guess_was_too_high() {
     let (mut gateway, first) = submit_with([0, 7]);
     gateway.reply(&first, ALL, &[(0, 9)]);
     let second = gateway.next_request().unwrap();
-    assert_eq!((second.targets.len(), thresholds(&second)), (3, vec![1]));
+    assert_eq!((second.targets.len(), thresholds(&second)), (3, vec![1, 1]));
     assert!(second.params.is_repeat && second.params.batch == first.params.batch);
+    gateway.spectrum = 1;
     gateway.reply(&second, ALL, &[(2, 4)]);
     let answer = gateway.answer();
     let spectra = Vec::from_iter(answer.hits.iter().map(|(number, _)| number));
@@ -50,30 +51,43 @@ fn a_lab_that_misses_the_repair_and_has_no_hit_in_the_answer_is_missing_alone() 
 
 /// Lab 0 has hits for the first spectrum, which have displaced one of lab 1 in their merged reply.
 /// It stalls before the second spectrum is repaired.
-fn lose_a_lab_with_hits() -> (Gateway, Request) {
+#[test]
+fn a_lab_that_misses_the_repair_is_missing_alone_and_its_hits_are_replaced_at_once() {
+    for (outcome, reason) in [(STALLED, Reason::Stalled), (Outcome::Late, Reason::Deadline)] {
+        let (mut gateway, first) = submit_with([0, 7]);
+        gateway.reply(&first, &ALL[..2], &[(0, 9), (0, 8), (1, 7)]);
+        gateway.reply(&first, &ALL[2..], &[(2, 3)]);
+        let second = gateway.next_request().unwrap();
+        assert_eq!(thresholds(&second), [1, 1]);
+        let outcomes = [(0, outcome), (1, COVERED), (2, COVERED)];
+        gateway.reply(&second, &outcomes, &[(1, 7), (1, 6), (2, 3)]);
+        let answer = gateway.answer();
+        assert_eq!(hits(&answer), [(1, 7), (1, 6), (2, 3)]);
+        assert_eq!(answer.missing, [(0, reason)].into());
+    }
+}
+
+#[test]
+fn a_repair_has_thresholds_that_outlast_the_lab_with_all_the_best_hits() {
     let (mut gateway, first) = submit_with([0, 7]);
-    gateway.reply(&first, &ALL[..2], &[(0, 9), (0, 8), (1, 7)]);
+    gateway.reply(&first, &ALL[..1], &[(0, 9), (0, 8), (0, 7)]);
     assert!(!gateway.is_answered());
-    gateway.reply(&first, &ALL[2..], &[(2, 3)]);
+    gateway.reply(&first, &ALL[1..], &[(1, 6), (2, 5), (1, 4)]);
     let second = gateway.next_request().unwrap();
-    gateway.reply(&second, &[(0, STALLED), (1, COVERED), (2, COVERED)], &[]);
-    let third = gateway.next_request().unwrap();
-    assert_eq!((pins(&third), third.entries.len()), (vec![(1, 10)], 1));
-    (gateway, third)
-}
-
-#[test]
-fn the_hits_of_a_lab_that_misses_the_repair_are_replaced() {
-    let (mut gateway, third) = lose_a_lab_with_hits();
-    gateway.reply(&third, &[(1, COVERED)], &[(1, 7), (1, 6)]);
+    assert_eq!(thresholds(&second), [4, 1]);
+    gateway.reply(&second, &ALL[1..], &[(1, 6), (2, 5), (1, 4)]);
     let answer = gateway.answer();
-    assert_eq!(hits(&answer), [(1, 7), (1, 6), (2, 3)]);
-    assert_eq!(answer.missing, [(0, Reason::Stalled)].into());
+    assert_eq!(hits(&answer), [(1, 6), (2, 5), (1, 4)]);
+    assert_eq!(answer.missing, [(0, Reason::Deadline)].into());
 }
 
 #[test]
-fn if_time_runs_out_first_the_labs_that_it_may_have_displaced_are_missing_too() {
-    let answer = lose_a_lab_with_hits().0.answer();
+fn labs_that_miss_the_repair_together_leave_no_hit_behind() {
+    let (mut gateway, first) = submit_with([0, 7]);
+    gateway.reply(&first, ALL, &[(0, 9), (0, 8), (1, 7)]);
+    let second = gateway.next_request().unwrap();
+    gateway.reply(&second, &[(0, STALLED), (2, COVERED)], &[(2, 3)]);
+    let answer = gateway.answer();
     assert_eq!(hits(&answer), [(2, 3)]);
     assert_eq!(answer.missing, [(0, Reason::Stalled), (1, Reason::Deadline)].into());
 }

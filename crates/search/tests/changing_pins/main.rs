@@ -26,6 +26,8 @@ struct Gateway {
     id: Option<BatchId>,
     /// What the next reply says beside its outcomes and hits.
     words: Reply,
+    /// The one that the replies' hits are for.
+    spectrum: u8,
 }
 
 impl Gateway {
@@ -41,8 +43,16 @@ impl Gateway {
         // A first wave goes only to labs that are known to be near.
         coordinator.handle_child_message(child, Up::Pong(0), now);
         let (view, cut_off) = (View::default(), now + Duration::from_secs(1));
-        let mut gateway =
-            Gateway { coordinator, child, view, now, cut_off, id: None, words: Reply::default() };
+        let mut gateway = Gateway {
+            coordinator,
+            child,
+            view,
+            now,
+            cut_off,
+            id: None,
+            words: Reply::default(),
+            spectrum: 0,
+        };
         (0..3).for_each(|lab| gateway.set_lab(lab, 10, &[]));
         gateway
     }
@@ -115,7 +125,7 @@ impl Gateway {
         requests.pop()
     }
 
-    /// Each hit is a lab and a score, for the first spectrum and of deposit 1.
+    /// Each hit is a lab and a score, and is of deposit 1.
     fn reply(&mut self, to: &Request, outcomes: &[(u16, Outcome)], found: &[(u16, u32)]) {
         let mut hits = Hits::default();
         for &(lab, score) in found {
@@ -132,7 +142,7 @@ impl Gateway {
                 matched_peaks,
                 usi,
             };
-            hits.push(0, (&hit).into());
+            hits.push(self.spectrum, (&hit).into());
         }
         let words = std::mem::take(&mut self.words);
         self.hear(Reply { id: to.id, outcomes: outcomes.into(), hits, ..words });

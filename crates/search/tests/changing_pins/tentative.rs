@@ -85,7 +85,7 @@ fn thresholds_are_repaired_if_a_deposit_behind_them_has_been_retired() {
     gateway.reply(&second, &ALL[1..], &[]);
     gateway.set_lab(0, 10, &[1]);
     let third = gateway.read().unwrap();
-    assert_eq!((pins(&third), third.entries.len()), (vec![(0, 10), (1, 10), (2, 10)], 1));
+    assert_eq!((pins(&third), third.entries.len()), (vec![(0, 10), (1, 10), (2, 10)], 2));
     gateway.reply(&third, &ALL[1..], &[(2, 7)]);
 
     let answer = gateway.answer();

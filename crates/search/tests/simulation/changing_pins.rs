@@ -121,3 +121,21 @@ fn a_lab_that_is_ahead_is_covered_although_the_others_are_paused() {
         assert_eq!(answer.missing.get(&(ordinal as u16)), None);
     });
 }
+
+/// There is time for a search and its repair, but not for a verdict on the lab and a third trip.
+#[test]
+fn a_lab_that_stalls_before_its_repair_costs_no_other_lab() {
+    for_each_seed(52_000..55_000, |mut mesh| {
+        let queries = Vec::from_iter((0..4).map(|band| lab::spectrum(&mut mesh.random, band)));
+        let (options, cut_off) = (lab::options(&mut mesh.random), mesh.now + ms(930));
+        let params = BatchParams { options: options.clone(), ..Default::default() };
+        let batch = view_of(&mesh).route(params, PackedBatch::new(&queries), &Selection::default());
+        let id = mesh.submit(Batch { guesses: vec![0, 300_000, 0, 1_000_000], ..batch }, cut_off);
+        pass_time(&mut mesh);
+        let is_first_lab = |node: &&mut mesh::Node| matches!(node.role, Role::Lab(0));
+        mesh.nodes.iter_mut().filter(is_first_lab).for_each(|node| node.paused_until = cut_off);
+        mesh.run_for(ms(930));
+        let missing = check(&mesh, &Sent { id, queries, options, cut_off, fresh_counts: None });
+        assert!(missing.iter().all(|&lab| lab == 0), "{:?}", mesh.answers[&id].1.missing);
+    });
+}

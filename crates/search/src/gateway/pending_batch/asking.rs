@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use super::{MOST_TRIES, Outbox, PendingBatch, is_hopeless};
-use crate::gateway::findings::{Round, Spectra, Verdict};
+use crate::gateway::findings::{Round, Verdict};
 use crate::{BatchParams, QuerySubset, Request};
 
 /// Whom one request asks for what.
 struct Asking {
     /// In order.
     labs: Vec<u16>,
-    spectra: Spectra,
     /// The labs search just their pins.
     is_exact: bool,
     is_repair: bool,
@@ -18,8 +17,8 @@ struct Asking {
 }
 
 impl Asking {
-    fn whole(labs: Vec<u16>, is_exact: bool) -> Asking {
-        Asking { labs, spectra: Spectra::ALL, is_exact, is_repair: false, is_first_wave: false }
+    fn new(labs: Vec<u16>, is_exact: bool) -> Asking {
+        Asking { labs, is_exact, is_repair: false, is_first_wave: false }
     }
 }
 
@@ -47,45 +46,39 @@ impl PendingBatch {
                 is_exact == (is_read || self.labs.has_exact_pin(*lab))
                     && is_first_wave == self.first_wave.as_ref().is_some_and(|it| it.has(*lab))
             };
-            let asking = Asking::whole(due.extract_if(.., is_of_kind).collect(), is_exact);
+            let asking = Asking::new(due.extract_if(.., is_of_kind).collect(), is_exact);
             self.ask(Asking { is_first_wave, ..asking }, &thresholds, outbox);
         }
     }
 
-    /// Asks again for what is unsettled, of the labs that owe no outcome. A guess that is too high so
-    /// far is repaired at the last labs too, which are far or late and have no time to be asked twice.
+    /// Asks again those unsettled labs that owe no outcome. A guess that is too high so far is
+    /// repaired at the last labs too, which are far or late and have no time to be asked twice.
+    ///
+    /// A repair is the whole batch, with thresholds that rest on no single lab. So its replies
+    /// stand alone, and a lab that misses it takes no other lab out of the answer.
     pub(super) fn repair(&mut self, verdict: &Verdict, outbox: &mut Outbox) {
-        let [mut some, mut all, mut vouching] =
-            [true, true, false].map(|is_exact| Asking::whole(Vec::new(), is_exact));
-        some.spectra = Spectra::NONE;
-        let guesses = self.guesses.iter().zip(&verdict.thresholds).zip(0..=u8::MAX);
-        let too_high: Spectra =
-            guesses.filter(|((guess, kth), _)| guess > kth).map(|it| it.1).collect();
-        let is_ahead_of_time = self.was_mostly_heard && too_high != Spectra::NONE;
-        for &(lab, mut spectra) in &verdict.unsettled {
+        let is_too_high =
+            self.guesses.iter().zip(&verdict.thresholds).any(|(guess, kth)| guess > kth);
+        let is_ahead_of_time = self.are_guesses_due && is_too_high;
+        let labs = verdict.unsettled.iter().map(|&(lab, _)| lab).filter(|&lab| {
             let standing = &self.labs[lab];
             let is_unheard = (standing.tries, standing.awaited) == (1, 1);
-            if is_ahead_of_time && is_unheard && self.labs.has_exact_pin(lab) {
-                spectra = too_high;
-            } else if standing.awaited > 0 || standing.is_due || is_hopeless(standing) {
-                continue;
-            }
-            // A lab that vouches may name a later state, for which all spectra must then be searched.
-            let asking = match self.labs.has_exact_pin(lab) {
-                true if spectra != Spectra::ALL => &mut some,
-                true => &mut all,
-                false => &mut vouching,
-            };
-            asking.labs.push(lab);
-            asking.spectra = asking.spectra | spectra;
+            is_ahead_of_time && is_unheard && self.labs.has_exact_pin(lab)
+                || standing.awaited == 0 && !standing.is_due && !is_hopeless(standing)
+        });
+        let (exact, vouching): (Vec<_>, Vec<_>) =
+            labs.partition(|&lab| self.labs.has_exact_pin(lab));
+        if exact.is_empty() && vouching.is_empty() {
+            return;
         }
-        for asking in [some, all, vouching] {
-            self.ask(Asking { is_repair: true, ..asking }, &verdict.thresholds, outbox);
+        let thresholds = self.findings.lasting_thresholds(verdict, &self.labs, &self.batch.params);
+        for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
+            self.ask(Asking { is_repair: true, ..asking }, &thresholds, outbox);
         }
     }
 
     fn ask(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
-        let Asking { labs, spectra, is_exact, is_repair, is_first_wave } = asking;
+        let Asking { labs, is_exact, is_repair, is_first_wave } = asking;
         if labs.is_empty() {
             return;
         }
@@ -102,9 +95,6 @@ impl PendingBatch {
             target
         });
         let targets = Vec::from_iter(targets);
-        let sent = thresholds.iter().zip(0..=u8::MAX);
-        let sent = Vec::from_iter(sent.map(|(&score, n)| spectra.contains(n).then_some(score)));
-        let numbers = (0..=u8::MAX).take(sent.len()).filter(|&number| spectra.contains(number));
         *outbox.last_id += 1;
         self.findings.rounds.push(Round {
             fanout: *outbox.last_id,
@@ -112,8 +102,7 @@ impl PendingBatch {
             is_tentative: params.is_tentative,
             requires_lease: params.require_lease,
             is_repair,
-            numbers: (spectra != Spectra::ALL).then(|| numbers.collect()),
-            thresholds: sent.iter().map(|score| score.unwrap_or(u32::MAX)).collect(),
+            thresholds: thresholds.into(),
             is_heard: vec![false; self.labs.len()],
         });
         let request = Request {
@@ -122,7 +111,7 @@ impl PendingBatch {
             is_first_wave,
             params: Arc::new(params),
             targets: targets.into(),
-            entries: QuerySubset::all(Arc::new(self.batch.packed.with_thresholds(&sent))),
+            entries: QuerySubset::all(Arc::new(self.batch.packed.with_thresholds(thresholds))),
             word: Default::default(),
         };
         outbox.requests.push((*outbox.last_id, request));

@@ -16,8 +16,10 @@ use crate::{AnswerRoster, Batch, Count, Hits, Member, Named, Outcome, Reason, Re
 
 /// A lab is asked at most so often for one batch.
 const MOST_TRIES: u8 = 5;
-/// A repair waits for three quarters of the labs, or for this long, and not for the late ones.
-const FIRST_REVIEW: Duration = ms(520);
+/// A repair waits for three fifths of the labs, or for this long, and not for the late ones.
+const FIRST_REVIEW: Duration = ms(420);
+/// Busy labs answer later, and must not be asked twice for that.
+const FIRST_BUSY_REVIEW: Duration = ms(600);
 const REVIEW_EVERY: Duration = ms(50);
 /// The gateway needs so long to write out and send each byte of a look-up's forms.
 const TIME_PER_FORM_BYTE: Duration = Duration::from_nanos(160);
@@ -41,6 +43,8 @@ pub(super) struct Outbox<'a> {
     pub last_id: &'a mut u64,
     pub requests: Vec<(u64, Request)>,
     pub now: Instant,
+    /// Requests wait at the labs.
+    pub is_busy: bool,
 }
 
 pub(super) struct PendingBatch {
@@ -63,8 +67,11 @@ pub(super) struct PendingBatch {
     has_news: bool,
     /// No hit can have become void, and no threshold be too high, so no review needs to come early.
     is_plain: bool,
-    was_mostly_heard: bool,
+    /// From now on, a guess that has not come true is taken to be too high.
+    are_guesses_due: bool,
     next_review: Instant,
+    /// The first review is put off until then while the labs are busy.
+    busy_review: Option<Instant>,
 }
 
 impl PendingBatch {
@@ -76,6 +83,7 @@ impl PendingBatch {
         cut_off: Instant,
         now: Instant,
     ) -> Self {
+        let latest_review = cut_off.saturating_duration_since(now) * 3 / 5;
         PendingBatch {
             id,
             cut_off,
@@ -83,14 +91,15 @@ impl PendingBatch {
             first_wave,
             guesses: batch.guesses.clone(),
             of_wave: Vec::new(),
-            was_mostly_heard: false,
+            are_guesses_due: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
             labs_ahead: Vec::new(),
             has_due: true,
             has_news: true,
             is_plain: batch.params.is_read() && batch.guesses.is_empty(),
-            next_review: now + FIRST_REVIEW.min(cut_off.saturating_duration_since(now) * 3 / 5),
+            next_review: now + FIRST_REVIEW.min(latest_review),
+            busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review)),
             batch,
         }
     }
@@ -115,7 +124,7 @@ impl PendingBatch {
         self.findings.disown(&self.labs.renew(&newer, self.findings.rounds.len() as u32));
         // A lab that has not vouched yet may be unable to, and by then it is too late to replace its hits.
         if newer.params.require_lease {
-            self.next_review = now;
+            (self.next_review, self.busy_review) = (now, None);
         }
         (self.batch, self.has_due, self.has_news) = (newer, true, true);
     }
@@ -201,8 +210,8 @@ impl PendingBatch {
         }
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
         let may_be_over = self.awaits_at_most(self.findings.labs_with_ceilings());
-        if !self.is_plain && !self.was_mostly_heard && self.awaits_at_most(self.labs.len() / 4) {
-            (self.was_mostly_heard, self.next_review) = (true, now);
+        if !self.is_plain && !self.are_guesses_due {
+            self.time_first_review(outbox.is_busy, now);
         }
         let is_early = self.is_plain || now < self.next_review;
         if is_tentative || !self.has_news || !may_be_over && is_early {
@@ -217,6 +226,15 @@ impl PendingBatch {
         self.has_news = false;
         self.repair(&verdict, outbox);
         None
+    }
+
+    fn time_first_review(&mut self, is_busy: bool, now: Instant) {
+        let is_time = self.next_review <= now;
+        if is_time && !is_busy || self.awaits_at_most(self.labs.len() * 2 / 5) {
+            (self.are_guesses_due, self.has_news, self.next_review) = (true, true, now);
+        } else if let Some(later) = self.busy_review.take_if(|_| is_time) {
+            self.next_review = later;
+        }
     }
 
     fn awaits_at_most(&self, labs: usize) -> bool {
