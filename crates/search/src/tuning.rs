@@ -11,7 +11,7 @@ pub struct Tuning {
     pub tick_ms: u64,
     /// The shortest time between two wake-ups of an aggregator.
     pub wake_interval_ms: u64,
-    /// The most labs in a batch's first wave. With 0, all labs are asked at once.
+    /// The most labs that are asked without a threshold, as a first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
     /// A first wave has one lab for every so many that the batch concerns. This is no setting:
     /// only the simulation lowers it, so that its small meshes have waves of several labs.
@@ -19,6 +19,10 @@ pub struct Tuning {
     pub labs_per_first_wave_lab: usize,
     /// Whether far labs may start from guessed thresholds, and not wait for the first wave.
     pub guess_thresholds: bool,
+    /// One search in so many starts from a guess that is far too high. It lets a fault test strike
+    /// repairs, which are rare otherwise. It is off (0) because such a search is done twice: turn it on
+    /// only in tests (`journal/whole-repairs.md`).
+    pub repair_drill_every: u32,
     /// A child that is this much overdue is hedged.
     pub hedge_after_ms: u64,
     /// A child that is this much overdue is put on probation, and no batch waits for it.
@@ -36,6 +40,7 @@ impl Default for Tuning {
             first_wave: 32,
             labs_per_first_wave_lab: 8,
             guess_thresholds: true,
+            repair_drill_every: 0,
             hedge_after_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,

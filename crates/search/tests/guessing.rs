@@ -1,5 +1,6 @@
 //! When a gateway guesses thresholds, and for which labs.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
@@ -8,32 +9,53 @@ use spectramesh_search::*;
 
 const LABS: u16 = 32;
 const REGIONS: u16 = 4;
+/// What a region takes beyond its round trip, in milliseconds.
+const SEARCH_MS: u64 = 100;
 
 /// A gateway, and regions that the test plays. The first is near, and each other is 80 ms farther.
 struct Mesh {
     gateway: Coordinator,
+    /// Each with the time at which it connected.
+    regions: Vec<(ChildId, Instant)>,
     view: View,
     random: StdRng,
     now: Instant,
     /// The score of ten hits in a near lab, and in a far one.
     scores: [u32; 2],
+    /// How long requests wait at the labs.
+    queue_ms: u64,
+    /// What the first request to the near region takes on top.
+    wave_late_ms: u64,
+    spectra: usize,
 }
 
 /// What one batch was like.
 struct Seen {
-    asked_at_once: Vec<u16>,
+    /// For each lab: after how many milliseconds it was first asked, and with which threshold.
+    asked: BTreeMap<u16, (u64, u32)>,
     guess: u32,
     was_repaired: bool,
+    took_ms: u64,
+}
+
+impl Seen {
+    fn far_regions(&self) -> [(u64, u32); 3] {
+        [1, 2, 3].map(|lab| self.asked[&lab])
+    }
+}
+
+fn routes_of(region: u16) -> Vec<Route> {
+    (region..LABS).step_by(REGIONS.into()).map(|lab| Route::new(LabId(lab.into()), 0)).collect()
 }
 
 impl Mesh {
     fn new(scores: [u32; 2]) -> Mesh {
         let (mut gateway, mut view) = (Coordinator::new(Tuning::default()), View::default());
-        let mut now = Instant::now();
+        let (mut now, mut regions) = (Instant::now(), Vec::new());
         for region in 0..REGIONS {
             let child = gateway.add_child(ChildKind::Aggregator, now);
-            let labs = (region..LABS).step_by(REGIONS.into());
-            let routes = labs.map(|lab| Route::new(LabId(lab.into()), 0)).collect();
+            regions.push((child, now));
+            let routes = routes_of(region);
             gateway.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             now += Duration::from_millis(80) * region.into();
             gateway.handle_child_message(child, Up::Pong(0), now);
@@ -53,36 +75,73 @@ impl Mesh {
                 is_confirmed: true,
             });
         }
-        Mesh { gateway, view, random: StdRng::seed_from_u64(1), now, scores }
+        let random = StdRng::seed_from_u64(1);
+        Mesh {
+            gateway,
+            regions,
+            view,
+            random,
+            now,
+            scores,
+            queue_ms: 0,
+            wave_late_ms: 0,
+            spectra: 50,
+        }
     }
 
     fn search(&mut self, researcher: &str, selection: &Selection) -> Seen {
-        let queries = Vec::from_iter((0..50).map(|_| {
+        let queries = Vec::from_iter((0..self.spectra).map(|_| {
             let peaks = [(self.random.random_range(200_000..201_000), 255)].into_iter().collect();
             Query { key: 50_025_000, charge: 2, peaks }
         }));
         let params = BatchParams { researcher: researcher.into(), ..BatchParams::default() };
         let batch = self.view.route(params, PackedBatch::new(&queries), selection);
         self.gateway.submit(batch, self.now + Duration::from_millis(930), self.now);
-        let mut seen = Seen { asked_at_once: Vec::new(), guess: 0, was_repaired: false };
-        for step in 0..10 {
+        let (mut asked, mut was_repaired) = (BTreeMap::new(), false);
+        let mut coming: Vec<(u64, ChildId, Up)> = Vec::new();
+        for took_ms in (0..).step_by(10) {
+            for (_, child, message) in coming.extract_if(.., |(due, ..)| *due <= took_ms) {
+                self.gateway.handle_child_message(child, message, self.now);
+            }
+            self.report_queues();
             for command in self.gateway.poll(self.now) {
                 let Command::SendDown(child, frame) = command else { panic!("a reply is invalid") };
                 for message in frame {
                     let Down::Request(request) = message else { continue };
-                    if step == 0 {
-                        seen.asked_at_once.extend(request.targets.iter().map(|it| it.ordinal));
-                        seen.guess = request.entries.pack().entry(0).threshold;
+                    for target in &request.targets {
+                        let threshold = request.entries.pack().entry(0).threshold;
+                        asked.entry(target.ordinal).or_insert((took_ms, threshold));
                     }
-                    seen.was_repaired |= request.params.is_repeat;
-                    let reply = Up::Reply(self.reply_to(&request));
-                    self.gateway.handle_child_message(child, reply, self.now);
+                    was_repaired |= request.params.is_repeat;
+                    let region = u64::from(request.targets[0].ordinal % REGIONS);
+                    let late = if region + took_ms == 0 { self.wave_late_ms } else { 0 };
+                    let trip = 80 * region + SEARCH_MS + self.queue_ms + late;
+                    coming.push((took_ms + trip, child, Up::Reply(self.reply_to(&request))));
                 }
             }
+            if let Some((_, answer)) = self.gateway.take_answers().pop() {
+                let best = answer.hits.iter().filter(|(_, hit)| hit.score == self.scores[1]);
+                assert_eq!(
+                    (best.count(), answer.missing.len()),
+                    (10 * self.spectra, selection.exclude_labs.len())
+                );
+                let guess = asked.values().min().unwrap().1;
+                return Seen { asked, guess, was_repaired, took_ms };
+            }
+            self.now += Duration::from_millis(10);
         }
-        let (_, answer) = self.gateway.take_answers().pop().unwrap();
-        assert_eq!(answer.hits.iter().filter(|(_, hit)| hit.score == self.scores[1]).count(), 500);
-        seen
+        unreachable!()
+    }
+
+    fn report_queues(&mut self) {
+        for (region, &(child, connected)) in self.regions.iter().enumerate() {
+            let delay = self.queue_ms * 1000 / 600;
+            let bytes = postcard::to_allocvec(&(delay as u16, LABS / REGIONS, 0i16)).unwrap();
+            let backlog = Up::Backlog(postcard::from_bytes(&bytes).unwrap());
+            let sent = self.now - Duration::from_millis(80) * region as u32;
+            let pong = Up::Pong((sent - connected).as_micros() as u64);
+            self.gateway.handle_child_frame(child, vec![pong, backlog], self.now);
+        }
     }
 
     fn reply_to(&self, request: &Request) -> Reply {
@@ -116,26 +175,64 @@ impl Mesh {
     }
 }
 
-#[test]
-fn all_labs_go_at_once_where_guesses_are_as_high_as_a_waves_thresholds() {
-    let seen = Mesh::new([200_000, 300_000]).search_often(200);
-    assert_eq!((seen[0].guess, seen[0].asked_at_once.len()), (0, 4));
-    let is_quick = |it: &&Seen| it.guess > 100_000 && it.asked_at_once.len() == LABS.into();
-    assert!((95..100).contains(&seen[100..].iter().filter(is_quick).count()));
-    assert!(seen.iter().all(|it| !it.was_repaired));
-}
-
-#[test]
-fn only_the_farthest_do_where_a_wave_gives_much_more() {
+/// Its guesses are near 0.1, and its next wave will give 0.6.
+fn mesh_whose_wave_gives_much_more() -> Mesh {
     let mut mesh = Mesh::new([0, 0]);
     for turn in 0..60 {
         mesh.scores = [[600_000; 2], [100_000; 2]][usize::from(turn % 4 == 0)];
         mesh.search_often(3);
     }
-    let Seen { asked_at_once, guess, .. } = mesh.search("ada", &Selection::default());
-    let in_region = |region| asked_at_once.iter().filter(|&lab| lab % REGIONS == region).count();
-    assert_eq!([0, 1, 2, 3].map(in_region), [4, 0, 0, 8]);
-    assert!((1..=100_000).contains(&guess));
+    mesh
+}
+
+#[test]
+fn among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab() {
+    let seen = Mesh::new([200_000, 300_000]).search_often(200);
+    let at_once = seen[0].asked.values().filter(|&&(after, _)| after == 0);
+    assert_eq!((seen[0].guess, at_once.count(), seen[0].took_ms), (0, 4, 440));
+    assert!(seen[100..].iter().all(|it| it.guess > 100_000 && it.took_ms == 340));
+    assert!(seen.iter().all(|it| !it.was_repaired));
+}
+
+#[test]
+fn idle_labs_wait_for_the_wave_only_if_they_have_the_time_to_spare() {
+    let seen = mesh_whose_wave_gives_much_more().search("ada", &Selection::default());
+    assert_eq!(seen.far_regions(), [(100, 600_000), (0, seen.guess), (0, seen.guess)]);
+    assert!((1..=100_000).contains(&seen.guess));
+}
+
+#[test]
+fn a_late_wave_holds_no_lab_back_beyond_that_time() {
+    let mut mesh = mesh_whose_wave_gives_much_more();
+    mesh.wave_late_ms = 130;
+    let seen = mesh.search("ada", &Selection::default());
+    assert_eq!((seen.far_regions()[0], seen.took_ms), ((160, seen.guess), 340));
+}
+
+#[test]
+fn busy_labs_all_wait_for_the_wave_of_a_large_batch_but_not_of_a_small_one() {
+    for queue_ms in [80, 130] {
+        let mut mesh = mesh_whose_wave_gives_much_more();
+        (mesh.queue_ms, mesh.spectra) = (queue_ms, 100);
+        let seen = mesh.search_often(20).pop().unwrap();
+        assert_eq!(seen.far_regions(), [(SEARCH_MS + queue_ms, 600_000); 3]);
+        assert!(!seen.was_repaired);
+        mesh.spectra = 2;
+        assert_eq!(mesh.search("ada", &Selection::default()).took_ms, 340 + queue_ms);
+    }
+}
+
+#[test]
+fn nothing_is_learnt_from_the_hits_of_a_lab_that_declines_some_researchers() {
+    let mut mesh = Mesh::new([200_000, 300_000]);
+    let mut routes = routes_of(1);
+    routes[0].guard = GuardedSearches::Any;
+    mesh.gateway.handle_child_message(
+        mesh.regions[1].0,
+        Up::Routes { version: 1, routes },
+        mesh.now,
+    );
+    assert!(mesh.search_often(200).iter().all(|it| it.guess == 0));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use spectra::LabId;
 
 use super::guess::{Forecast, GuessCounts, Guesser};
 use super::pending_batch::{Outbox, PendingBatch};
-use super::wave::{FirstWave, NEAR};
+use super::wave::{FirstWave, NEAR, patience};
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
@@ -45,6 +45,8 @@ pub struct Coordinator {
     /// The ordinal at which the next first wave starts.
     turn: usize,
     turn_began: Option<Instant>,
+    /// How long first waves have lately taken.
+    usual_wave: Duration,
     next_id: u64,
     commands: Vec<Command>,
     answers: Vec<(BatchId, Answer)>,
@@ -67,6 +69,7 @@ impl Coordinator {
             alarms,
             turn: 0,
             turn_began: None,
+            usual_wave: Duration::ZERO,
             next_id: 0,
             commands,
             answers,
@@ -190,25 +193,26 @@ impl Coordinator {
     }
 
     fn start(&mut self, id: BatchId, mut batch: Batch, cut_off: Instant, now: Instant) {
-        let near = self.choose_wave(&batch, cut_off, now);
-        let wave_share = near.len() as f32 / batch.targets.len().max(1) as f32;
-        let mut share_at_once = wave_share;
-        if self.tuning.guess_thresholds
-            && let Some(mut forecast) = self.guesser.forecast(&batch)
+        let budget = cut_off.saturating_duration_since(now);
+        let patience = patience(batch.packed.len(), self.relay.backlog());
+        if let Some(guesses) = self.guesser.drill(&batch, budget, self.tuning.repair_drill_every) {
+            batch.guesses = guesses;
+        } else if self.tuning.guess_thresholds
+            && let Some(mut forecast) = self.guesser.forecast(&batch, patience)
         {
-            let budget = cut_off.saturating_duration_since(now);
-            if let Some(plan) = self.guesser.plan(&mut forecast, wave_share, budget) {
-                (batch.guesses, share_at_once) = plan;
+            if let Some(guesses) = self.guesser.plan(&mut forecast, budget) {
+                batch.guesses = guesses;
             }
             self.forecasts.insert(id, forecast);
         }
-        let wave = (!near.is_empty() && share_at_once < 1.0).then(|| {
+        let near = self.choose_wave(&batch, cut_off, now);
+        let wave = (!near.is_empty()).then(|| {
+            let wave = FirstWave::new(near, now);
             let round_trip = |lab| self.relay.children.round_trip_toward(lab);
-            FirstWave::new(near, now).beside_farthest(
-                &batch,
-                share_at_once - wave_share,
-                round_trip,
-            )
+            match batch.guesses.is_empty() {
+                true => wave,
+                false => wave.within_spare_time(&batch, patience, self.usual_wave, round_trip),
+            }
         });
         self.pending_batches.insert(id, PendingBatch::new(id.0, batch, wave, cut_off, now));
         self.advance(id, now);
@@ -234,14 +238,29 @@ impl Coordinator {
         let Entry::Occupied(mut entry) = self.pending_batches.entry(id) else { return };
         let pending_batch = entry.get_mut();
         let is_busy = self.relay.backlog().delay() > BUSY_AT;
-        let mut outbox = Outbox { last_id: &mut self.next_id, requests: Vec::new(), now, is_busy };
-        if let Some(verdict) = pending_batch.advance(&mut outbox) {
+        let mut outbox = Outbox {
+            last_id: &mut self.next_id,
+            requests: Vec::new(),
+            now,
+            is_busy,
+            wave_took: None,
+        };
+        let verdict = pending_batch.advance(&mut outbox);
+        if let Some(took) = outbox.wave_took.filter(|_| self.forecasts.contains_key(&id)) {
+            self.usual_wave = (self.usual_wave * 7 + took) / 8;
+        }
+        if let Some(verdict) = verdict {
+            self.guesser.counts.guessed += u64::from(pending_batch.is_guessed());
             self.alarms.remove(&(pending_batch.alarm(now), id));
             let batch = pending_batch.batch();
             let (params, work, labs) = (batch.params.clone(), batch.work(), batch.targets.len());
             let (answer, hindsight) = entry.remove().into_answer(verdict, now);
+            self.guesser.counts.repaired += u64::from(hindsight.was_repaired);
             if let Some(forecast) = self.forecasts.remove(&id) {
-                self.guesser.learn(forecast, &answer.hits, hindsight);
+                let answers_anybody = |lab| {
+                    !self.relay.children.might_decline(answer.roster[usize::from(lab)].id, &params)
+                };
+                self.guesser.learn(forecast, &answer.hits, hindsight, answers_anybody);
             }
             self.admission.note_served(&params.researcher, work, served_share(&answer, labs), now);
             return self.answers.push((id, answer));

@@ -1,12 +1,17 @@
 //! The first wave: a few near labs are asked first, and their k-th score goes to all the others,
 //! which then return only the hits that can matter.
+//!
+//! A batch with guessed thresholds need not wait for that. Each lab then waits for the time that it
+//! has to spare: what it is nearer than the farthest lab, and the batch's [`patience`].
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
+use crate::overload::backlog::USUAL_BUDGET;
 use crate::tuning::ms;
-use crate::{Batch, Tuning};
+use crate::{Backlog, Batch, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
 pub(super) const NEAR: Duration = ms(50);
@@ -20,12 +25,31 @@ const LIMIT: Duration = ms(250);
 /// twice as much and make the next waves late too, so it is held back this long.
 const BUSY_LIMIT: Duration = ms(500);
 const LARGE_WAVE: usize = 8;
+/// A wave saves some dozens of hits for each spectrum. With more labs than this for each, that is
+/// less than it costs to sort the labs.
+const MOST_LABS_PER_SPECTRUM: usize = 64;
+pub(super) const MOST_PATIENCE: Duration = LIMIT;
+/// Slower waves mean busy labs, which need their thresholds most.
+const LONGEST_USUAL: Duration = ms(200);
+/// Even idle labs take this long.
+const IDLE_QUEUE: Duration = ms(10);
+/// A batch of so many spectra will wait as long for its wave as requests wait at the labs.
+const SPECTRA_PER_QUEUE: u32 = 16;
+
+/// How much longer a batch may take, to spare the labs work. The busier they are and the larger it
+/// is, the more that is worth.
+pub(super) fn patience(spectra: usize, backlog: Backlog) -> Duration {
+    let queue = USUAL_BUDGET.mul_f64(backlog.delay()).saturating_sub(IDLE_QUEUE);
+    (queue * spectra as u32 / SPECTRA_PER_QUEUE).min(MOST_PATIENCE)
+}
 
 pub(crate) struct FirstWave {
     /// In order.
     ordinals: Vec<u16>,
-    /// The labs that are too far away to wait for it, in order.
-    far: Vec<u16>,
+    /// By ordinal: for how long each lab is held back at most. Without guesses it is empty, and all wait.
+    waits: Vec<Duration>,
+    /// Those of the waits that have not ended.
+    ends: BTreeSet<Duration>,
     started: Instant,
 }
 
@@ -42,7 +66,13 @@ impl FirstWave {
         if labs < 2 || budget < LEAST_BUDGET || batch.params.work.is_lookup() {
             return Vec::new();
         }
-        let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
+        let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
+        // A lab that starts from a guess loses nothing by being in the wave.
+        let size = match batch.guesses.len() {
+            spectra if spectra == 0 || tuning.first_wave == 0 => size.min(tuning.first_wave),
+            spectra if labs > spectra * MOST_LABS_PER_SPECTRUM => 0,
+            _ => size,
+        };
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
@@ -54,32 +84,50 @@ impl FirstWave {
     }
 
     pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
-        FirstWave { ordinals, far: Vec::new(), started: now }
+        FirstWave { ordinals, waits: Vec::new(), ends: BTreeSet::new(), started: now }
     }
 
-    /// Lets about `share` of the labs go at once, and so all that are as far as the nearest of them.
-    pub fn beside_farthest(
+    /// Holds a lab back only for the time that it has to spare, and not at all if a `usual` wave takes longer.
+    pub fn within_spare_time(
         self,
         batch: &Batch,
-        share: f32,
+        patience: Duration,
+        usual: Duration,
         round_trip: impl Fn(LabId) -> Option<Duration>,
     ) -> FirstWave {
         let trips = batch.targets.iter().map(|target| round_trip(target.lab).unwrap_or_default());
         let trips = Vec::from_iter(trips);
-        let Some(last) = ((trips.len() as f32 * share) as usize).checked_sub(1) else {
-            return self;
-        };
-        let edge = *trips.clone().select_nth_unstable_by(last, |one, other| other.cmp(one)).1;
-        let all = batch.targets.iter().zip(trips);
-        let far = all.filter(|&(_, trip)| trip >= edge && trip > NEAR).map(|(it, _)| it.ordinal);
-        FirstWave { far: far.collect(), ..self }
+        let longest = trips.iter().copied().max().unwrap_or_default() + patience;
+        let (mut waits, mut ends) = (vec![Duration::ZERO; batch.roster.len()], BTreeSet::new());
+        for (target, trip) in batch.targets.iter().zip(trips) {
+            if longest - trip > usual.min(LONGEST_USUAL) && !self.has(target.ordinal) {
+                waits[usize::from(target.ordinal)] = longest - trip;
+                ends.insert(longest - trip);
+            }
+        }
+        FirstWave { waits, ends, ..self }
     }
 
-    pub fn holds_back(&self, lab: u16) -> bool {
-        !self.has(lab) && self.far.binary_search(&lab).is_err()
+    pub fn holds_back(&self, lab: u16, waited: Duration) -> bool {
+        self.waits.get(usize::from(lab)).map_or_else(|| !self.has(lab), |&wait| waited < wait)
     }
 
-    pub fn has(&self, lab: u16) -> bool {
+    /// Whether all other labs wait for `lab`, so that no tier may hold it up. That costs frames.
+    pub fn is_urgent(&self, lab: u16) -> bool {
+        self.waits.is_empty() && self.has(lab)
+    }
+
+    /// Whether the wait of some lab has ended since the last call.
+    pub fn lets_more_go(&mut self, now: Instant) -> bool {
+        let waited = self.waited(now);
+        self.ends.extract_if(..=waited, |_| true).count() > 0
+    }
+
+    pub fn waited(&self, now: Instant) -> Duration {
+        now - self.started
+    }
+
+    fn has(&self, lab: u16) -> bool {
         self.ordinals.binary_search(&lab).is_ok()
     }
 
@@ -104,7 +152,7 @@ impl FirstWave {
     /// When `is_over` may change by time alone.
     pub fn alarm(&self, now: Instant) -> Instant {
         let next = [TIMEOUT, LIMIT].into_iter().find(|&stage| now < self.started + stage);
-        self.started + next.unwrap_or(BUSY_LIMIT)
+        self.started + next.iter().chain(self.ends.first()).copied().fold(BUSY_LIMIT, Duration::min)
     }
 }
 

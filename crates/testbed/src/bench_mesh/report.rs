@@ -89,6 +89,10 @@ pub struct Report {
     pub bytes_per_query_per_lab: f64,
     /// Of the (spectrum, lab) pairs that routing admitted, those that a ceiling settled.
     pub pairs_settled_share: f64,
+    /// Of all answers, the warm-up's too: those that started from guessed thresholds.
+    pub guessed_batches: u64,
+    /// Those of them that were searched again for it.
+    pub repaired_batches: u64,
     pub cores: usize,
     pub cpu_cores_used: f64,
     #[serde(flatten)]
@@ -273,6 +277,8 @@ impl Report {
                 rate(Some("leaf"), "pairs_settled_total"),
                 rate(Some("leaf"), "pairs_routed_total"),
             )),
+            guessed_batches: all.counted(None, "batches_guessed_total") as u64,
+            repaired_batches: all.counted(None, "batches_repaired_total") as u64,
             cores: all.cores,
             cpu_cores_used: rounded(nodes.map(|(_, usage)| usage.cores).sum()),
             checked: all.checked,

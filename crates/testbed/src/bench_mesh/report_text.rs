@@ -63,6 +63,8 @@ impl fmt::Display for Report {
             let (machines, unsent) = (&self.missing_machines, self.unsent_batches);
             writeln!(f, "machines {machines:?} left no share; {unsent} batches were not sent")?;
         }
+        let (guessed, repaired) = (self.guessed_batches, self.repaired_batches);
+        writeln!(f, "thresholds: {guessed} batches guessed, {repaired} of them repaired")?;
         let (done, due) = (self.deposits_acknowledged, self.deposits_due);
         writeln!(f, "deposits: {done} of {due} acknowledged, p50 {} ms", self.deposit_p50_ms)?;
         self.deposits_unacknowledged.iter().try_for_each(|deposit| writeln!(f, "  {deposit}"))?;

@@ -26,6 +26,8 @@ pub struct History {
     pub blows: Vec<Blow>,
     pub restores: Vec<Restore>,
     pub losses: Vec<Loss>,
+    /// The batches that gateways have counted as guessed, and as repaired.
+    pub guesses: [u64; 2],
     /// Those that were plain at the time. The checker finds the rest afterwards.
     pub violations: Vec<Violation>,
     /// Nodes that crashed by themselves or did not recover.

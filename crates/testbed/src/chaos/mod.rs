@@ -122,13 +122,20 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         curators.zip(options.seed << 32..).map(|(lab, seed)| curators::curate(&stage, lab, seed));
     let withdrawals = stage.labs.iter().map(|lab| withdrawals::withdraw(&stage, lab, options.seed));
     let searches = researchers::search(&stage, options.seed, options.batches_per_s.into());
+    let counts = stage.gateways.iter().map(|gateway| researchers::count_guesses(&stage, gateway));
     let policies = guarded_labs.iter().map(|lab| access::exercise(&stage, lab, options.seed));
     let blocks = blocking_lab.map(|lab| access::blocks::keep_blocking(&stage, lab, options.seed));
     let removals = removals.iter().map(|&(after, who)| removals::exercise(&stage, after, who));
     tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
         let changes =
             async { tokio::join!(join_all(policies), join_all(blocks), join_all(removals)) };
-        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals), changes))
+        Ok(tokio::join!(
+            searches,
+            join_all(counts),
+            join_all(deposits),
+            join_all(withdrawals),
+            changes
+        ))
     })?;
 
     let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());

@@ -34,6 +34,21 @@ pub async fn search(stage: &Stage, seed: u64, batches_per_s: f64) {
     stage.clock.open_loop(futures::stream::iter(batches), Some(MAX_UNDER_WAY), send).await;
 }
 
+/// Reads a gateway's counters twice a second, since they start again from zero when it is killed.
+pub async fn count_guesses(stage: &Stage, gateway: &Gateway) {
+    let mut before = [0; 2];
+    while !stage.is_closed() {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let Some(metrics) = stage.mesh.metrics(&gateway.name).await else { continue };
+        let counts = ["batches_guessed_total", "batches_repaired_total"]
+            .map(|series| metrics.get(series).map_or(0, |&count| count as u64));
+        for ((sum, count), before) in stage.history().guesses.iter_mut().zip(counts).zip(before) {
+            *sum += count.checked_sub(before).unwrap_or(count);
+        }
+        before = counts;
+    }
+}
+
 /// The labs are small, so most requests have wide windows or a small k: only then do candidates
 /// outnumber hits, and thresholds and ceilings decide anything.
 fn draw_request(

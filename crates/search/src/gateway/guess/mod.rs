@@ -1,8 +1,8 @@
 //! Thresholds that cost no wait: each query's k-th score is guessed from earlier answers.
 //!
-//! No guess can change an answer, since the gateway [verifies](super::findings) every threshold. But a
-//! guess is mostly lower than a first wave's threshold, which costs the labs work. So only as many
-//! labs start from guesses as is paid for by what the wave's own labs save, and those are the farthest.
+//! No guess can change an answer, since the gateway [verifies](super::findings) every threshold. It is
+//! about as good as the threshold that a twentieth of the labs would give, so a
+//! [first wave](super::wave) still helps the labs that can wait for it.
 
 mod features;
 mod model;
@@ -15,11 +15,13 @@ use spectra::SearchOptions;
 
 use self::features::{Features, Traffic};
 use self::model::Model;
+use super::wave::MOST_PATIENCE;
 use crate::tuning::ms;
 use crate::{Batch, Hits, Work};
 
-/// The share of batches that may need a repair. About half as many do.
-const RISK: f32 = 0.02;
+/// The margins of a batch without patience, and of one with the most, which has no time for a repair.
+/// They are too small for about one spectrum in 20,000, and one in 100,000.
+const MARGINS: [f32; 2] = [7.0, 8.5];
 /// With less time a repair would not fit, and with more nobody minds the wave.
 const BUDGETS: RangeInclusive<Duration> = ms(800)..=ms(3000);
 /// Each guessed batch earns 1. A repair costs this, so guessing stops if more than one in so many needs one.
@@ -27,14 +29,11 @@ const PRICE_OF_A_REPAIR: f32 = 16.0;
 /// The same for a repair that some lab has missed.
 const PRICE_OF_A_LOSS: f32 = 400.0;
 const MOST_CREDIT: f32 = 1000.0;
-/// One batch in so many has a wave in any case, to show what that gives.
-const WAVE_EVERY: u32 = 50;
-/// The mean threshold may be this much lower than with a wave alone, which has frames of its own.
-const ALLOWANCE: f32 = 10_000.0;
-/// Lower guesses rule nothing out.
-const LEAST_MEAN_GUESS: f32 = 20_000.0;
-/// The means are over about so many spectra.
-const SPECTRA_COMPARED: f32 = 2000.0;
+/// If fewer of the latest spectra have a guess, every lab had better wait for the wave.
+const LEAST_GUESSED_SHARE: f32 = 0.5;
+const SPECTRA_REMEMBERED: f32 = 100.0;
+/// Few spectra have k hits that reach this.
+const GUESS_OF_A_DRILL: u32 = 300_000;
 
 #[derive(Default)]
 pub(super) struct Guesser {
@@ -43,9 +42,9 @@ pub(super) struct Guesser {
     model: Model,
     /// What repairs have cost, or would have, beyond what has been earned.
     debt: f32,
-    /// Over batches with a wave, the sums of: 1, the guess, and the threshold after the wave.
-    compared: [f32; 3],
-    batches: u32,
+    /// Of the latest spectra, the share that had a guess.
+    guessed_share: f32,
+    since_drill: u32,
     pub counts: GuessCounts,
 }
 
@@ -53,7 +52,7 @@ pub(super) struct Guesser {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GuessCounts {
     pub guessed: u64,
-    /// Those of them in which a guess was too high.
+    /// Those of them that were searched again, because a guess was too high or seemed so.
     pub repaired: u64,
 }
 
@@ -68,8 +67,8 @@ pub(super) struct Forecast {
 
 /// How a batch's thresholds have fared.
 pub(super) struct Hindsight {
-    /// Those that the first wave gave, if there was one.
-    pub of_wave: Vec<u32>,
+    /// Labs were asked again while a guess had not come true.
+    pub was_repaired: bool,
     /// A lab has answered the search, and missed its repair.
     pub has_lost_labs: bool,
     /// So few labs are missing that the scores are those of the whole mesh.
@@ -79,7 +78,7 @@ pub(super) struct Hindsight {
 impl Guesser {
     /// One model serves one kind of search. It must be of all labs, so that no lab is told anything
     /// of a query that it could not have seen.
-    pub fn forecast(&mut self, batch: &Batch) -> Option<Forecast> {
+    pub fn forecast(&mut self, batch: &Batch, patience: Duration) -> Option<Forecast> {
         let params = &batch.params;
         let is_usual = params.work == Work::Search && params.options == SearchOptions::default();
         if !is_usual || !batch.is_of_all || params.context.is_some() {
@@ -88,49 +87,54 @@ impl Guesser {
         let traffic = self.traffic.get_or_insert_default();
         let features = Vec::from_iter(batch.packed.iter().map(|it| traffic.describe(it.query)));
         let known = features.iter().take_while(|_| self.model.is_ready());
-        let guesses = known.map(|it| self.model.guess(it, RISK / features.len() as f32)).collect();
+        let [least, most] = MARGINS;
+        let margin = least + (most - least) * patience.div_duration_f32(MOST_PATIENCE);
+        let guesses = known.map(|it| self.model.guess(it, margin)).collect();
         Some(Forecast { researcher: params.researcher.clone(), features, guesses, is_used: false })
     }
 
-    /// The guesses, if they are to be used, and the share of the labs that is asked at once with them.
-    /// That includes the `wave_share`, and is 1 if there is to be no wave.
-    pub fn plan(
-        &mut self,
-        forecast: &mut Forecast,
-        wave_share: f32,
-        budget: Duration,
-    ) -> Option<(Vec<u32>, f32)> {
-        let mean = forecast.guesses.iter().sum::<u32>() as f32 / forecast.features.len() as f32;
-        let [_, guess, after_wave] = self.compared.map(|sum| sum / self.compared[0].max(1.0));
-        let is_of_use = mean > 0.0 && mean.max(guess) >= LEAST_MEAN_GUESS;
-        if !is_of_use || self.debt > MOST_CREDIT || !BUDGETS.contains(&budget) {
-            return None;
+    /// The guesses, if they are to be used.
+    pub fn plan(&mut self, forecast: &mut Forecast, budget: Duration) -> Option<Vec<u32>> {
+        for &guess in &forecast.guesses {
+            self.guessed_share += (f32::from(guess > 0) - self.guessed_share) / SPECTRA_REMEMBERED;
         }
-        let affordable = (wave_share * after_wave + ALLOWANCE) / (after_wave - guess).max(1.0);
-        self.batches = (self.batches + 1) % WAVE_EVERY;
-        let needs_wave = self.batches == 0 || self.compared[0] < SPECTRA_COMPARED / 20.0;
-        forecast.is_used = true;
-        Some((forecast.guesses.clone(), affordable.min(if needs_wave { 0.5 } else { 1.0 })))
+        let is_of_use = self.guessed_share > LEAST_GUESSED_SHARE;
+        forecast.is_used = is_of_use && self.debt <= MOST_CREDIT && BUDGETS.contains(&budget);
+        forecast.is_used.then(|| forecast.guesses.clone())
     }
 
-    pub fn learn(&mut self, forecast: Forecast, hits: &Hits, hindsight: Hindsight) {
+    /// For one search in `every`, guesses that are meant to need a repair.
+    pub fn drill(&mut self, batch: &Batch, budget: Duration, every: u32) -> Option<Vec<u32>> {
+        let is_fit = batch.params.work == Work::Search && BUDGETS.contains(&budget);
+        self.since_drill = (self.since_drill + u32::from(is_fit)).checked_rem(every)?;
+        (is_fit && self.since_drill == 0).then(|| vec![GUESS_OF_A_DRILL; batch.packed.len()])
+    }
+
+    /// It learns a k-th score only if each of the k hits is from a lab that `answers_anybody`. Whoever
+    /// has seen the query could then get that score by asking, so no guess can give away a secret.
+    pub fn learn(
+        &mut self,
+        forecast: Forecast,
+        hits: &Hits,
+        hindsight: Hindsight,
+        answers_anybody: impl Fn(u16) -> bool,
+    ) {
         let Forecast { researcher, features, guesses, is_used } = forecast;
+        let Hindsight { was_repaired, has_lost_labs, is_nearly_whole } = hindsight;
         let scores = hits.thresholds(features.len(), &SearchOptions::default());
         let was_too_high = guesses.iter().zip(&scores).any(|(guess, score)| guess > score);
-        self.counts.guessed += u64::from(is_used);
-        self.counts.repaired += u64::from(is_used && was_too_high);
-        let is_nearly_whole = hindsight.is_nearly_whole;
         if is_used || is_nearly_whole {
-            let price = if hindsight.has_lost_labs { PRICE_OF_A_LOSS } else { PRICE_OF_A_REPAIR };
-            let price = if was_too_high { price } else { 0.0 };
+            let price = if has_lost_labs { PRICE_OF_A_LOSS } else { PRICE_OF_A_REPAIR };
+            let price = if was_too_high || was_repaired { price } else { 0.0 };
             self.debt = (self.debt + price - 1.0).clamp(0.0, MOST_CREDIT + PRICE_OF_A_LOSS);
         }
-        for (&guess, &of_wave) in guesses.iter().zip(&hindsight.of_wave) {
-            let terms = [1, guess, guess.max(of_wave)];
-            let kept = self.compared.map(|sum| sum * (1.0 - 1.0 / SPECTRA_COMPARED));
-            self.compared = std::array::from_fn(|n| kept[n] + terms[n] as f32);
+        let mut may_teach = vec![is_nearly_whole; scores.len()];
+        for (number, hit) in hits.iter() {
+            may_teach[usize::from(number)] &= answers_anybody(hit.lab);
         }
-        for (features, score) in features.into_iter().zip(scores).take_while(|_| is_nearly_whole) {
+        for ((features, score), _) in
+            features.into_iter().zip(scores).zip(may_teach).filter(|it| it.1)
+        {
             self.model.learn(&researcher, features, score);
         }
     }

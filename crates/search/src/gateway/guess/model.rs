@@ -12,12 +12,38 @@ const LONGEST_LESSON: usize = 8000;
 const LEAST_SAMPLES: usize = 2 * SHORTEST_LESSON;
 const MOST_SAMPLES: usize = 4 * LONGEST_LESSON;
 /// A class with fewer samples gets no guess.
-const LEAST_OF_A_CLASS: usize = 50;
+const LEAST_OF_A_CLASS: usize = 100;
 /// Scores go in and come out in steps of so many millionths, so that no guess shows a single one.
 const STEP: u32 = 2000;
+/// A lower guess rules nothing out, and would still be too high for a query with few hits.
+const LEAST_GUESS: u32 = 20_000;
+/// The regression follows the score that about this share of the queries stays below.
+const QUANTILE: f32 = 0.03;
+/// No sample weighs more in a fit than one with this error.
+const LEAST_ERROR: f32 = 0.005;
 
-/// It changes only by whole lessons, of which no researcher has more than half. So whoever compares
-/// guesses learns only sums over hundreds of other people's spectra.
+/// The lowest tenth of a class's scores, as shares of what was expected. It thins out exponentially.
+#[derive(Clone, Copy, Default)]
+struct Tail {
+    start: f32,
+    /// Each step of this size further down leaves about a third of the queries.
+    width: f32,
+}
+
+impl Tail {
+    fn of(mut ratios: Vec<f32>) -> Tail {
+        if ratios.len() < LEAST_OF_A_CLASS {
+            return Tail::default();
+        }
+        let count = ratios.len() / 10;
+        let (lowest, &mut start, _) = ratios.select_nth_unstable_by(count, f32::total_cmp);
+        // Squares let a few very low scores widen it, where a mean would hide them.
+        let squares: f32 = lowest.iter().map(|ratio| (start - ratio).powi(2)).sum();
+        Tail { start, width: (squares / (2 * count) as f32).sqrt() }
+    }
+}
+
+/// It changes only by whole lessons, of which no researcher has more than half.
 pub(super) struct Model {
     samples: VecDeque<(Features, f32)>,
     /// How many of the samples each researcher has given since the last fit.
@@ -25,20 +51,19 @@ pub(super) struct Model {
     unfitted: usize,
     lesson_length: usize,
     weights: [f32; TERMS],
-    /// For each class, in ascending order: its samples' scores, as shares of what was expected.
-    ratios: [Vec<f32>; CLASSES],
+    tails: [Tail; CLASSES],
 }
 
 impl Default for Model {
     fn default() -> Model {
-        let (samples, lesson, unfitted, ratios) = Default::default();
+        let (samples, lesson, unfitted, tails) = Default::default();
         Model {
             samples,
             lesson,
             unfitted,
             lesson_length: SHORTEST_LESSON,
             weights: [0.0; _],
-            ratios,
+            tails,
         }
     }
 }
@@ -48,16 +73,11 @@ impl Model {
         self.samples.len() >= LEAST_SAMPLES
     }
 
-    /// A score in millionths that is too high with about this `risk`.
-    pub fn guess(&self, features: &Features, risk: f32) -> u32 {
-        let ratios = &self.ratios[features.class];
-        if ratios.len() < LEAST_OF_A_CLASS {
-            return 0;
-        }
-        // Beyond the lowest that was seen, each tenth of the risk takes a sixth off.
-        let rank = ratios.len() as f32 * risk;
-        let margin = ratios[(rank - 0.5) as usize] * rank.min(1.0).powf(0.08);
-        (self.expect(features) * margin.min(1.0) * 1e6) as u32 / STEP * STEP
+    /// A score in millionths, which stays so many `widths` of its tail below the usual ones.
+    pub fn guess(&self, features: &Features, widths: f32) -> u32 {
+        let Tail { start, width } = self.tails[features.class];
+        let guess = (self.expect(features) * (start - widths * width).min(1.0) * 1e6) as u32;
+        if guess < LEAST_GUESS { 0 } else { guess / STEP * STEP }
     }
 
     pub fn learn(&mut self, researcher: &CompactString, features: Features, kth_score: u32) {
@@ -70,7 +90,8 @@ impl Model {
         self.samples.push_front((features, (kth_score / STEP * STEP) as f32 / 1e6));
         self.unfitted += 1;
         if self.unfitted == self.lesson_length {
-            self.fit();
+            (0..(LONGEST_LESSON / self.samples.len()).max(1)).for_each(|_| self.fit());
+            self.measure_tails();
             (self.lesson, self.unfitted) = Default::default();
             self.lesson_length = (self.samples.len() / 2).clamp(SHORTEST_LESSON, LONGEST_LESSON);
         }
@@ -81,11 +102,13 @@ impl Model {
         terms.sum::<f32>().clamp(1e-3, 1.0)
     }
 
-    /// Least squares, in which a score that is higher than expected counts for little.
+    /// One step of a quantile regression: least squares, weighted by the errors so far.
     fn fit(&mut self) {
         let mut rows = [[0f64; TERMS + 1]; TERMS];
         for (features, score) in self.samples.iter().take(LONGEST_LESSON) {
-            let weight = if *score > self.expect(features) { 0.1 } else { 1.0 };
+            let error = score - self.expect(features);
+            let side = if error > 0.0 { QUANTILE } else { 1.0 };
+            let weight = f64::from(side * LEAST_ERROR / error.abs().max(LEAST_ERROR));
             let all: [f64; TERMS + 1] =
                 std::array::from_fn(|n| (*features.terms.get(n).unwrap_or(score)).into());
             for (row, own) in rows.iter_mut().zip(all) {
@@ -99,11 +122,13 @@ impl Model {
             rows[pivot] = unit;
         }
         self.weights = rows.map(|row| row[TERMS] as f32);
+    }
+
+    fn measure_tails(&mut self) {
         let mut ratios: [Vec<f32>; CLASSES] = Default::default();
         for (features, score) in &self.samples {
             ratios[features.class].push(score / self.expect(features));
         }
-        ratios.iter_mut().for_each(|ratios| ratios.sort_unstable_by(f32::total_cmp));
-        self.ratios = ratios;
+        self.tails = ratios.map(Tail::of);
     }
 }

@@ -24,7 +24,8 @@ impl Asking {
 
 impl PendingBatch {
     pub(super) fn ask_those_due(&mut self, outbox: &mut Outbox) {
-        let is_in_turn = |lab| self.first_wave.as_ref().is_none_or(|wave| !wave.holds_back(lab));
+        let wave = self.first_wave.as_ref().map(|wave| (wave, wave.waited(outbox.now)));
+        let is_in_turn = |lab| wave.is_none_or(|(wave, waited)| !wave.holds_back(lab, waited));
         let due = self.labs.iter().filter(|&(standing, lab)| standing.is_due && is_in_turn(lab));
         let mut due = Vec::from_iter(due.map(|(_, lab)| lab));
         due.iter().for_each(|&lab| self.labs[lab].is_due = false);
@@ -44,7 +45,8 @@ impl PendingBatch {
             let is_of_kind = |lab: &mut u16| {
                 // After a read, those that must vouch differ only in their targets.
                 is_exact == (is_read || self.labs.has_exact_pin(*lab))
-                    && is_first_wave == self.first_wave.as_ref().is_some_and(|it| it.has(*lab))
+                    && is_first_wave
+                        == self.first_wave.as_ref().is_some_and(|it| it.is_urgent(*lab))
             };
             let asking = Asking::new(due.extract_if(.., is_of_kind).collect(), is_exact);
             self.ask(Asking { is_first_wave, ..asking }, &thresholds, outbox);
@@ -71,6 +73,7 @@ impl PendingBatch {
         if exact.is_empty() && vouching.is_empty() {
             return;
         }
+        self.was_repaired |= is_too_high;
         let thresholds = self.findings.lasting_thresholds(verdict, &self.labs, &self.batch.params);
         for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
             self.ask(Asking { is_repair: true, ..asking }, &thresholds, outbox);

@@ -45,6 +45,8 @@ pub(super) struct Outbox<'a> {
     pub now: Instant,
     /// Requests wait at the labs.
     pub is_busy: bool,
+    /// How long the batch's first wave took, if it has just ended.
+    pub wave_took: Option<Duration>,
 }
 
 pub(super) struct PendingBatch {
@@ -56,8 +58,8 @@ pub(super) struct PendingBatch {
     earliest_cut_off: Instant,
     first_wave: Option<FirstWave>,
     guesses: Vec<u32>,
-    /// The thresholds that the first wave gave.
-    of_wave: Vec<u32>,
+    /// Labs have been asked again because of them.
+    was_repaired: bool,
     labs: Standings,
     findings: Findings,
     labs_ahead: Vec<(Member, Named)>,
@@ -90,7 +92,7 @@ impl PendingBatch {
             earliest_cut_off: cut_off - cut_off.saturating_duration_since(now) / 2,
             first_wave,
             guesses: batch.guesses.clone(),
-            of_wave: Vec::new(),
+            was_repaired: false,
             are_guesses_due: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
@@ -202,9 +204,8 @@ impl PendingBatch {
         }
         let (is_open, is_tentative) = (|lab| self.labs[lab].is_open(), self.is_tentative());
         let ended = self.first_wave.take_if(|wave| wave.is_over(is_open, is_tentative, now));
-        if ended.is_some() {
-            self.of_wave = self.best_thresholds();
-        }
+        outbox.wave_took = ended.as_ref().map(|wave| wave.waited(now));
+        self.has_due |= self.first_wave.as_mut().is_some_and(|wave| wave.lets_more_go(now));
         if std::mem::take(&mut self.has_due) || ended.is_some() {
             self.ask_those_due(outbox);
         }
@@ -289,6 +290,10 @@ impl PendingBatch {
         &self.batch
     }
 
+    pub fn is_guessed(&self) -> bool {
+        !self.guesses.is_empty()
+    }
+
     pub fn spectra(&self) -> usize {
         self.batch.packed.len()
     }
@@ -301,7 +306,7 @@ impl PendingBatch {
         let hindsight = Hindsight {
             has_lost_labs: unsettled().any(|lab| self.labs[lab].is_current()),
             is_nearly_whole: unsettled().len() <= 1 + self.labs.len() / 16,
-            of_wave: self.of_wave,
+            was_repaired: self.was_repaired,
         };
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);

@@ -41,6 +41,10 @@ pub struct Report {
     /// How often a restore and the loss of a lab's only ledger left no record of some time.
     pub losses: usize,
     pub answers: u64,
+    /// Those that started from guessed thresholds.
+    pub guessed_batches: u64,
+    /// Those of them that were searched again for it.
+    pub repaired_batches: u64,
     /// Broken promises, crashes, failures to heal and missed floors.
     pub violations: usize,
     /// How many of them broke each promise.
@@ -81,6 +85,7 @@ pub fn judge(
         blows,
         restores,
         losses,
+        guesses: [guessed_batches, repaired_batches],
         mut violations,
         mut failures,
     } = history;
@@ -170,6 +175,8 @@ pub fn judge(
         restores: restores.len(),
         losses: losses.len(),
         answers: verdict.answers,
+        guessed_batches,
+        repaired_batches,
         violations: violations.len() + failures.len(),
         broken,
         details,
@@ -260,6 +267,8 @@ impl fmt::Display for Report {
             "\n{} faults, {} answers, {} query spectra checked, {} deposits, {} withdrawals",
             self.faults, self.answers, self.checked, self.deposits, self.withdrawals
         )?;
+        let (guessed, repaired) = (self.guessed_batches, self.repaired_batches);
+        writeln!(out, "{guessed} batches had guessed thresholds, and {repaired} were repaired")?;
         let (changes, decisions) = (self.policy_changes, self.access_decisions);
         writeln!(out, "{changes} changes of policy, and {decisions} searches held against them")?;
         let Report { blocks, removals, removal_probes, restores, losses, .. } = self;
