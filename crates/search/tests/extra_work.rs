@@ -142,6 +142,34 @@ fn request(labs: u16, spectra: usize) -> Request {
 }
 
 #[test]
+fn a_leafs_verdict_stands_as_soon_as_its_twin_calls_the_lab_late() {
+    let (mut regional, stalled) = (Node::regional(), Outcome::Missing(Reason::Stalled));
+    regional.ask(request(1, 1));
+    let said = [(0, Outcome::Late), (0, stalled), (1, Outcome::Late)].map(|(leaf, outcome)| {
+        let Some(&Down::Request(Request { id, .. })) = regional.sent[leaf].front() else {
+            panic!()
+        };
+        regional.hear(
+            leaf,
+            Up::Reply(Reply { id, outcomes: [(0, outcome)].into(), ..Reply::default() }),
+        );
+        regional.replies.last().unwrap().outcomes[0].1
+    });
+    assert_eq!(said, [Outcome::Late, Outcome::Late, stalled]);
+}
+
+#[test]
+fn a_lab_that_is_overdue_already_is_called_late_at_once() {
+    let mut leaf = Node::leaf();
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(200), &[]);
+    leaf.ask(Request { id: 2, ..request(1, 1) });
+    leaf.run_for(ms(50), &[]);
+    let said = Vec::from_iter(leaf.replies.iter().map(|reply| (reply.id, reply.outcomes[0].1)));
+    assert_eq!(said, [(1, Outcome::Late), (2, Outcome::Late)]);
+}
+
+#[test]
 fn a_few_late_labs_are_hedged_and_many_are_not() {
     for (late, hedged) in [(2, 2), (LABS, 0)] {
         let mut regional = Node::regional();

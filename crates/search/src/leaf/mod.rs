@@ -175,6 +175,10 @@ impl Tier for Leaf {
                 shed.push(place);
                 continue;
             }
+            // Or this request would hold the other labs' results back until the verdict.
+            if child.health == Health::Suspect && !is_retry {
+                fanout.record(place, Outcome::Late);
+            }
             if let Some(patience) = offer.and(self.shedder.patience(lab))
                 && !params.names_labs
             {

@@ -49,10 +49,14 @@ impl<T: Tier> Relay<T> {
         let Some(fanout) = fanouts.get_mut(&id) else { return };
         // A child may be deaf, so its verdict ends the other tries only if they bear it out.
         for &(place, outcome) in failures {
-            if outcome == Outcome::Missing(Reason::Stalled)
-                && fanout.slots[place].is_late_wherever_awaited()
-            {
-                fanout.record(place, outcome);
+            let (slot, stalled) = (&mut fanout.slots[place], Outcome::Missing(Reason::Stalled));
+            let has_verdict =
+                outcome == stalled || outcome == Outcome::Late && slot.was_called_stalled;
+            // Any other second try is of another node.
+            slot.was_called_stalled |=
+                has_verdict && dispatch.tier.second_try(stalled) == Some(SecondTry::Hedge);
+            if has_verdict && slot.is_late_wherever_awaited() {
+                fanout.record(place, stalled);
             }
         }
         let late = failures.iter().filter(|(_, outcome)| *outcome == Outcome::Late).count();

@@ -19,6 +19,8 @@ pub(crate) struct Slot {
     tries: SmallVec<[Try; 2]>,
     /// A leaf that had not found the lab silent has shed it, so no other path makes it stalled.
     pub was_shed: bool,
+    /// One leaf has given that verdict, and it stands once the others call the lab late.
+    pub was_called_stalled: bool,
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
     /// The lab was not sent the query entries that only deposits beyond this could match.
@@ -52,6 +54,7 @@ impl Slot {
             progress: LabProgress::Awaited,
             tries: SmallVec::new(),
             was_shed: false,
+            was_called_stalled: false,
             was_weighed: false,
             entries_suit_through: u32::MAX,
             has_ceilings: false,

@@ -231,7 +231,7 @@ impl PendingBatch {
 
     fn time_first_review(&mut self, is_busy: bool, now: Instant) {
         let is_time = self.next_review <= now;
-        if is_time && !is_busy || self.awaits_at_most(self.labs.len() * 2 / 5) {
+        if is_time && !is_busy || self.awaits_at_most(self.batch.targets.len() * 2 / 5) {
             (self.are_guesses_due, self.has_news, self.next_review) = (true, true, now);
         } else if let Some(later) = self.busy_review.take_if(|_| is_time) {
             self.next_review = later;
