@@ -50,6 +50,8 @@ pub(crate) struct FirstWave {
     waits: Vec<Duration>,
     /// Those of the waits that have not ended.
     ends: BTreeSet<Duration>,
+    /// By how much it may delay the answer.
+    pub patience: Duration,
     started: Instant,
 }
 
@@ -84,7 +86,8 @@ impl FirstWave {
     }
 
     pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
-        FirstWave { ordinals, waits: Vec::new(), ends: BTreeSet::new(), started: now }
+        let (waits, ends, patience) = Default::default();
+        FirstWave { ordinals, waits, ends, patience, started: now }
     }
 
     /// Holds a lab back only for the time that it has to spare, and not at all if a `usual` wave takes longer.
@@ -105,16 +108,16 @@ impl FirstWave {
                 ends.insert(longest - trip);
             }
         }
-        FirstWave { waits, ends, ..self }
+        FirstWave { waits, ends, patience, ..self }
     }
 
     pub fn holds_back(&self, lab: u16, waited: Duration) -> bool {
         self.waits.get(usize::from(lab)).map_or_else(|| !self.has(lab), |&wait| waited < wait)
     }
 
-    /// Whether all other labs wait for `lab`, so that no tier may hold it up. That costs frames.
+    /// Whether no tier may hold `lab` up. That costs a frame, which a large wave with guesses is not worth.
     pub fn is_urgent(&self, lab: u16) -> bool {
-        self.waits.is_empty() && self.has(lab)
+        (self.waits.is_empty() || self.ordinals.len() <= LARGE_WAVE) && self.has(lab)
     }
 
     /// Whether the wait of some lab has ended since the last call.

@@ -96,6 +96,16 @@ impl Traffic {
                 (bins, f32::from(weight) / norm)
             })
         };
+        // The bins are far apart. In one tight loop the waits for memory overlap.
+        let ends = |table: &[[f32; 3]], bin: usize| {
+            table
+                .get(bin.wrapping_sub(REACH)..=bin + REACH)
+                .map_or(0.0, |it| it[0][0] + it[2 * REACH][2])
+        };
+        let all = binned().map(|([fragment, loss], _)| {
+            ends(&self.fragments, fragment) + ends(&self.losses, loss)
+        });
+        std::hint::black_box(all.sum::<f32>());
         let means = |table: &[[f32; 3]], bin: usize| {
             table.get(bin).map_or([0.0; 3], |sums| sums.map(|sum| sum * share))
         };

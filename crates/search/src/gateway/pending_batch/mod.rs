@@ -16,10 +16,10 @@ use crate::{AnswerRoster, Batch, Count, Hits, Member, Named, Outcome, Reason, Re
 
 /// A lab is asked at most so often for one batch.
 const MOST_TRIES: u8 = 5;
-/// A repair waits for three fifths of the labs, or for this long, and not for the late ones.
+/// A repair waits for three quarters of the labs, or for this long, and not for the late ones.
 const FIRST_REVIEW: Duration = ms(420);
 /// Busy labs answer later, and must not be asked twice for that.
-const FIRST_BUSY_REVIEW: Duration = ms(600);
+const FIRST_BUSY_REVIEW: Duration = ms(520);
 const REVIEW_EVERY: Duration = ms(50);
 /// The gateway needs so long to write out and send each byte of a look-up's forms.
 const TIME_PER_FORM_BYTE: Duration = Duration::from_nanos(160);
@@ -85,6 +85,7 @@ impl PendingBatch {
         cut_off: Instant,
         now: Instant,
     ) -> Self {
+        let patience = first_wave.as_ref().map_or(Duration::ZERO, |wave| wave.patience);
         let latest_review = cut_off.saturating_duration_since(now) * 3 / 5;
         PendingBatch {
             id,
@@ -100,8 +101,8 @@ impl PendingBatch {
             has_due: true,
             has_news: true,
             is_plain: batch.params.is_read() && batch.guesses.is_empty(),
-            next_review: now + FIRST_REVIEW.min(latest_review),
-            busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review)),
+            next_review: now + (FIRST_REVIEW + patience).min(latest_review),
+            busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review) + patience / 2),
             batch,
         }
     }
@@ -231,10 +232,10 @@ impl PendingBatch {
 
     fn time_first_review(&mut self, is_busy: bool, now: Instant) {
         let is_time = self.next_review <= now;
-        if is_time && !is_busy || self.awaits_at_most(self.batch.targets.len() * 2 / 5) {
+        if is_time && !is_busy || self.awaits_at_most(self.batch.targets.len() / 4) {
             (self.are_guesses_due, self.has_news, self.next_review) = (true, true, now);
         } else if let Some(later) = self.busy_review.take_if(|_| is_time) {
-            self.next_review = later;
+            self.next_review = self.next_review.max(later);
         }
     }
 
