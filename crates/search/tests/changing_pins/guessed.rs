@@ -91,3 +91,14 @@ fn labs_that_miss_the_repair_together_leave_no_hit_behind() {
     assert_eq!(hits(&answer), [(2, 3)]);
     assert_eq!(answer.missing, [(0, Reason::Stalled), (1, Reason::Deadline)].into());
 }
+
+#[test]
+fn labs_that_are_not_asked_do_not_pass_for_labs_that_have_answered() {
+    let mut gateway = Gateway::new();
+    for lab in 3..12 {
+        gateway.set_lab(lab, 10, &[]);
+        gateway.view.set_suspended(LabId(lab), true);
+    }
+    gateway.submit(Batch { guesses: vec![7, 7], ..gateway.batch() });
+    assert!(gateway.next_request().is_none());
+}
