@@ -136,7 +136,7 @@ impl Mesh {
     fn report_queues(&mut self) {
         for (region, &(child, connected)) in self.regions.iter().enumerate() {
             let delay = self.queue_ms * 1000 / 600;
-            let bytes = postcard::to_allocvec(&(delay as u16, LABS / REGIONS, 0i16)).unwrap();
+            let bytes = postcard::to_allocvec(&(delay as u16, 0u16, LABS / REGIONS, 0i16)).unwrap();
             let backlog = Up::Backlog(postcard::from_bytes(&bytes).unwrap());
             let sent = self.now - Duration::from_millis(80) * region as u32;
             let pong = Up::Pong((sent - connected).as_micros() as u64);

@@ -194,7 +194,7 @@ impl Coordinator {
 
     fn start(&mut self, id: BatchId, mut batch: Batch, cut_off: Instant, now: Instant) {
         let budget = cut_off.saturating_duration_since(now);
-        let patience = patience(batch.packed.len(), self.relay.backlog());
+        let patience = patience(&batch, self.relay.backlog());
         if let Some(guesses) = self.guesser.drill(&batch, budget, self.tuning.repair_drill_every) {
             batch.guesses = guesses;
         } else if self.tuning.guess_thresholds
@@ -255,7 +255,7 @@ impl Coordinator {
             let batch = pending_batch.batch();
             let (params, work, labs) = (batch.params.clone(), batch.work(), batch.targets.len());
             let (answer, hindsight) = entry.remove().into_answer(verdict, now);
-            self.guesser.counts.repaired += u64::from(hindsight.was_repaired);
+            self.guesser.counts.repaired += u64::from(hindsight.repaired_share > 0.0);
             if let Some(forecast) = self.forecasts.remove(&id) {
                 let answers_anybody = |lab| {
                     !self.relay.children.might_decline(answer.roster[usize::from(lab)].id, &params)

@@ -33,14 +33,13 @@ pub(super) const MOST_PATIENCE: Duration = LIMIT;
 const LONGEST_USUAL: Duration = ms(200);
 /// Even idle labs take this long.
 const IDLE_QUEUE: Duration = ms(10);
-/// A batch of so many spectra will wait as long for its wave as requests wait at the labs.
-const SPECTRA_PER_QUEUE: u32 = 16;
 
 /// How much longer a batch may take, to spare the labs work. The busier they are and the larger it
-/// is, the more that is worth.
-pub(super) fn patience(spectra: usize, backlog: Backlog) -> Duration {
+/// is, the more that is worth. The hits that a wave saves count for less among many labs.
+pub(super) fn patience(batch: &Batch, backlog: Backlog) -> Duration {
     let queue = USUAL_BUDGET.mul_f64(backlog.delay()).saturating_sub(IDLE_QUEUE);
-    (queue * spectra as u32 / SPECTRA_PER_QUEUE).min(MOST_PATIENCE)
+    let (spectra, labs) = (batch.packed.len() as u32, batch.targets.len().max(1) as u32);
+    (queue * spectra / labs.isqrt()).min(MOST_PATIENCE)
 }
 
 pub(crate) struct FirstWave {

@@ -20,7 +20,7 @@ use crate::tuning::ms;
 use crate::{Batch, Hits, Work};
 
 /// The margins of a batch without patience, and of one with the most, which has no time for a repair.
-/// They are too small for about one spectrum in 20,000, and one in 100,000.
+/// A debt widens the margin too. They are too small for about one spectrum in 20,000, and one in 100,000.
 const MARGINS: [f32; 2] = [7.0, 8.5];
 /// With less time a repair would not fit, and with more nobody minds the wave.
 const BUDGETS: RangeInclusive<Duration> = ms(800)..=ms(3000);
@@ -67,9 +67,9 @@ pub(super) struct Forecast {
 
 /// How a batch's thresholds have fared.
 pub(super) struct Hindsight {
-    /// Labs were asked again while a guess had not come true.
-    pub was_repaired: bool,
-    /// A lab has answered the search, and missed its repair.
+    /// The share of the labs that was asked again while a guess had not come true.
+    pub repaired_share: f32,
+    /// Nearly all labs have answered the search, but one has missed its repair.
     pub has_lost_labs: bool,
     /// So few labs are missing that the scores are those of the whole mesh.
     pub is_nearly_whole: bool,
@@ -88,7 +88,9 @@ impl Guesser {
         let features = Vec::from_iter(batch.packed.iter().map(|it| traffic.describe(it.query)));
         let known = features.iter().take_while(|_| self.model.is_ready());
         let [least, most] = MARGINS;
-        let margin = least + (most - least) * patience.div_duration_f32(MOST_PATIENCE);
+        let margin = least
+            + (most - least)
+                * patience.div_duration_f32(MOST_PATIENCE).max(self.debt / MOST_CREDIT);
         let guesses = known.map(|it| self.model.guess(it, margin)).collect();
         Some(Forecast { researcher: params.researcher.clone(), features, guesses, is_used: false })
     }
@@ -120,12 +122,15 @@ impl Guesser {
         answers_anybody: impl Fn(u16) -> bool,
     ) {
         let Forecast { researcher, features, guesses, is_used } = forecast;
-        let Hindsight { was_repaired, has_lost_labs, is_nearly_whole } = hindsight;
+        let Hindsight { repaired_share, has_lost_labs, is_nearly_whole } = hindsight;
         let scores = hits.thresholds(features.len(), &SearchOptions::default());
         let was_too_high = guesses.iter().zip(&scores).any(|(guess, score)| guess > score);
         if is_used || is_nearly_whole {
-            let price = if has_lost_labs { PRICE_OF_A_LOSS } else { PRICE_OF_A_REPAIR };
-            let price = if was_too_high || was_repaired { price } else { 0.0 };
+            let price = match was_too_high {
+                true if has_lost_labs => PRICE_OF_A_LOSS,
+                true if is_nearly_whole => PRICE_OF_A_REPAIR,
+                _ => PRICE_OF_A_REPAIR * repaired_share,
+            };
             self.debt = (self.debt + price - 1.0).clamp(0.0, MOST_CREDIT + PRICE_OF_A_LOSS);
         }
         let mut may_teach = vec![is_nearly_whole; scores.len()];

@@ -73,7 +73,7 @@ impl PendingBatch {
         if exact.is_empty() && vouching.is_empty() {
             return;
         }
-        self.was_repaired |= is_too_high;
+        self.repaired_labs += if is_too_high { exact.len() + vouching.len() } else { 0 };
         let thresholds = self.findings.lasting_thresholds(verdict, &self.labs, &self.batch.params);
         for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
             self.ask(Asking { is_repair: true, ..asking }, &thresholds, outbox);

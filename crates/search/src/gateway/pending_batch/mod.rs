@@ -19,7 +19,7 @@ const MOST_TRIES: u8 = 5;
 /// A repair waits for three quarters of the labs, or for this long, and not for the late ones.
 const FIRST_REVIEW: Duration = ms(420);
 /// Busy labs answer later, and must not be asked twice for that.
-const FIRST_BUSY_REVIEW: Duration = ms(520);
+const FIRST_BUSY_REVIEW: Duration = ms(650);
 const REVIEW_EVERY: Duration = ms(50);
 /// The gateway needs so long to write out and send each byte of a look-up's forms.
 const TIME_PER_FORM_BYTE: Duration = Duration::from_nanos(160);
@@ -58,8 +58,8 @@ pub(super) struct PendingBatch {
     earliest_cut_off: Instant,
     first_wave: Option<FirstWave>,
     guesses: Vec<u32>,
-    /// Labs have been asked again because of them.
-    was_repaired: bool,
+    /// So many labs have been asked again because of them.
+    repaired_labs: usize,
     labs: Standings,
     findings: Findings,
     labs_ahead: Vec<(Member, Named)>,
@@ -86,14 +86,14 @@ impl PendingBatch {
         now: Instant,
     ) -> Self {
         let patience = first_wave.as_ref().map_or(Duration::ZERO, |wave| wave.patience);
-        let latest_review = cut_off.saturating_duration_since(now) * 3 / 5;
+        let latest_review = cut_off.saturating_duration_since(now) * 7 / 10;
         PendingBatch {
             id,
             cut_off,
             earliest_cut_off: cut_off - cut_off.saturating_duration_since(now) / 2,
             first_wave,
             guesses: batch.guesses.clone(),
-            was_repaired: false,
+            repaired_labs: 0,
             are_guesses_due: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
@@ -102,7 +102,7 @@ impl PendingBatch {
             has_news: true,
             is_plain: batch.params.is_read() && batch.guesses.is_empty(),
             next_review: now + (FIRST_REVIEW + patience).min(latest_review),
-            busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review) + patience / 2),
+            busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review)),
             batch,
         }
     }
@@ -304,10 +304,14 @@ impl PendingBatch {
         let unsettled = || verdict.unsettled.iter().map(|&(lab, _)| lab);
         let missing =
             unsettled().map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
+        let (lost, few) = (
+            unsettled().filter(|&lab| self.labs[lab].is_current()).count(),
+            1 + self.labs.len() / 16,
+        );
         let hindsight = Hindsight {
-            has_lost_labs: unsettled().any(|lab| self.labs[lab].is_current()),
-            is_nearly_whole: unsettled().len() <= 1 + self.labs.len() / 16,
-            was_repaired: self.was_repaired,
+            has_lost_labs: lost > 0 && unsettled().len() - lost <= few,
+            is_nearly_whole: unsettled().len() <= few,
+            repaired_share: self.repaired_labs as f32 / self.batch.targets.len().max(1) as f32,
         };
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);
