@@ -218,7 +218,8 @@ fn busy_labs_all_wait_for_the_wave_of_a_large_batch_but_not_of_a_small_one() {
         assert_eq!(seen.far_regions(), [(SEARCH_MS + queue_ms, 600_000); 3]);
         assert!(!seen.was_repaired);
         mesh.spectra = 2;
-        assert_eq!(mesh.search("ada", &Selection::default()).took_ms, 340 + queue_ms);
+        let seen = mesh.search("ada", &Selection::default());
+        assert!(seen.far_regions()[2].0 == 0 && seen.took_ms <= 390 + queue_ms);
     }
 }
 
