@@ -41,6 +41,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [pin-hash.md](pin-hash.md) | A hash in every pin, and a simulation that runs the code of real gateways |
 | [read-beside-search.md](read-beside-search.md) | The directory is read while the labs search, and one rule says what replies prove |
 | [guessed-thresholds.md](guessed-thresholds.md) | Far labs start from guessed thresholds, which are verified and repaired |
+| [whole-repairs.md](whole-repairs.md) | A repair is the whole batch, so that a lost lab costs no other |
+| [patience.md](patience.md) | Labs wait for the first wave as long as the batch can afford, and what other thresholds could give |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [copies-by-their-spectra.md](copies-by-their-spectra.md) | The lab knows a renamed copy by all the spectra of its run, however the first was deposited |
 | [contexts.md](contexts.md) | Where a deposit's context lives, and why a filter stays exact while a correction spreads |

@@ -466,3 +466,17 @@ None of these is checked yet.
 | `the_first_half_of_a_frame_is_a_sign_of_life` | The same | It seals its two halves with `Records`. Not yet checked |
 | `random_mesh` in `crates/search/tests/simulation/main.rs` | The same | It calls the new `tuned_mesh` with the default tuning, and draws the same numbers. Not yet checked |
 | "a full leaf sends fewer frames" in `scripts/switch-off-rules` | The same | It follows the new name `Ticks::adapt`. Not yet checked |
+
+## Whole repairs, and patience
+
+All are in `crates/search/tests`.
+
+| Old | New | Why |
+|---|---|---|
+| `only_the_spectrum_whose_guess_was_too_high_is_searched_again` | `a_batch_is_searched_again_if_one_guess_was_too_high` | A repair has both spectra. The scene and the answer are the same. Not yet checked |
+| `thresholds_are_repaired_if_a_deposit_behind_them_has_been_retired` | The same | Its repair has two spectra, and not one. Not yet checked |
+| `the_hits_of_a_lab_that_misses_the_repair_are_replaced` | `a_lab_that_misses_the_repair_is_missing_alone_and_its_hits_are_replaced_at_once` | The same scene must give the same answer with no third request. Not yet checked |
+| `if_time_runs_out_first_the_labs_that_it_may_have_displaced_are_missing_too` | `labs_that_miss_the_repair_together_leave_no_hit_behind` | It asserted F1120. A lab whose hit may have been displaced must still be missing unless it answers again. Not yet checked |
+| `all_labs_go_at_once_where_guesses_are_as_high_as_a_waves_thresholds` | `among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab` | That rule is gone. The new test asserts the wait itself, for all batches and not for 95%. Not yet checked |
+| `only_the_farthest_do_where_a_wave_gives_much_more` | `idle_labs_wait_for_the_wave_only_if_they_have_the_time_to_spare`, and the two tests after it | The same scores, under the new rule. Not yet checked |
+| `Mesh` in `guessing.rs` | The same | Its regions now take their round trips and report queues. The other two tests are unchanged. Not yet checked |

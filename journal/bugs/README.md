@@ -390,3 +390,6 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F625 | [Adding a researcher, or adding one to a group, makes a few answers of far gateways `partial`](F625-new-group-member-makes-answers-partial.md) |
 | F628 | [The first batches after a gateway's long pause can lack far labs](F628-woken-gateway-loses-far-labs.md) |
 | F1000 | [A withdrawn deposit's context stays on a node's disk](F1000-withdrawn-context-stays-on-a-disk.md) |
+| F1120 | [A lab that misses its repair takes other labs out of the answer](F1120-lab-that-misses-its-repair-takes-others.md) |
+| F1121 | [Batches wait for a second verdict on a stalled lab](F1121-stalled-lab-needs-two-verdicts.md) |
+| F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

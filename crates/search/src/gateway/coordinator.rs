@@ -183,7 +183,8 @@ impl Coordinator {
 
     fn choose_wave(&mut self, batch: &Batch, cut_off: Instant, now: Instant) -> Vec<u16> {
         let budget = cut_off.saturating_duration_since(now);
-        let is_near = |lab| self.relay.children.is_within(lab, NEAR);
+        let children = &self.relay.children;
+        let is_near = children.for_each_way(|lab| children.is_within(lab, NEAR));
         let mut next_turn = self.turn;
         let wave = FirstWave::choose(batch, budget, is_near, &self.tuning, &mut next_turn);
         if self.turn_began.is_none_or(|began| began + TURN_LENGTH <= now) {
@@ -207,8 +208,8 @@ impl Coordinator {
         }
         let near = self.choose_wave(&batch, cut_off, now);
         let wave = (!near.is_empty()).then(|| {
-            let wave = FirstWave::new(near, now);
-            let round_trip = |lab| self.relay.children.round_trip_toward(lab);
+            let (wave, children) = (FirstWave::new(near, now), &self.relay.children);
+            let round_trip = children.for_each_way(|lab| children.round_trip_toward(lab));
             match batch.guesses.is_empty() {
                 true => wave,
                 false => wave.within_spare_time(&batch, patience, self.usual_wave, round_trip),

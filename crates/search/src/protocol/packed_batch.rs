@@ -77,7 +77,7 @@ impl PackedBatch {
     /// The same query entries, each with its threshold.
     pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> PackedBatch {
         let mut bytes = self.bytes.to_vec();
-        for (&start, threshold) in self.bounds.iter().zip(thresholds) {
+        for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
             let prefix = &mut bytes[usize::from(start)..][..PREFIX_BYTES];
             prefix[1..].copy_from_slice(&threshold.to_le_bytes()[..PREFIX_BYTES - 1]);
         }
