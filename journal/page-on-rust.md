@@ -33,7 +33,18 @@ In the verdicts we checked that these are the same doubles.
 
 **Twice the command's time is missed at a bare gateway.** A browser opens six connections of HTTP/1, which is all that gateways speak. 485 requests of 0.43 s, six at a time, take 35 s.
 We had guessed that the one worker would be the limit. The cures are HTTP/2 in `net`, whose timed writes and taking back of late answers assume one request on a connection, or a request that carries several batches.
-Neither was built. Sending half of the requests without credentials should give six more connections, but would fail behind a proxy that needs a cookie.
+The second was built later, below. Sending half of the requests without credentials should give six more connections, but would fail behind a proxy that needs a cookie.
+
+## Bundles, and three workers
+
+On a mesh with no delays the page still took 20.7 s, against the command's 5.4. So there were two limits, the six connections and the one worker, and neither cure would do alone.
+
+- **Up to four searches share a request** when all six connections are busy (`/web/searches`). The gateway hands each to the ordinary handler, so admission, budgets and exactness have no second path.
+  HTTP/2 lost on paper: browsers speak it only over TLS, and a late answer could no longer be taken back from the socket.
+- **Three workers take a long run's batches by turns,** each with its own run client. The page puts their answers back in order.
+
+With both, by turns on four cores with seed 3311, the page took 19.7, 20.3 and 19.4 s, and `identify` 7.0, 7.7 and 8.2. That now includes starting the browser. We did not time the two changes apart.
+**The page takes half its former time, and 2.4 to 2.8 times the command's, so the goal of twice is still missed.** It reads for 3 s before it searches, which the command does at once, and it shares the four cores with the mesh.
 
 ## Left
 

@@ -29,6 +29,8 @@ A result's hits now cross as lines of JSON, and become objects when `hits` is fi
 With seed 3311, twice on the same four cores, `identify` took 10.0 and 10.1 s against the command's 8.5 and 8.1, and `search` 4.8 and 4.5 s against 4.2. Memory fell from 458 to 345 MB, and from 292 to 167.
 Those spectra differ a little from the earlier runs'. A program that reads every hit pays for them after the run, where it paid during it.
 
+A later sitting, on newer code, gave 9.6, 9.2 and 10.6 s against 7.0, 7.7 and 8.2. **So `identify` takes 1.2 to 1.4 times the command's time, and met the goal of 1.2 in two pairs of five.**
+
 ## What changed for a program
 
 - A file that is cut off is still an error, even with `skip_invalid=True`. The command skips the cut entry.

@@ -41,6 +41,20 @@ _, job, mesh, run = sys.argv
 found = getattr(spectramesh.Client.from_mesh(mesh), job)(run)
 print("Complete" if found.coverage.complete else "PARTIAL", len(found))"""
 
+IN_A_BROWSER = """import json, shutil, sys
+from playwright.sync_api import sync_playwright
+_, mesh, run = sys.argv
+layout = json.load(open(f"{mesh}/mesh.json"))
+with sync_playwright() as playwright:
+    page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+    page.goto(f"{layout['gateways'][0]}/#token={layout['researchers'][0]['token']}")
+    page.click("#settings summary")
+    page.fill("[name=isotope_errors]", "0, 1, 2")
+    page.fill("[name=deadline_ms]", "5000")
+    page.set_input_files("#file", run)
+    page.wait_for_selector("#download-matches", timeout=600_000)
+    print(page.inner_text("#status").upper())"""
+
 
 def term(number: int, name: str, value: object = "") -> str:
     return f'<cvParam cvRef="MS" accession="MS:{number}" name="{name}" value="{value}"/>\n'
@@ -135,6 +149,8 @@ def time_job(job: str, options: argparse.Namespace, work: Path) -> str:
     elif job == "identify":
         command = [options.binary, job, run, "-o", work / "out", "--mesh", mesh, *options.flags.split()]
         table, columns = work / "out/psms.tsv", [*columns, "q_value"]
+    elif job == "page":
+        command, columns = [options.python, "-c", IN_A_BROWSER, mesh, run], []
     else:
         command, columns = [options.python, "-c", IN_PYTHON, job.removeprefix("python-"), mesh, run], []
 
@@ -157,7 +173,7 @@ def main() -> None:
     parser.add_argument("--spectra-per-lab", type=int, default=100_000)
     parser.add_argument("--wan", default="global")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS)
+    parser.add_argument("--jobs", nargs="+", choices=[*JOBS, "page"], default=JOBS, help="page needs playwright and Chromium, and searches as `identify`")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--flags", default="", help="for `search` and `identify`, as in --flags='--parallel 4'")
     parser.add_argument("--binary", default="spectramesh")

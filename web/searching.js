@@ -1,6 +1,7 @@
-// The network and the timers for the command's run client, which decides what is sent, and when.
+// The workers and the timers for the command's run client, which decides what is sent, and when.
 
 import { packed, withEngine } from "./engine.js";
+import { Poster } from "./posting.js";
 
 /** @import { Ask, Listeners } from "./engine.js" */
 /** @import { Answer, Options, Spectrum } from "./types.js" */
@@ -8,19 +9,20 @@ import { packed, withEngine } from "./engine.js";
 /** @typedef {{note: object, body?: ArrayBuffer}} Outcome */
 /** @typedef {{options: Options, token: string, signal: AbortSignal}} How */
 /** @typedef {(batches: Spectrum[][], onProgress?: (share: number) => void) => Promise<void>} SearchAll */
+/**
+ * Its work starts the engine with the settings.
+ * @typedef {{listeners: Listeners, work: (client: {ask: Ask, settings: object, searchAll: SearchAll}) => Promise<void>}} Job
+ */
 
 /** With their decoys, so many fill a request. */
 const BATCH_SPECTRA = 100;
+/** A long run is shared among workers, which take its batches by turns. */
+const MOST_WORKERS = Math.max(1, Math.min(3, navigator.hardwareConcurrency - 1));
+const BATCHES_FOR_A_WORKER = 30;
 
 /** @param {Spectrum[]} spectra */
 export const batchesOf = (spectra) =>
   Array.from({ length: Math.ceil(spectra.length / BATCH_SPECTRA) }, (_, i) => spectra.slice(i * BATCH_SPECTRA, (i + 1) * BATCH_SPECTRA));
-
-/** Browsers open six connections of HTTP/1. A further request would use up its deadline in their queue. */
-function mostInFlight() {
-  const [page] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
-  return /^h[23]/.test(page?.nextHopProtocol) ? 64 : 6;
-}
 
 /**
  * @param {Spectrum[][]} batches
@@ -28,30 +30,61 @@ function mostInFlight() {
  * @param {(answer: Answer) => void} onAnswer In the order of the spectra. A batch may come in several parts.
  */
 export async function searchBatches(batches, how, onAnswer) {
-  if (batches.length === 0) return;
-  await withRunClient(how, { answer: onAnswer }, async ({ ask, settings, searchAll }) => {
-    await ask({ start: settings });
-    await searchAll(batches);
-  });
+  const count = Math.min(MOST_WORKERS, Math.ceil(batches.length / BATCHES_FOR_A_WORKER));
+  /** @type {Answer[][]} Each worker's answers that wait for earlier ones. */
+  const early = Array.from({ length: count }, () => []);
+  let [due, answered] = [0, 0];
+  const passOn = () => {
+    for (let next = early[due % count].shift(); next; next = early[due % count].shift()) {
+      answered += next.results.length;
+      if (answered === batches[due].length) [due, answered] = [due + 1, 0];
+      onAnswer(next);
+    }
+  };
+  await withRunClients(how, early.map((own, number) => ({
+    listeners: {
+      answer: (answer) => {
+        own.push(answer);
+        passOn();
+      },
+    },
+    work: async ({ ask, settings, searchAll }) => {
+      await ask({ start: settings });
+      await searchAll(batches.filter((_, i) => i % count === number));
+    },
+  })));
 }
 
 /**
- * Gives `work` an engine whose requests are sent. It starts that with the `settings`.
+ * Gives each job an engine whose requests are sent. If one fails, all end.
  * @param {How} how
- * @param {Listeners} listeners
- * @param {(client: {ask: Ask, settings: object, searchAll: SearchAll}) => Promise<void>} work
+ * @param {Job[]} jobs
  */
-export async function withRunClient({ options, token, signal }, listeners, work) {
+export async function withRunClients({ options, token, signal }, jobs) {
   const ended = new AbortController();
   const stop = AbortSignal.any([signal, ended.signal]);
+  const poster = new Poster(token, stop);
+  const request = JSON.stringify({ ...options, context: true, spectra: [] });
+  const settings = { request, gateway: new URL(".", location.href).href, parallel: Math.floor(poster.capacity / jobs.length) };
+  await Promise.all(jobs.map((job) => runJob(job, settings, poster, stop))).finally(() => ended.abort());
+}
+
+/**
+ * @param {Job} job
+ * @param {object} settings
+ * @param {Poster} poster
+ * @param {AbortSignal} stop
+ */
+async function runJob({ listeners, work }, settings, poster, stop) {
   /** @type {Outcome[]} */
   const outcomes = [];
   /** @type {(value?: unknown) => void} */
   let wake = () => {};
-  stop.onabort = () => wake();
+  stop.addEventListener("abort", () => wake());
   /** @type {(request: Request, body: ArrayBuffer) => Promise<void>} */
-  const send = async (request, body) => {
-    outcomes.push(await post(request, body, token, stop));
+  const send = async ({ ticket, ...request }, bytes) => {
+    const { body, ...note } = await poster.post({ ...request, body: bytes });
+    outcomes.push({ note: { ticket, ...note }, body });
     wake();
   };
   /** @type {(ask: Ask) => SearchAll} */
@@ -74,29 +107,5 @@ export async function withRunClient({ options, token, signal }, listeners, work)
       }
     }
   };
-  const request = JSON.stringify({ ...options, context: true, spectra: [] });
-  const settings = { request, gateway: new URL(".", location.href).href, parallel: mostInFlight() };
-  await withEngine({ ...listeners, request: send }, signal, (ask) => work({ ask, settings, searchAll: searchingBy(ask) })).finally(() => ended.abort());
-}
-
-/**
- * @param {Request} request
- * @param {ArrayBuffer} bytes
- * @param {string} token
- * @param {AbortSignal} stop
- * @returns {Promise<Outcome>}
- */
-async function post({ ticket, url, timeout_ms, is_gzip }, bytes, token, stop) {
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...(is_gzip && { "Content-Encoding": "gzip" }) };
-  const [sent, timeout] = [performance.now(), AbortSignal.timeout(timeout_ms)];
-  let response, body, end;
-  try {
-    response = await fetch(url, { method: "POST", headers, body: bytes, signal: AbortSignal.any([stop, timeout]) });
-    body = await response.arrayBuffer();
-    const seconds = response.headers.get("Retry-After") ?? "";
-    end = { reply: { status: response.status, retry_after: /^\d{1,9}$/.test(seconds) ? Number(seconds) : null } };
-  } catch (error) {
-    end = timeout.aborted ? "timed_out" : response?.ok ? "cut_short" : { unreachable: String(error) };
-  }
-  return { note: { ticket, took_ms: performance.now() - sent, end }, body };
+  await withEngine({ ...listeners, request: send }, stop, (ask) => work({ ask, settings, searchAll: searchingBy(ask) }));
 }

@@ -5,11 +5,12 @@ import { saveTable } from "./download.js";
 import { unzipped } from "./files.js";
 import { gapsOf, tableOf } from "./lookup.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
-import { batchesOf, withRunClient } from "./searching.js";
+import { batchesOf, withRunClients } from "./searching.js";
 import { fileNameOf } from "./tables.js";
 import { isConfident } from "./verdict.js";
 
 /** @import { Run } from "./run.js" */
+/** @import { Job } from "./searching.js" */
 /** @import { Answer, Hit } from "./types.js" */
 /** @typedef {{id: string, hit: Hit, delta_mass: number, site: number, sites: [number, number], explanations: string[], confident: boolean}} Variant */
 /** @typedef {{variants: Variant[], table: ArrayBuffer, tried: number, coverage: RunCoverage}} Found */
@@ -60,11 +61,13 @@ async function search(run, fasta, how, progress) {
   };
   /** @type {(variants: Variant[], table: ArrayBuffer) => void} */
   const variants = (all, table) => Object.assign(found, { variants: all, table });
-  await withRunClient({ ...how, options: run.options }, { answer, variants }, async ({ ask, settings, searchAll }) => {
+  /** @type {Job["work"]} */
+  const work = async ({ ask, settings, searchAll }) => {
     await ask({ start_variants: settings }, await unzipped(fasta));
     await searchAll(batchesOf(spectra), (share) => progress.replaceChildren(`Trying ${counted(spectra.length, "spectrum", "spectra")}: ${Math.floor(100 * share)}%…`));
     await ask({ report_variants: run.source.name });
-  });
+  };
+  await withRunClients({ ...how, options: run.options }, [{ listeners: { answer, variants }, work }]);
   if (whyNone) throw new Error(`No lab answered. ${whyNone}`);
   return found;
 }

@@ -73,6 +73,22 @@ def test_the_whole_file_is_searched_and_saved_as_the_command_saves_it(page, mesh
     assert rows == expected
 
 
+def test_a_long_run_at_a_far_gateway_goes_in_bundles_and_gives_the_same_table(page, mesh, tmp_path):
+    run, bundles = run_of(tmp_path, 9050), []
+    page.evaluate("""() => {
+        const near = fetch;
+        window.fetch = (...given) => new Promise((go) => setTimeout(go, 1500)).then(() => near(...given));
+    }""")
+    page.on("response", lambda reply: reply.url.endswith("/web/searches") and bundles.append(reply.status))
+    page.route("**/web/searches", lambda request: request.fulfill(status=413), times=1)
+    page.set_input_files("#file", run)
+    rows = saved(page)[1]
+    mesh.run("search", run, "-o", tmp_path / "hits.tsv", "--deadline-ms", PATIENT)
+    alike = {"file": "", "batch": "", "coverage": ""}
+    assert [row | alike for row in rows] == [row | alike for row in rows_of(tmp_path / "hits.tsv")]
+    assert {200, 413} <= set(bundles)
+
+
 def test_a_run_goes_on_after_the_network_was_cut(page, tmp_path):
     seen = after_batches(page, 1, lambda request: request.abort() if len(seen) == 2 else request.continue_())
     page.set_input_files("#file", run_of(tmp_path, 250))

@@ -7,8 +7,6 @@ use crate::input::Input;
 use crate::problem::{FileError, Finding};
 use crate::record::{Parser, Record};
 
-pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
-
 pub(crate) enum Library {}
 
 impl Library {

@@ -4,6 +4,7 @@ mod absences;
 mod answer;
 mod batch_counts;
 mod batch_search;
+mod bundle_endpoint;
 mod caller;
 mod cancel_on_hangup;
 mod contexts;
@@ -154,6 +155,7 @@ pub async fn run(
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/v1/retired", get(retired::list))
         .route("/v1/renumbered", post(renumbering::answer))
+        .route("/web/searches", post(bundle_endpoint::search))
         .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())

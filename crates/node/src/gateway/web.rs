@@ -48,6 +48,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "lookup-form.js",
         "lookup.js",
         "plot.js",
+        "posting.js",
         "protein-lookup.js",
         "protein-map.js",
         "result.js",
