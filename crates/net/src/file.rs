@@ -61,18 +61,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_a_killed_write_has_left_is_removed_and_nothing_else() {
+    fn what_a_failed_rename_has_left_is_removed_and_nothing_else() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("ledger");
-        for name in ["ledger", "ledger.backup", ".ledger.swp"] {
-            replace_file(&folder.path().join(name), "kept", 0o600).unwrap();
-        }
-        std::mem::forget(AtomicWriteFile::open(&path).unwrap());
+        let kept =
+            ["ledger/in-the-way", "ledger.backup", ".ledger.swp"].map(|it| folder.path().join(it));
+        kept.iter().for_each(|file| replace_file(file, "", 0o600).unwrap());
+        replace_file(&path, "secret", 0o600).unwrap_err();
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 4);
 
         remove_unfinished_copies(&path).unwrap();
-        let files = fs::read_dir(folder.path()).unwrap().map(|it| fs::read(it.unwrap().path()));
-        assert_eq!(Vec::from_iter(files.flatten()), [b"kept"; 3]);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 3);
+        assert!(kept.iter().all(|file| file.exists()));
     }
 
     #[test]
