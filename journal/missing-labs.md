@@ -43,4 +43,11 @@ These were weighed and not built.
 
 ## What stays unknown
 
-A node that cannot connect leaves no trace, so `status --lab` shows how it last ended, and says so. A machine that is off looks like a cut network. Nobody knows since when a file has been wrong.
+A node that cannot connect leaves no trace, so `status --lab` shows how it last ended, and says so. A machine that is off looks like a cut network. Nobody knows since when a file has been wrong,
+and the directory keeps no time for a level.
+
+## What was staged
+
+The probe stages 19 labs of one mesh at once, and then a lab with two nodes. Its slow link found [F1172](bugs/F1172-no-refill-over-a-thin-link.md).
+A lab below the mesh's level was staged once by hand, in a mesh of a build that speaks level 16: both commands said `outdated` until it was upgraded.
+`disk_hangs`, `policy_unsaved`, `overloaded`, `invalid`, `no_path`, `left` and a certificate that has really ended were not staged on processes for these commands.
