@@ -480,3 +480,8 @@ All are in `crates/search/tests`.
 | `all_labs_go_at_once_where_guesses_are_as_high_as_a_waves_thresholds` | `among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab` | That rule is gone. The new test asserts the wait itself, for all batches and not for 95%. Not yet checked |
 | `only_the_farthest_do_where_a_wave_gives_much_more` | `idle_labs_wait_for_the_wave_only_if_they_have_the_time_to_spare`, and the two tests after it | The same scores, under the new rule. Not yet checked |
 | `Mesh` in `guessing.rs` | The same | Its regions now take their round trips and report queues. The other two tests are unchanged. Not yet checked |
+
+## Sheets of researchers
+
+`people::tests::every_way_of_saving_gives_the_same_people` was committed with a case in UTF-16, which never passed, since none of our readers takes that. The case has moved to
+`what_is_no_csv_is_named`, which requires a message that names the cause. Not yet checked.

@@ -48,8 +48,17 @@ impl People {
             finding.in_sheet(file)
         };
         let name_in = |header: &Header| header.column(NAME).or(header.column(EMAIL));
+        let mut lines = Lines::open(input, file)?;
+        let other_kind = match lines.peek() {
+            [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Some("in UTF-16"),
+            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => Some("a workbook"),
+            _ => None,
+        };
+        if let Some(kind) = other_kind {
+            return Err(unreadable(format!("it is {kind}; save it as \"CSV UTF-8\"")));
+        }
         // A wrong delimiter leaves one cell, which is a name only if there is one column.
-        let opened = Sheet::open(Lines::open(input, file)?, |header| {
+        let opened = Sheet::open(lines, |header| {
             name_in(header).is_some_and(|it| !header.written[it].contains([',', ';']))
         });
         let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
@@ -93,18 +102,22 @@ mod tests {
 
     #[test]
     fn every_way_of_saving_gives_the_same_people() {
-        let wide = "\u{feff}Name\tGroups\r\nada\ta;b\r\nbo\t\r\n".encode_utf16();
         for saved in [
             &b"name,groups\nada,a;b\nbo,\n"[..],
             b"\xef\xbb\xbfName;Group;;\r\nada ;\"a;b\";;\r\n;;;\r\nbo;;;",
             b"Our people\r\rName,User name,Groups\rAda M\xfcller,ada,a;b\rBo,bo,\r",
             b"\"\",\"name\",\"groups\"\n\"1\",\"ada\",\"a;b\"\n\"2\",\"bo\",NA\n",
             b"sep=,\nE-mail,groups\nada\xc2\xa0,a;b\nbo,\n",
-            &Vec::from_iter(wide.flat_map(u16::to_le_bytes)),
         ] {
             assert_eq!(read(saved).unwrap(), ["ada/a;b", "bo/"], "{}", saved.escape_ascii());
         }
         assert_eq!(read(b"name,,\nada,,\n").unwrap(), ["ada/"]);
+    }
+
+    #[test]
+    fn what_is_no_csv_is_named() {
+        assert!(read(b"\xff\xfen\0a\0m\0e\0\n\0").unwrap_err().contains("in UTF-16"));
+        assert!(read(b"PK\x03\x04\0\0").unwrap_err().contains("a workbook"));
     }
 
     #[test]
