@@ -26,7 +26,7 @@ const NONE: u8 = u8::MAX;
 
 /// One ion's bytes for a tile. The first half of its groups have the high bytes of the numbers.
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, align(4))]
 pub(crate) struct DenseRow(pub [[u16; 16]; 2]);
 
 impl DenseRow {

@@ -235,6 +235,18 @@ impl<'a> Sheet<'a> {
         self.section(self.shape.sections.lines, self.entry().lines.into())
     }
 
+    /// The whole sheet.
+    #[inline(always)]
+    pub fn words(self) -> &'a [u32] {
+        self.section(0, self.bytes.len() / size_of::<u32>())
+    }
+
+    /// Its place among the [words](Self::words).
+    #[inline(always)]
+    pub fn first_posting(self) -> u32 {
+        self.shape.sections.lines / size_of::<u32>() as u32
+    }
+
     /// Any `start` gives some bytes.
     #[inline(always)]
     pub fn read<const BYTES: usize>(self, start: usize) -> &'a [u8; BYTES] {

@@ -6,12 +6,12 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::pairs::{AT_ONCE, Pairs, Tag};
-use super::plan::{Plan, Visit};
+use super::pairs::{Pairs, Tag};
+use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors};
+use super::vectors::{VECTOR, Vector, Vectors, Words, both_halves, parts_of};
 use crate::prefetch;
 use crate::sheet::dense::{DENSE_IONS, SHARES_PER_BYTE};
 use crate::sheet::posting::{Posting, SLOTS};
@@ -22,14 +22,14 @@ use crate::sheet::{Damaged, TILE, WHOLE_SHARE};
 const DROPPED_BITS: u32 = 13;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
 const CLASSES: usize = 4;
-const TILE_VECTORS: usize = TILE / VECTOR;
+const TILE_VECTORS: usize = TILE / (2 * VECTOR);
 /// The vectors of pairs whose terms are worked out together.
 const TERM_VECTORS: usize = 128;
 
-/// For each slot.
+/// Half a word for each slot.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct GroupBounds([[Shorts; TILE_VECTORS]; TILES]);
+pub(super) struct GroupBounds([[Words; TILE_VECTORS]; TILES]);
 
 impl GroupBounds {
     /// The least that a group's bound can be if one of its lanes has this one.
@@ -41,9 +41,9 @@ impl GroupBounds {
     /// Those of a tile's groups whose bound is at least `least`.
     #[inline(always)]
     pub fn reaching(&self, vectors: impl Vectors, tile: usize, least: u16) -> u64 {
-        let (shorts, [a, b, c, d]) = (vectors.shorts(), &self.0[tile % TILES]);
-        u64::from(shorts.load(a).at_least(shorts.load(b), least))
-            | u64::from(shorts.load(c).at_least(shorts.load(d), least)) << 32
+        let [low, high] = &self.0[tile % TILES];
+        u64::from(vectors.load(low).halves_at_least(least))
+            | u64::from(vectors.load(high).halves_at_least(least)) << 32
     }
 }
 
@@ -74,34 +74,25 @@ pub(super) fn walk(
     pairs: &mut Pairs,
     prefetch_queue: &mut PrefetchQueue,
 ) -> Result<(), Damaged> {
-    let ((visits, tags), lines) = (plan.visits(), range.sheet.lines());
-    let mut writer = pairs.writer(VECTOR * AT_ONCE * visits.len());
-    let (mut queue, mut outcome) = (prefetch_queue.front(), Ok(()));
-    let mut ahead = visits[visits.len().min(6)..].iter();
-    for (visits, tags) in visits.iter().zip(tags) {
-        // That draws them into the first-level cache, and makes up for dropped requests.
-        for visit in ahead.next().unwrap_or(visits) {
-            prefetch::line(lines.as_ptr().wrapping_add(visit.line.into()).addr());
-        }
+    let (stretches, words) = (plan.stretches(), range.sheet.words());
+    let (mut writer, mut queue) = (pairs.writer(plan.postings), prefetch_queue.front());
+    for run in 0..query.runs.min(Tag::RUNS) {
         queue.ask::<2>();
-        writer.extend(
-            #[inline(always)]
-            |room| {
-                for nth in 0..AT_ONCE {
-                    let (Visit { postings, line }, run) = (&visits[nth], Tag::of(&tags[nth]).run());
-                    let Some(line) = lines.get(usize::from(*line)) else {
-                        return outcome = Err(Damaged);
-                    };
-                    let (line, tag) = (vectors.load(line), vectors.splat(tags[nth]));
-                    let kept =
-                        (line - query.origins[run]).signed_below_among(query.limits[run], postings);
-                    room.push_tagged(line, tag, kept);
-                }
-            },
-        );
+        // That draws them into the first-level cache, and makes up for dropped requests.
+        let ahead = words.as_ptr().wrapping_add(stretches.starts[(run + 4) % Tag::RUNS] as usize);
+        (0..3).for_each(|line| prefetch::line(ahead.wrapping_add(VECTOR * line).addr()));
+        let stretch = stretches.starts[run] as usize..stretches.ends[run] as usize;
+        let (origin, limit) = (query.origins[run], query.limits[run]);
+        let (tag, mut kept) = (vectors.splat(query.tags[run]), 0);
+        for postings in parts_of(words.get(stretch).ok_or(Damaged)?) {
+            let postings = vectors.load(postings) - origin;
+            kept = postings.signed_below(limit);
+            writer.push_tagged(postings, tag, kept);
+        }
+        writer.pop((u32::from(kept) >> stretches.last_counts[run]).count_ones() as usize);
     }
     writer.finish();
-    outcome
+    Ok(())
 }
 
 impl Sums {
@@ -154,28 +145,29 @@ impl Sums {
     ) {
         // A product with a row lacks 8 bits, and its share 2 more.
         const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
-        let (shorts, ions, mut queue) =
-            (vectors.shorts(), plan.reached_ions(), prefetch_queue.front());
+        let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front());
+        let mut factors = [0; DENSE_IONS];
+        for (factor, &ion) in factors.iter_mut().zip(ions) {
+            *factor = both_halves(plan.dense_tag(ion as usize % DENSE_IONS).factor);
+        }
         for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
             queue.ask::<4>();
             // They start with all that rounding down can lose.
-            let mut totals = [shorts.splat(ions.len() as u16 + ROW_UNITS - 1); TILE_VECTORS];
-            for ion in ions.iter().map(|&ion| ion as usize % DENSE_IONS) {
-                let factor = shorts.splat(plan.dense_tag(ion).factor);
-                for (half, bytes) in rows[ion].0.iter().enumerate() {
-                    let (high, low) = (shorts.load(bytes), shorts.load(bytes).low_bytes_raised());
-                    totals[half] = totals[half] + high.scaled(factor);
-                    totals[2 + half] = totals[2 + half] + low.scaled(factor);
-                }
+            let start = vectors.splat(both_halves(ions.len() as u16 + ROW_UNITS - 1));
+            let [mut high, mut low] = [start; TILE_VECTORS];
+            for (&ion, &factor) in ions.iter().zip(&factors) {
+                let row = vectors.load(bytemuck::must_cast_ref(&rows[ion as usize % DENSE_IONS]));
+                high = high.add_halves(row.scale_halves(factor));
+                low = low.add_halves(row.raise_halves().scale_halves(factor));
             }
-            for (part, total) in totals.into_iter().enumerate() {
-                let mut singles = shorts.splat(0);
+            for (part, total) in [high, low].into_iter().enumerate() {
+                let mut singles = vectors.splat(0);
                 for class in 0..CLASSES {
-                    singles = singles.max(shorts.load(&self.sums[2 * class].0[tile % TILES][part]));
+                    singles = singles.max_halves(vectors.load(&self.sums[2 * class].0[tile % TILES][part]));
                 }
-                let columns = shorts.load(&self.sums[1].0[tile % TILES][part]);
-                let dense = total.scaled(shorts.splat(u16::MAX / ROW_UNITS + 1));
-                bounds.0[tile % TILES][part] = (dense + columns + singles).shorts();
+                let columns = vectors.load(&self.sums[1].0[tile % TILES][part]);
+                let dense = total.scale_halves(both_halves(u16::MAX / ROW_UNITS + 1));
+                bounds.0[tile % TILES][part] = dense.add_halves(columns).add_halves(singles).words();
             }
         }
     }
@@ -185,12 +177,12 @@ impl Sums {
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
     const COLUMN_PLACE: u32 = Posting::IS_COLUMN | Posting::SLOT;
     const SINGLE_PLACE: u32 = (CLASSES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::SLOT;
-    // Shares are raised by so many bits that a product's high half is what counts.
-    const RAISED: u32 = u16::BITS - DROPPED_BITS;
-    let value = postings >> (Posting::VALUE_SHIFT - RAISED) & 255 << RAISED;
+    // A share lies in a word's high half, raised by so many bits that scaling drops the right ones.
+    const RAISED: u32 = u32::BITS - DROPPED_BITS;
+    let value = postings << (RAISED - Posting::VALUE_SHIFT) & 255 << RAISED;
     // `share_of_level`, for the level in the value's high five bits.
     let of_level = ((value & 0x38 << RAISED) + (72 << RAISED)) << (value >> (6 + RAISED));
     let is_column = postings << Posting::IS_COLUMN.leading_zeros();
-    let product = is_column.if_negative(of_level, value).times(tags) + 0xffff;
-    product & 0xffff_0000 | postings & is_column.if_negative(COLUMN_PLACE, SINGLE_PLACE)
+    let product = is_column.if_negative(of_level, value).scale_halves(tags) + (1 << 16);
+    product | postings & is_column.if_negative(COLUMN_PLACE, SINGLE_PLACE)
 }

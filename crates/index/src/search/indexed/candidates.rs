@@ -23,6 +23,8 @@ pub(super) struct Candidate {
     pub bounds: Shorts,
     pub highest: u16,
     pub group: u16,
+    /// Its place among the round's groups.
+    pub nth: u16,
     pub first_group: u16,
 }
 
@@ -30,8 +32,7 @@ impl Candidate {
     /// The set of the lanes whose bound is at least `least`.
     #[inline(always)]
     pub fn reaching(&self, vectors: impl Vectors, least: u16) -> u16 {
-        let bounds = vectors.shorts().load(&self.bounds);
-        bounds.at_least(bounds, least) as u16
+        vectors.shorts().load(&self.bounds).at_least(least)
     }
 
     #[inline(always)]

@@ -1,27 +1,18 @@
 //! One lane's exact score, from the peaks of it that the query's runs hold.
 //!
-//! The score takes pairs greedily, each peak at most once. But most query peaks have their library
-//! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
+//! The score takes pairs greedily, each peak at most once. A run belongs to the heaviest query peak that
+//! is near, which is its library peaks' first choice. So each query peak simply takes the heaviest of its
+//! own. Pairs must be sorted only if a library peak that is left over may have a second choice.
 
-use super::pairs::{Pairs, Tag, room_for};
+use super::chosen_pairs::{Chains, ChosenPairs};
+use super::pairs::Tag;
 use super::plan::Plan;
 use super::query_runs::{PADDED_PEAKS, QueryRuns};
-use super::vectors::{VECTOR, Vectors, first, parts_of};
+use super::vectors::{VECTOR, Vectors, parts_of};
 use crate::sheet::axis::LAST_POSITION;
-use crate::sheet::posting::{Length, Posting, SLOTS};
+use crate::sheet::posting::Length;
 use crate::sheet::record::Record;
-use crate::sheet::{LANES, Sheet, ones};
-
-/// Holds one group at a time.
-pub(super) struct GroupScorer {
-    /// The postings of its pairs, each with its run in place of the slot. It only grows.
-    postings: Vec<u32>,
-    count: usize,
-    /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
-    /// of order, can make them more than fit.
-    contested: [Peak; PADDED_PEAKS],
-    rivals: Vec<u64>,
-}
+use crate::sheet::{Sheet, ones};
 
 #[derive(Clone, Copy, Default)]
 struct Peak {
@@ -29,111 +20,93 @@ struct Peak {
     weight: u8,
 }
 
-/// The spectrum to score.
+/// The spectrum to score, and all that leads to its peaks.
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
+    pub round: (&'a QueryRuns, &'a Plan, &'a ChosenPairs),
     pub sheet: Sheet<'a>,
     pub record: &'a Record<'a>,
+    pub chains: Chains,
     pub number: usize,
     pub squared_norm: u32,
 }
 
-impl Default for GroupScorer {
-    fn default() -> GroupScorer {
-        let (postings, count, rivals) = Default::default();
-        GroupScorer { postings, count, contested: [Peak::default(); _], rivals }
-    }
-}
-
-impl GroupScorer {
+impl Lane<'_> {
+    /// The dot product and the number of matched peaks. `rivals` is any memory.
     #[inline(always)]
-    pub fn load(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
-        let (slot, mut count) = ((group % SLOTS) as u32, 0);
-        let (own, all, tags) =
-            (room_for(&mut self.postings, pairs.len() + VECTOR), pairs.postings(), pairs.tags());
-        for (nth, some) in pairs.padded().0.chunks(4).enumerate() {
-            let mut found = 0;
-            for (part, postings) in some.iter().enumerate() {
-                found |= u64::from((vectors.load(postings) & Posting::SLOT).equal(slot))
-                    << (VECTOR * part);
-            }
-            for place in
-                ones(found).map(|place| 64 * nth + place).take_while(|&place| place < all.len())
-            {
-                (own[count], count) =
-                    ((all[place] - slot) | Tag::of(&tags[place]).run() as u32, count + 1);
-            }
-        }
-        self.count = count;
-    }
-
-    /// The dot product and the number of matched peaks.
-    #[inline(always)]
-    pub fn score(
-        &mut self,
-        vectors: impl Vectors,
-        Lane { sheet, record, number: lane, squared_norm }: Lane<'_>,
-        (query, plan): (&QueryRuns, &Plan),
-    ) -> (u32, u8) {
-        let (mut heaviest, mut contested, mut dot, mut matched) = ([0u8; PADDED_PEAKS], 0, 0, 0);
-        let mut add = |(position, weight): (u32, u8), run: usize| {
-            let peak = usize::from(query.peaks[run]) % PADDED_PEAKS;
-            if query.overlapping >> peak & 1 == 0 {
+    pub fn score(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u8) {
+        let (query, mut heaviest) = (self.round.0, [0u8; PADDED_PEAKS]);
+        let (mut dot, mut matched, mut have_left_some) = (0, 0u64, 0u64);
+        self.visit_peaks(
+            #[inline(always)]
+            |(position, weight), tag| {
+                let peak = tag.peak();
                 let is_near = position.wrapping_sub(query.lowest[peak]) <= query.spans[peak];
-                let before = heaviest[peak];
-                heaviest[peak] = before.max(weight & u8::from(is_near).wrapping_neg());
-                dot += u32::from(heaviest[peak] - before) * u32::from(query.weights[peak]);
-                matched += u32::from((before == 0) & (heaviest[peak] > 0));
-            } else {
-                self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
-                contested += usize::from(weight > 0);
+                let (weight, before) = (u32::from(weight), u32::from(heaviest[peak]));
+                let now = before.max(std::hint::select_unpredictable(is_near, weight, 0));
+                heaviest[peak] = now as u8;
+                dot += (now - before) * query.weights[peak];
+                matched |= u64::from(now > 0) << peak;
+                have_left_some |= u64::from(now - before != weight) << peak;
+            },
+        );
+        if have_left_some & query.overlapping != 0 {
+            std::hint::cold_path();
+            for peak in ones(query.overlapping) {
+                dot -= u32::from(heaviest[peak]) * query.weights[peak];
             }
-        };
-        let (peaks, column_of, ions) =
-            (record.lane(lane), record.columns(), &sheet.entry().dense_ions);
-        for ion in ones(record.head.dense_ions & plan.dense_ions) {
-            add(peaks.peak(record.dense_column(ion), ions[ion]), plan.dense_tag(ion).run());
+            let (more_dot, more_matched) = vectors.enable(
+                #[inline(always)]
+                || self.score_overlapping(vectors, rivals),
+            );
+            (dot, matched) = (dot + more_dot, matched & !query.overlapping | more_matched);
         }
-        let padded = &self.postings[..self.count.next_multiple_of(VECTOR)];
-        for (part, postings) in parts_of(padded).iter().enumerate() {
-            const KIND_AND_LANE: u32 =
-                (LANES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::IS_COLUMN;
-            let (all, words) = (first(self.count - VECTOR * part), vectors.load(postings));
-            let read = |place: usize| {
-                let (posting, run) = (
-                    Posting(postings[place % VECTOR]),
-                    postings[place % VECTOR] as usize % Tag::RUNS,
-                );
-                (posting, posting.position_from(query.firsts[run]), run)
-            };
-            let columns = all & !(words & Posting::IS_COLUMN).equal(0);
-            for (posting, position, run) in ones(columns.into()).map(read) {
-                add(peaks.peak(column_of(posting), position), run);
-            }
-            let singles =
-                all & (words & KIND_AND_LANE).equal((lane as u32) << Posting::NUMBER_SHIFT);
-            for (posting, position, run) in ones(singles.into()).map(read) {
-                add((position, Length::of(squared_norm).weight(posting.value())), run);
-            }
-        }
+        (dot, matched.count_ones() as u8)
+    }
 
-        if contested == 0 {
-            return (dot, matched as u8);
+    #[inline(always)]
+    fn score_overlapping(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u64) {
+        let (query, mut count) = (self.round.0, 0);
+        // Only damage, or a query that is out of order, can make them more than fit.
+        let mut contested = [Peak::default(); PADDED_PEAKS];
+        self.visit_peaks(
+            #[inline(always)]
+            |(position, weight), tag| {
+                contested[count % PADDED_PEAKS] = Peak { position, weight };
+                count += usize::from(weight > 0) & (query.overlapping >> tag.peak()) as usize;
+            },
+        );
+        settle(vectors, &contested[..count.min(PADDED_PEAKS)], query, rivals)
+    }
+
+    /// Visits the position and the weight of each peak that a run holds, and of some that weigh nothing.
+    #[inline(always)]
+    fn visit_peaks(&self, mut visit: impl FnMut((u32, u8), &Tag)) {
+        let &Lane { round: (query, plan, chosen), sheet, record, chains, number, .. } = self;
+        let (peaks, length) = (record.lane(number), Length::of(self.squared_norm));
+        for ion in ones(record.head.dense_ions & plan.dense_ions) {
+            let position = sheet.entry().dense_ions[ion];
+            visit(peaks.peak(record.dense_column(ion), position), plan.dense_tag(ion));
         }
-        let contested = &self.contested[..contested.min(PADDED_PEAKS)];
-        let (more_dot, more_matched) = settle(vectors, contested, query, &mut self.rivals);
-        (dot + more_dot, (matched + more_matched) as u8)
+        let column_of = record.columns();
+        for (posting, tag) in chosen.follow(chains.columns) {
+            visit(peaks.peak(column_of(posting), query.position_of(posting, tag)), tag);
+        }
+        for (posting, tag) in chosen.follow(chains.singles) {
+            let value = std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);
+            visit((query.position_of(posting, tag), length.weight(value)), tag);
+        }
     }
 }
 
-/// The dot product and the number of matched peaks, by the score's whole rule.
+/// The dot product and the set of the matched query peaks, by the score's whole rule.
 #[inline(always)]
 fn settle(
     vectors: impl Vectors,
     contested: &[Peak],
     query: &QueryRuns,
     rivals: &mut Vec<u64>,
-) -> (u32, u32) {
+) -> (u32, u64) {
     rivals.clear();
     for (place, one) in contested.iter().enumerate() {
         let (position, mut peaks) = (one.position & LAST_POSITION, 0);
@@ -145,7 +118,7 @@ fn settle(
             peaks |= u64::from(some) << (VECTOR * part);
         }
         for peak in ones(peaks & query.all_peaks()) {
-            let product = u32::from(one.weight) * u32::from(query.weights[peak]);
+            let product = u32::from(one.weight) * query.weights[peak];
             // These order as the score takes pairs.
             let order = u64::from(!product) << 8 | peak as u64;
             rivals.push(order << 32 | u64::from(position) << 8 | place as u64);
@@ -160,5 +133,5 @@ fn settle(
         (query_taken, library_taken) = (query_taken | peak & taken, library_taken | place & taken);
         dot += ((!rival & taken) >> 40) as u32;
     }
-    (dot, query_taken.count_ones())
+    (dot, query_taken)
 }

@@ -4,11 +4,11 @@ use bytemuck::{Pod, Zeroable, must_cast_mut, must_cast_ref};
 
 use super::bounds::Term;
 use super::candidates::{Candidate, Candidates};
-use super::pairs::room_for;
+use super::chosen_pairs::ChosenPairs;
+use super::pairs::{Tag, room_for};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
-use super::shortlist::Shortlist;
 use super::vectors::{ShortVectors, Shorts, Vector, Vectors, Words};
 use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
@@ -41,30 +41,30 @@ impl Default for LaneSums {
 }
 
 impl LaneSums {
-    /// Adds up the shortlist's pairs. A score has at most one for each of the query's `peaks`.
+    /// Adds up the chosen pairs. A score has at most one for each of the query's `peaks`.
     #[inline(always)]
     pub fn add_up(
         &mut self,
         vectors: impl Vectors,
-        (range, shortlist): (&SheetRange<'_>, &Shortlist),
+        (range, groups, chosen): (&SheetRange<'_>, &[u32], &ChosenPairs),
         peaks: usize,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
         let mut queue = prefetch_queue.front();
-        for &group in shortlist.groups() {
+        for &group in groups {
             // That is all that rounding down can lose.
             let columns = [peaks as u16; LANES];
             all[group as usize % SLOTS] = GroupSums { singles: [0; LANES], columns };
         }
-        let (postings, tags) = shortlist.pairs.padded();
+        let (postings, tags) = chosen.pairs.padded();
         let terms = room_for(&mut self.terms, postings.len());
         for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
             *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
-        let all_starts = shortlist.column_starts()[..terms.len()].as_flattened().as_chunks::<8>().0;
+        let all_starts = chosen.column_starts()[..terms.len()].as_flattened().as_chunks::<8>().0;
         let mut ahead = all_starts[all_starts.len().min(4)..].iter();
         for (terms, starts) in terms.as_flattened().as_chunks::<8>().0.iter().zip(all_starts) {
             queue.ask::<2>();
@@ -97,7 +97,7 @@ impl LaneSums {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
         let (found, mut count) = (candidates.room(groups.len()), 0);
         let mut queue = prefetch_queue.front();
-        for &group in groups {
+        for (nth, &group) in groups.iter().enumerate() {
             queue.ask::<4>();
             let (head, sums) = (&heads[group as usize], &self.sums[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
@@ -114,6 +114,7 @@ impl LaneSums {
                 bounds,
                 highest,
                 group: group as u16,
+ nth: nth as u16,
                 first_group: record.first_group(),
             };
             count += usize::from(highest >= least);
@@ -126,10 +127,10 @@ impl LaneSums {
 /// scaled by the single's whole product.
 #[inline(always)]
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
-    let product = (postings >> Posting::VALUE_SHIFT & 255).times(tags);
+    let product = (postings >> Posting::VALUE_SHIFT & 255).times(tags >> Tag::FACTOR_SHIFT);
     // Over 1,020, which is a whole share. It is rounded down here, and once more with the unit.
     let product = ((product + (product >> 8)) >> 10) + 2;
     let is_column = postings << Posting::IS_COLUMN.leading_zeros();
     let place = (postings & Posting::SLOT) << (2 * LANES).ilog2();
-    is_column.if_negative(tags << 16 | LANES as u32, product << 16) | place
+    is_column.if_negative(tags & 0xffff_0000 | LANES as u32, product << 16) | place
 }

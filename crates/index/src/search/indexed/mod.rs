@@ -18,6 +18,7 @@
 mod admission;
 mod bounds;
 mod candidates;
+mod chosen_pairs;
 mod exact;
 mod lanes;
 mod locate;
@@ -108,11 +109,11 @@ impl Kernel {
 }
 
 /// Queries take their turns in the order in which they asked for memory.
-fn take_turns<'a>(
+fn take_turns<'a, 'call>(
     vectors: impl Vectors,
     search: &mut Search<'_, '_>,
-    states: &mut [QueryState<'a, '_>],
-    (index_queries, mut locator): (&[IndexQuery<'_>], Locator<'a, '_>),
+    states: &mut [QueryState<'a, 'call>],
+    (index_queries, mut locator): (&[IndexQuery<'call>], Locator<'a, '_>),
     finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
 ) -> Result<(), Stopped> {
     let mut under_way = VecDeque::with_capacity(states.len());

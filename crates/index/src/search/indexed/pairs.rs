@@ -2,20 +2,22 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::query_runs::PADDED_PEAKS;
 use super::vectors::{VECTOR, Vector, Vectors, Words};
 
-/// As a word, it is `run << 16 | factor`.
+/// As a word, it is `factor << 16 | peak << 9 | run`.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(4))]
 pub(super) struct Tag {
-    /// That of the run's peak.
+    /// The run of the query that holds the posting, and that run's peak.
+    peak_and_run: u16,
+    /// That of the peak.
     pub factor: u16,
-    /// The run of the query that holds the posting.
-    run: u16,
 }
 
 impl Tag {
-    pub const RUN_SHIFT: u32 = 16;
+    pub const FACTOR_SHIFT: u32 = 16;
+    pub const PEAK_SHIFT: u32 = Tag::RUNS.ilog2();
     /// Enough for a fragment tolerance of 2 Da.
     pub const RUNS: usize = 512;
 
@@ -27,7 +29,12 @@ impl Tag {
 
     #[inline(always)]
     pub fn run(&self) -> usize {
-        usize::from(self.run) % Tag::RUNS
+        usize::from(self.peak_and_run) % Tag::RUNS
+    }
+
+    #[inline(always)]
+    pub fn peak(&self) -> usize {
+        usize::from(self.peak_and_run) / Tag::RUNS % PADDED_PEAKS
     }
 }
 
@@ -43,49 +50,14 @@ pub(super) struct Pairs {
 pub(super) struct Writer<'a> {
     postings: &'a mut [u32],
     tags: &'a mut [u32],
-    count: u32,
+    count: usize,
     len: &'a mut usize,
-}
-
-/// The vectors that one turn of a loop takes.
-pub(super) const AT_ONCE: usize = 4;
-const ROOM: usize = AT_ONCE * VECTOR;
-
-pub(super) struct Room<'a> {
-    postings: &'a mut [u32; ROOM],
-    tags: &'a mut [u32; ROOM],
-    count: u32,
-}
-
-impl Room<'_> {
-    #[inline(always)]
-    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count));
-        self.count += tags.compress(kept, vector_at(self.tags, self.count));
-    }
-
-    /// The same for pairs that share a tag.
-    #[inline(always)]
-    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
-        *vector_at(self.tags, self.count) = tag.words();
-        self.count += postings.compress(kept, vector_at(self.postings, self.count));
-    }
 }
 
 impl Pairs {
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.len
-    }
-
-    #[inline(always)]
-    pub fn postings(&self) -> &[u32] {
-        &self.postings[..self.len]
-    }
-
-    #[inline(always)]
-    pub fn tags(&self) -> &[u32] {
-        &self.tags[..self.len]
     }
 
     /// The postings and the tags as whole vectors. Any tags beyond the last pair's are 0.
@@ -98,27 +70,29 @@ impl Pairs {
     /// For at most so many pairs.
     #[inline(always)]
     pub fn writer(&mut self, most: usize) -> Writer<'_> {
-        let room = most + ROOM;
+        let room = most + VECTOR;
         let (postings, tags) = (room_for(&mut self.postings, room), room_for(&mut self.tags, room));
         Writer { postings, tags, count: 0, len: &mut self.len }
     }
 }
 
 impl Writer<'_> {
-    /// Room for [`AT_ONCE`] vectors, which `fill` writes without any more checks.
     #[inline(always)]
-    pub fn extend(&mut self, fill: impl FnOnce(&mut Room<'_>)) {
-        let places = self.count as usize..self.count as usize + ROOM;
-        let postings = self.postings[places.clone()].as_mut_array().expect("it is as long");
-        let tags = self.tags[places].as_mut_array().expect("it is as long");
-        let mut room = Room { postings, tags, count: 0 };
-        fill(&mut room);
-        self.count += room.count;
+    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
+        postings.compress(kept, vector_at(self.postings, self.count));
+        self.count += tags.compress(kept, vector_at(self.tags, self.count));
+    }
+
+    /// The same for pairs that share a tag.
+    #[inline(always)]
+    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
+        *vector_at(self.tags, self.count) = tag.words();
+        self.count += postings.compress(kept, vector_at(self.postings, self.count));
     }
 
     /// Takes the last few back.
     #[inline(always)]
-    pub fn pop(&mut self, count: u32) {
+    pub fn pop(&mut self, count: usize) {
         self.count -= count;
     }
 
@@ -126,7 +100,7 @@ impl Writer<'_> {
     pub fn finish(self) {
         *vector_at(self.tags, self.count) = [0; VECTOR];
         *vector_at(self.postings, self.count) = [0; VECTOR];
-        *self.len = self.count as usize;
+        *self.len = self.count;
     }
 }
 
@@ -144,7 +118,12 @@ pub(super) fn room_for<T: Copy + Default>(list: &mut Vec<T>, count: usize) -> &m
 }
 
 #[inline(always)]
-pub(super) fn vector_at(list: &mut [u32], start: u32) -> &mut Words {
-    let start = start as usize;
-    list[start..start + VECTOR].as_mut_array().expect("it is one vector long")
+pub(super) fn vector_at(list: &mut [u32], start: usize) -> &mut Words {
+    // In a loop this is one comparison, where slicing makes two and an addition.
+    assert!(start < list.len().saturating_sub(VECTOR - 1));
+    // SAFETY: the list has a vector's words from `start` on, as was just checked.
+    #[allow(unsafe_code)]
+    unsafe {
+        &mut *list.as_mut_ptr().add(start).cast()
+    }
 }

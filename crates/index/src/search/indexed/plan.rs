@@ -1,11 +1,9 @@
-//! The dense rows and the lines of postings that a query must read in one range.
-//!
-//! They are listed first, so that they can be asked for ahead of time. It also makes the walk one
-//! long loop: a loop for each run would end on a branch that cannot be foreseen.
+//! The dense rows and the postings that a query must read in one range. They are listed first, so that
+//! they can be asked for ahead of time.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 
-use super::pairs::{AT_ONCE, Tag, room_for, vector_at};
+use super::pairs::{Tag, vector_at};
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
@@ -15,29 +13,18 @@ use crate::sheet::axis::LONG_LISTS;
 use crate::sheet::dense::DENSE_IONS;
 use crate::sheet::{LISTS_PER_BASE, Sheet, ones};
 
-/// A usual query has 200. Only peaks that crowd into a few daltons, in the query and in the library
+/// A usual query reads 2,500. Only peaks that crowd into a few daltons, in the query and in the library
 /// alike, need more than this. The range is then scanned, which bounds a search's memory.
-const MAX_VISITS: usize = 8192;
+const MAX_POSTINGS: usize = 1 << 17;
 /// The unit, and the bases of fragments up to 1,700 m/z.
 const USUAL_FIRST_LINES: usize = 7;
-
-/// A line to read for one run. As a word, it is `line << 16 | postings`.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(4))]
-pub(super) struct Visit {
-    /// The set of those that belong to the run's list, and to the range.
-    pub postings: [u8; 2],
-    pub line: u16,
-}
 
 pub(super) struct Plan {
     tables: Box<Tables>,
     /// The set of the dense ions that the query reaches.
     pub dense_ions: u64,
-    /// Each visit has the tag of its run. Both only grow.
-    visits: Vec<u32>,
-    tags: Vec<u32>,
-    visit_count: usize,
+    /// Those of all runs, each rounded up to whole lines.
+    pub postings: usize,
 }
 
 #[derive(Zeroable)]
@@ -49,22 +36,30 @@ struct Tables {
     reached: [u32; DENSE_IONS + VECTOR],
     /// For each run, the places of its two entries in the directory.
     entries: [[u32; Tag::RUNS]; 2],
+    stretches: Stretches,
+}
+
+/// For each run, the postings of its list that belong to the range.
+#[derive(Zeroable)]
+#[repr(C)]
+pub(super) struct Stretches {
+    /// Both count the sheet's words. They lie whole vectors apart, and at least one.
+    pub starts: [u32; Tag::RUNS],
+    pub ends: [u32; Tag::RUNS],
+    /// How many of the last vector's words are its own.
+    pub last_counts: [u32; Tag::RUNS],
 }
 
 impl Default for Plan {
     fn default() -> Plan {
-        let (dense_ions, visits, tags, visit_count) = Default::default();
-        Plan { tables: bytemuck::zeroed_box(), dense_ions, visits, tags, visit_count }
+        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, postings: 0 }
     }
 }
 
 impl Plan {
-    /// The visits, and their tags. The last few may be empty.
     #[inline(always)]
-    pub fn visits(&self) -> (&[[Visit; AT_ONCE]], &[[u32; AT_ONCE]]) {
-        let padded = self.visit_count.next_multiple_of(AT_ONCE);
-        let visits: &[Visit] = bytemuck::must_cast_slice(&self.visits[..padded]);
-        (visits.as_chunks().0, self.tags[..padded].as_chunks().0)
+    pub fn stretches(&self) -> &Stretches {
+        &self.tables.stretches
     }
 
     #[inline(always)]
@@ -120,11 +115,9 @@ impl Plan {
         prefetch_queue: &mut PrefetchQueue,
     ) -> bool {
         let (sheet, tiles) = (range.sheet, range.tiles());
-        if query.are_too_many || !self.list_visits(vectors, sheet, query, prefetch_queue) {
+        if query.are_too_many || !self.find_stretches(vectors, sheet, query, prefetch_queue) {
             return false;
         }
-        prefetch_queue.ask::<8>();
-        self.finish_visits(vectors, sheet, prefetch_queue);
         prefetch_queue.ask::<8>();
         self.find_dense_ions(vectors, sheet, query);
         prefetch_queue.ask::<8>();
@@ -149,87 +142,47 @@ impl Plan {
         true
     }
 
-    /// Lists drafts of the visits. In place of its set, a draft has the places at which the run's postings
-    /// end and start, counted from the line's first, as `end << 4 | start`.
     #[inline(always)]
-    fn list_visits(
+    fn find_stretches(
         &mut self,
         vectors: impl Vectors,
         sheet: Sheet<'_>,
         query: &QueryRuns,
         prefetch_queue: &mut PrefetchQueue,
     ) -> bool {
-        const FURTHEST: u32 = 4095;
-        let (places, mut count) = (vectors.load(&PLACES), 0);
-        let (steps, later) = ((places << 16) - (places << 8), places.if_at_most(0, !0, !15));
+        prefetch_queue.ask::<16>();
+        look_up(sheet, query, &mut self.tables);
+        let Stretches { starts, ends, last_counts } = &mut self.tables.stretches;
+        let [starts, ends, last_counts] = [starts, ends, last_counts].map(|it| it.as_chunks_mut().0);
+        self.postings = 0;
         for part in 0..query.vectors() {
             prefetch_queue.ask::<8>();
             let runs = VECTOR.min(query.runs - VECTOR * part);
-            let [start_entries, end_entries] =
-                self.tables.entries.each_ref().map(|all| &parts_of(all)[part]);
-            let mut found = [[0; VECTOR]; 3];
-            look_up(
-                sheet,
-                [&parts_of(&query.lists)[part], start_entries, end_entries],
-                runs,
-                &mut found,
-            );
-            let (starts, ends) = (vectors.load(&found[1]), vectors.load(&found[2]));
-            let (starts, lengths) = (vectors.load(&found[0]) + starts, (ends - starts) & 0xffff);
-            let (first_lines, ends) = (starts >> 4, (starts & 15) + lengths);
-            let drafts =
-                first_lines << 16 | ends.if_at_most(FURTHEST, ends, FURTHEST) << 4 | starts & 15;
-            let (drafts, line_counts) =
-                (drafts.words(), lengths.if_at_most(0, 0, (ends + 15) >> 4).words());
-            let total = (count + line_counts.iter().sum::<u32>()) as usize;
-            if total > MAX_VISITS {
+            let (bases, start) = (vectors.load(&last_counts[part]), vectors.load(&starts[part]));
+            let lengths = (vectors.load(&ends[part]) - start) & 0xffff;
+            let lengths = vectors.load(&PLACES).if_at_most(runs as u32 - 1, lengths, 0);
+            // An empty stretch is the sheet's first line, which is read anyway.
+            let start = lengths.if_at_most(0, 0, bases + start + sheet.first_posting());
+            let before_last = (lengths.max(1) - 1) & !15;
+            let end = start + before_last + 16;
+            [starts[part], ends[part]] = [start.words(), end.words()];
+            last_counts[part] = (lengths - before_last).words();
+
+            let first_lines = start >> 4;
+            let line_counts = lengths.if_at_most(0, 0, ((end + 15) >> 4) - first_lines);
+            let line_counts = line_counts.min(MAX_POSTINGS as u32).words();
+            let lines = line_counts.iter().sum::<u32>() as usize;
+            self.postings += VECTOR * lines;
+            if self.postings > MAX_POSTINGS {
                 return false;
             }
-            prefetch_queue.pages(sheet.lines(), 0).push(first_lines, !lengths.equal(0));
-            prefetch_queue.ask::<8>();
-            let visits = room_for(&mut self.visits, total + VECTOR);
-            let tags = room_for(&mut self.tags, total + VECTOR);
-            // Each run gets a whole vector, and the next overwrites the surplus.
-            for run in 0..runs {
-                let tag = vectors.splat(parts_of(&query.tags)[part][run]).words();
-                *vector_at(visits, count) = ((later & drafts[run]) + steps).words();
-                *vector_at(tags, count) = tag;
-                let mut done = VECTOR as u32;
-                while done < line_counts[run] {
-                    std::hint::cold_path();
-                    let end = FURTHEST.min(ends.words()[run] - 16 * done);
-                    let draft = (first_lines.words()[run] + done) << 16 | end << 4;
-                    *vector_at(visits, count + done) = (steps + draft).words();
-                    *vector_at(tags, count + done) = tag;
-                    done += VECTOR as u32;
-                }
-                count += line_counts[run];
+            prefetch_queue.pages(sheet.bytes(), 0).push(first_lines, !lengths.equal(0));
+            let mut queue = prefetch_queue.back(sheet.bytes(), lines);
+            for (&first, &count) in first_lines.words().iter().zip(&line_counts) {
+                queue.push_run(vectors, first, count as usize);
             }
         }
-        self.visit_count = count as usize;
         true
-    }
-
-    /// Turns the drafts into visits, and asks for their lines.
-    #[inline(always)]
-    fn finish_visits(
-        &mut self,
-        vectors: impl Vectors,
-        sheet: Sheet<'_>,
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        let count = self.visit_count;
-        let visits = room_for(&mut self.visits, count + VECTOR);
-        *vector_at(visits, count as u32) = vectors.splat(visits[0] & !0xffff).words();
-        let mut queue = prefetch_queue.back(sheet.lines(), count);
-        for visits in visits[..count.next_multiple_of(VECTOR)].as_chunks_mut().0 {
-            let (drafts, one) = (vectors.load(visits), vectors.splat(1));
-            let ends = drafts >> 4 & 0xfff;
-            let postings = (one << ends.if_at_most(16, ends, 16)) - (one << (drafts & 15));
-            *visits = (drafts & !0xffff | postings & 0xffff).words();
-            queue.push_first(drafts >> 16, VECTOR);
-        }
-        queue.pop(count.wrapping_neg() % VECTOR);
     }
 
     #[inline(always)]
@@ -262,19 +215,14 @@ impl Plan {
     }
 }
 
-/// Finds the bases of some runs' lists, and what their two entries say. It is kept apart from the vector
-/// code, where it would become gathers, which many processors do slowly.
+/// Finds what each run's two entries say, and puts its list's base in place of its last count. It is kept
+/// apart from the vector code, where it would become gathers, which many processors do slowly.
 #[inline(never)]
-fn look_up(
-    sheet: Sheet<'_>,
-    [lists, starts, ends]: [&Words; 3],
-    runs: usize,
-    found: &mut [Words; 3],
-) {
+fn look_up(sheet: Sheet<'_>, query: &QueryRuns, Tables { entries, stretches, .. }: &mut Tables) {
     let (directory, bases) = (sheet.directory(), sheet.bases());
-    for run in 0..runs.min(VECTOR) {
-        found[0][run] = bases[lists[run] as usize / LISTS_PER_BASE % bases.len()];
-        found[1][run] = directory[starts[run] as usize].into();
-        found[2][run] = directory[ends[run] as usize].into();
+    for run in 0..VECTOR * query.vectors() {
+        stretches.last_counts[run] = bases[query.lists[run] as usize / LISTS_PER_BASE % bases.len()];
+        stretches.starts[run] = directory[entries[0][run] as usize].into();
+        stretches.ends[run] = directory[entries[1][run] as usize].into();
     }
 }

@@ -27,12 +27,12 @@ pub(super) struct PrefetchQueue {
     lines: Vec<u32>,
     asked: usize,
     touched: usize,
-    queued: u32,
+    queued: usize,
     /// The lines that were once before the first.
     forgotten: usize,
     /// A line of each page that is still to touch. It only grows.
     pages: Vec<u32>,
-    page_count: u32,
+    page_count: usize,
 }
 
 /// The end of the queue at some moment.
@@ -49,7 +49,7 @@ impl PrefetchQueue {
 
     #[inline(always)]
     pub fn mark(&self) -> Mark {
-        Mark(self.forgotten + self.queued as usize)
+        Mark(self.forgotten + self.queued)
     }
 
     /// Asks for all that was queued before a mark.
@@ -57,7 +57,7 @@ impl PrefetchQueue {
     pub fn ask_through(&mut self, Mark(end): Mark) {
         let is_running_out = self.asked + FEWEST_TOUCHED >= self.touched;
         if end > self.forgotten + self.touched
-            || is_running_out && self.queued as usize >= self.touched + FEWEST_UNTOUCHED
+            || is_running_out && self.queued >= self.touched + FEWEST_UNTOUCHED
         {
             self.touch_pages();
         }
@@ -87,7 +87,7 @@ impl PrefetchQueue {
     #[inline(always)]
     pub fn pages<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
         let distance = self.distance_of(value);
-        let lines = room_for(&mut self.pages, self.page_count as usize + most + VECTOR);
+        let lines = room_for(&mut self.pages, self.page_count + most + VECTOR);
         Back { distance, lines, end: self.page_count, queued: &mut self.page_count }
     }
 
@@ -104,19 +104,19 @@ impl PrefetchQueue {
 
     #[inline(never)]
     fn touch_pages(&mut self) {
-        self.pages[..self.page_count as usize].iter().for_each(|&line| ask_for(self.origin, line));
+        self.pages[..self.page_count].iter().for_each(|&line| ask_for(self.origin, line));
         self.page_count = 0;
-        self.lines.copy_within(self.asked..self.queued as usize, 0);
+        self.lines.copy_within(self.asked..self.queued, 0);
         self.forgotten += self.asked;
-        self.queued -= self.asked as u32;
-        (self.asked, self.touched) = (0, self.queued as usize);
+        self.queued -= self.asked;
+        (self.asked, self.touched) = (0, self.queued);
     }
 
     /// For at most so many lines of `value`, which starts on one.
     #[inline(always)]
     pub fn back<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
         let distance = self.distance_of(value);
-        let lines = room_for(&mut self.lines, self.queued as usize + most + VECTOR);
+        let lines = room_for(&mut self.lines, self.queued + most + VECTOR);
         Back { distance, lines, end: self.queued, queued: &mut self.queued }
     }
 
@@ -158,8 +158,8 @@ impl Drop for Front<'_> {
 pub(super) struct Back<'a> {
     distance: u32,
     lines: &'a mut [u32],
-    end: u32,
-    queued: &'a mut u32,
+    end: usize,
+    queued: &'a mut usize,
 }
 
 impl Back<'_> {
@@ -172,19 +172,25 @@ impl Back<'_> {
     #[inline(always)]
     pub fn push_first<V: Vectors>(&mut self, lines: Vector<V>, count: usize) {
         *vector_at(self.lines, self.end) = (lines + self.distance).words();
-        self.end += count as u32;
+        self.end += count;
+    }
+
+    /// Queues `count` lines in a row.
+    #[inline(always)]
+    pub fn push_run(&mut self, vectors: impl Vectors, first: u32, mut count: usize) {
+        let mut lines = vectors.load(&PLACES) + first;
+        while count > VECTOR {
+            std::hint::cold_path();
+            self.push_first(lines, VECTOR);
+            (lines, count) = (lines + VECTOR as u32, count - VECTOR);
+        }
+        self.push_first(lines, count);
     }
 
     #[inline(always)]
     pub fn push_one(&mut self, line: u32, is_wanted: bool) {
-        self.lines[self.end as usize] = line.wrapping_add(self.distance);
-        self.end += u32::from(is_wanted);
-    }
-
-    /// Takes the last few back.
-    #[inline(always)]
-    pub fn pop(&mut self, count: usize) {
-        self.end -= count as u32;
+        self.lines[self.end] = line.wrapping_add(self.distance);
+        self.end += usize::from(is_wanted);
     }
 }
 

@@ -5,10 +5,10 @@
 //! has the peak's own number, and most have no other.
 
 use bytemuck::Zeroable;
-use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
+use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
-use super::pairs::Tag;
-use super::vectors::{VECTOR, Vectors, parts_of};
+use super::pairs::{Tag, vector_at};
+use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
 use crate::sheet::axis::{LAST_POSITION, last_position_of, list_of};
 use crate::sheet::ones;
 use crate::sheet::posting::Posting;
@@ -22,6 +22,7 @@ pub(super) const PADDED_PEAKS: usize = MAX_PEAKS.next_multiple_of(VECTOR);
 const NOWHERE: u32 = 1 << 24;
 /// Covers what 32-bit arithmetic and divisions by nearby powers of two can lose.
 const SAFETY_FACTOR: f32 = 0.9998;
+const SIGN: u32 = 1 << 31;
 
 #[derive(Zeroable)]
 #[repr(C, align(64))]
@@ -30,17 +31,17 @@ pub(super) struct QueryRuns {
     /// It pairs with the positions from its lowest to a span above that.
     pub lowest: [u32; PADDED_PEAKS],
     pub spans: [u32; PADDED_PEAKS],
-    pub weights: [u8; PADDED_PEAKS],
+    pub weights: [u32; PADDED_PEAKS],
     // For each run.
     pub firsts: [u32; Tag::RUNS],
     /// Its last position less its first.
     pub widths: [u32; Tag::RUNS],
+    /// Those of the last vector that belong to no run are [`NOWHERE`].
     pub lists: [u32; Tag::RUNS],
     pub tags: [u32; Tag::RUNS],
     /// It holds a posting of its list if that, less its origin, is below its limit. All have signs.
     pub origins: [u32; Tag::RUNS],
     pub limits: [u32; Tag::RUNS],
-    pub peaks: [u8; Tag::RUNS],
     pub runs: usize,
     pub peak_count: usize,
     /// The peaks that reach a position which another reaches too.
@@ -53,8 +54,8 @@ pub(super) struct QueryRuns {
 
 impl QueryRuns {
     #[inline(always)]
-    pub fn load(&mut self, vectors: impl Vectors, query: &Peaks, tolerance: FragmentTolerance) {
-        self.set_peaks(query, tolerance);
+    pub fn load(&mut self, vectors: impl Vectors, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
+        self.set_peaks(vectors, query, tolerance);
         let length = (self.squared_norm.max(1) as f32).sqrt();
         let multiple = (LONGEST / length) as u32;
         self.bound_per_millionth = length * multiple as f32 * (SAFETY_FACTOR / 1e6);
@@ -64,17 +65,17 @@ impl QueryRuns {
             own_lasts[peak] = self.lowest[peak] + self.spans[peak] + BELOW;
         }
         self.share_out(vectors, &mut own_firsts, &mut own_lasts);
-        let mut last_lists = [0; PADDED_PEAKS];
+        let (mut last_lists, peaks) = ([0; PADDED_PEAKS], self.peak_count as u32);
         for peak in 0..PADDED_PEAKS {
             let (first, last) = (own_firsts[peak], own_lasts[peak]);
-            let or_nowhere = |value| if first <= last { value } else { NOWHERE };
+            let or_nowhere = |value| if (first <= last) & ((peak as u32) < peaks) { value } else { NOWHERE };
             self.firsts[peak] = or_nowhere(first);
             self.widths[peak] = last.saturating_sub(first);
             self.lists[peak] = or_nowhere(list_of(first));
             last_lists[peak] = or_nowhere(list_of(last));
+            let factor = multiple * self.weights[peak];
             self.tags[peak] =
-                (peak as u32) << Tag::RUN_SHIFT | (multiple * u32::from(self.weights[peak]));
-            self.peaks[peak] = peak as u8;
+                factor << Tag::FACTOR_SHIFT | (peak as u32) << Tag::PEAK_SHIFT | peak as u32;
         }
         let mut in_one_list = 0;
         for (part, last_lists) in parts_of(&last_lists).iter().enumerate() {
@@ -84,7 +85,6 @@ impl QueryRuns {
         let runs = self.split(!in_one_list & self.all_peaks());
         (self.runs, self.are_too_many) = (runs.unwrap_or(0), runs.is_none());
         for part in 0..self.vectors() {
-            const SIGN: u32 = 1 << 31;
             let firsts = vectors.load(&parts_of(&self.firsts)[part]) << Posting::POSITION_SHIFT;
             let ends = (vectors.load(&parts_of(&self.widths)[part]) + 1) << Posting::POSITION_SHIFT;
             self.origins.as_chunks_mut().0[part] = (firsts + SIGN).words();
@@ -99,6 +99,12 @@ impl QueryRuns {
         (((millionths as f32 - 0.5) * self.bound_per_millionth) as u16).max(1)
     }
 
+    /// That of a pair's posting, from which its run's origin has been subtracted.
+    #[inline(always)]
+    pub fn position_of(&self, posting: Posting, tag: &Tag) -> u32 {
+        self.firsts[tag.run()] + ((posting.0 ^ SIGN) >> Posting::POSITION_SHIFT)
+    }
+
     /// The runs in whole vectors, which spares a loop its remainder.
     #[inline(always)]
     pub fn vectors(&self) -> usize {
@@ -111,12 +117,29 @@ impl QueryRuns {
     }
 
     #[inline(always)]
-    fn set_peaks(&mut self, query: &Peaks, tolerance: FragmentTolerance) {
-        let mut positions = [0; PADDED_PEAKS];
-        positions[..query.len()].copy_from_slice(query.positions());
-        (self.weights, self.peak_count) = ([0; _], query.len());
-        self.weights[..query.len()].copy_from_slice(query.weights());
-        self.squared_norm = self.weights.iter().map(|&weight| u32::from(weight).pow(2)).sum();
+    fn set_peaks(
+        &mut self,
+        vectors: impl Vectors,
+        query: PackedQuery<'_>,
+        tolerance: FragmentTolerance,
+    ) {
+        let (mut bits, mut count) = ([0; PADDED_PEAKS + VECTOR], 0);
+        let high_parts: [u16; 8] = bytemuck::cast(query.high_parts());
+        for (part, some) in high_parts.into_iter().enumerate() {
+            let places = vectors.load(&PLACES) + (VECTOR * part) as u32;
+            count += places.compress(some, vector_at(&mut bits, count));
+        }
+        let (mut low_halves, mut weights) = ([0u16; PADDED_PEAKS], [0; PADDED_PEAKS]);
+        bytemuck::bytes_of_mut(&mut low_halves)[..2 * count].copy_from_slice(query.low_halves());
+        weights[..count].copy_from_slice(query.weights());
+        let (mut positions, mut squared_norm) = ([0; PADDED_PEAKS], 0);
+        for peak in 0..PADDED_PEAKS {
+            let high_part = bits[peak].wrapping_sub(peak as u32) << 16 & LAST_POSITION;
+            positions[peak] = high_part | u32::from(low_halves[peak]);
+            self.weights[peak] = weights[peak].into();
+            squared_norm += self.weights[peak] * self.weights[peak];
+        }
+        (self.peak_count, self.squared_norm) = (count, squared_norm);
         let mut reaches = [tolerance.reach(0); PADDED_PEAKS];
         if let FragmentTolerance::Ppm(_) = tolerance {
             reaches = positions.map(|position| tolerance.reach(position));
@@ -137,23 +160,24 @@ impl QueryRuns {
         own_firsts: &mut [u32; PADDED_PEAKS],
         own_lasts: &mut [u32; PADDED_PEAKS],
     ) {
-        let (firsts, lasts) = (*own_firsts, *own_lasts);
         let (mut overlapping, mut before) = (0, vectors.splat(0));
         for part in 0..PADDED_PEAKS / VECTOR {
-            let lasts = vectors.load(&parts_of(&lasts)[part]);
-            let some = vectors.load(&parts_of(&firsts)[part]).at_most(lasts.after(before));
+            let lasts = vectors.load(&parts_of(own_lasts)[part]);
+            let some = vectors.load(&parts_of(own_firsts)[part]).at_most(lasts.after(before));
             (overlapping, before) = (overlapping | u64::from(some) << (VECTOR * part), lasts);
         }
         overlapping &= self.all_peaks() & !1;
         self.overlapping = overlapping | overlapping >> 1;
+        let last_of = |peak: usize| self.lowest[peak] + self.spans[peak] + BELOW;
         for peak in ones(overlapping) {
-            for earlier in (0..peak).rev().take_while(|&earlier| lasts[earlier] >= firsts[peak]) {
+            let first = self.lowest[peak].saturating_sub(ABOVE);
+            for earlier in (0..peak).rev().take_while(|&earlier| last_of(earlier) >= first) {
                 if self.weights[earlier] >= self.weights[peak] {
-                    own_firsts[peak] = own_firsts[peak].max(lasts[earlier] + 1);
-                } else if let Some(last) = firsts[peak].checked_sub(1) {
+                    own_firsts[peak] = own_firsts[peak].max(last_of(earlier) + 1);
+                } else if let Some(last) = first.checked_sub(1) {
                     own_lasts[earlier] = own_lasts[earlier].min(last);
                 } else {
-                    own_firsts[earlier] = lasts[earlier] + 1;
+                    own_firsts[earlier] = last_of(earlier) + 1;
                 }
             }
         }
@@ -173,10 +197,11 @@ impl QueryRuns {
                 *self.firsts.get_mut(run)? = list_end + 1;
                 self.widths[run] = last - (list_end + 1);
                 self.lists[run] = list_of(list_end + 1);
-                self.tags[run] =
-                    (run as u32) << Tag::RUN_SHIFT | u32::from(Tag::of(&self.tags[peak]).factor);
-                self.peaks[run] = peak as u8;
+                self.tags[run] = self.tags[peak] + (run - peak) as u32;
             }
+        }
+        if runs > PADDED_PEAKS {
+            self.lists[runs..runs.next_multiple_of(VECTOR)].fill(NOWHERE);
         }
         Some(runs)
     }

@@ -1,5 +1,7 @@
 //! One query's way through the kernel. Each step reads what the step before asked for.
 
+use spectra::PackedQuery;
+
 use super::bounds::walk;
 use super::rank::TopHits;
 use super::sheet_range::SheetRange;
@@ -31,17 +33,18 @@ enum Step {
     Rank,
 }
 
-pub(super) struct QueryState<'a, 'buffers> {
+pub(super) struct QueryState<'a, 'call> {
     /// The ranges that are still to search, the next one last.
     pub remaining: Vec<SheetRange<'a>>,
     current: Option<(SheetRange<'a>, Step)>,
+    packed: Option<PackedQuery<'call>>,
     best: TopHits<'a>,
-    buffers: &'buffers mut Buffers,
+    buffers: &'call mut Buffers,
 }
 
-impl<'a, 'buffers> QueryState<'a, 'buffers> {
-    pub fn new(buffers: &'buffers mut Buffers) -> Self {
-        QueryState { remaining: Vec::new(), current: None, best: TopHits::default(), buffers }
+impl<'a, 'call> QueryState<'a, 'call> {
+    pub fn new(buffers: &'call mut Buffers) -> Self {
+        QueryState { remaining: Vec::new(), current: None, packed: None, best: TopHits::default(), buffers }
     }
 
     pub fn hits(&mut self) -> &mut Ranking<'a> {
@@ -58,16 +61,13 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
-        index_query: &IndexQuery<'_>,
+        index_query: &IndexQuery<'call>,
     ) {
         self.best.threshold = index_query.threshold.max(search.options.floor).max(1);
-        let Buffers { peaks, query, .. } = self.buffers;
-        with!(vectors, {
-            search.prefetch_queue.ask::<16>();
-            *peaks = index_query.query.peaks();
-            search.prefetch_queue.ask::<16>();
-            query.load(vectors, peaks, search.options.fragment);
-        });
+        self.packed = Some(index_query.query);
+        search.prefetch_queue.ask::<24>();
+        let (query, tolerance) = (&mut *self.buffers.query, search.options.fragment);
+        with!(vectors, query.load(vectors, index_query.query, tolerance));
         self.next_range(vectors, search);
     }
 
@@ -77,10 +77,10 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
     ) -> Result<(), Stopped> {
-        let QueryState { current: Some((range, step)), best, buffers, .. } = self else {
+        let QueryState { current: Some((range, step)), packed: Some(packed), best, buffers, .. } = self else {
             return Ok(());
         };
-        let Buffers { peaks, query, plan, shortlist, candidates, .. } = buffers;
+        let Buffers { query, plan, shortlist, chosen, candidates, .. } = buffers;
         let (scratch, prefetch_queue) = (&mut *search.scratch, &mut *search.prefetch_queue);
         match step {
             Step::Plan => {
@@ -88,7 +88,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                 if with!(vectors, plan.finish(vectors, range, query, prefetch_queue)) {
                     *step = Step::BoundGroups;
                 } else {
-                    best.scan(search, range, peaks)?;
+                    best.scan(search, range, &packed.peaks())?;
                     self.next_range(vectors, search);
                 }
             }
@@ -102,16 +102,18 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                 self.next_round(vectors, search, true);
             }
             Step::ReadHeads => {
-                let by_slot = &mut *scratch.heads_by_slot;
+                let by_slot = &mut *scratch.by_slot;
                 with!(
                     vectors,
                     shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
                 );
+                let round = (&*range, shortlist.groups());
+                with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
-                let (round, wanted) = ((&*range, &*shortlist), (shortlist.groups(), least));
+                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(
                     vectors,
@@ -164,7 +166,7 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
 
     fn next_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>, is_first: bool) {
         let Some((range, step)) = &mut self.current else { return };
-        let Buffers { query, kept, shortlist, .. } = self.buffers;
+        let Buffers { query, kept, shortlist, chosen, .. } = self.buffers;
         if let Some(kept_groups) = search.kept_groups {
             // Reading all labels pays only if the best groups have not given enough hits.
             let may_read = !is_first && self.best.hits.threshold(search.options.k.into()) == 0;
@@ -177,12 +179,12 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
             (&mut *search.scratch, &mut *search.prefetch_queue);
         let Walked { pairs, bounds } = if is_first { &*walked } else { &*kept };
         let wanted = (&**query, search.options.distinct, self.best.threshold);
-        let chosen =
+        let slots =
             with!(vectors, shortlist.choose(vectors, (range, bounds), wanted, prefetch_queue));
         if shortlist.groups().is_empty() {
             return self.next_range(vectors, search);
         }
-        with!(vectors, shortlist.take_pairs(vectors, chosen, pairs, prefetch_queue));
+        with!(vectors, chosen.take(vectors, slots, pairs, prefetch_queue));
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept, walked);
         }

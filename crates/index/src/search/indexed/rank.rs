@@ -4,11 +4,11 @@ use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
 use super::candidates::Candidate;
+use super::chosen_pairs::ChosenPairs;
 use super::exact::Lane;
 use super::plan::Plan;
 use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
-use super::shortlist::Shortlist;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
 use crate::search::ranking::Ranking;
@@ -30,7 +30,7 @@ impl<'a> TopHits<'a> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        Buffers { query, plan, shortlist, candidates, .. }: &mut Buffers,
+        Buffers { query, plan, chosen, candidates, .. }: &mut Buffers,
     ) -> Result<(), Stopped> {
         let (contests, candidates) = candidates.contests();
         for contest in contests {
@@ -39,7 +39,7 @@ impl<'a> TopHits<'a> {
                 break;
             }
             for place in std::iter::once(contest.favourite()).chain(contest.places()) {
-                let (candidate, round) = (&mut candidates[place], (&**query, &*plan, &*shortlist));
+                let (candidate, round) = (&mut candidates[place], (&**query, &*plan, &*chosen));
                 if candidate.highest >= least {
                     let (needed, scored) = self
                         .rank_group(vectors, search, range, round, candidate)
@@ -60,10 +60,10 @@ impl<'a> TopHits<'a> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         range: &SheetRange<'a>,
-        (query, plan, shortlist): (&QueryRuns, &Plan, &Shortlist),
+        round @ (query, _, chosen): (&QueryRuns, &Plan, &ChosenPairs),
         candidate: &mut Candidate,
     ) -> Result<(u32, u32), Damaged> {
-        let (sheet, options, scorer) = (range.sheet, search.options, &mut search.scratch.scorer);
+        let (sheet, options, rivals) = (range.sheet, search.options, &mut search.scratch.rivals);
         let group = usize::from(candidate.group);
         let record = &sheet.record(&sheet.heads()[group]);
         let label = sheet.label_of(group, record)?;
@@ -78,15 +78,13 @@ impl<'a> TopHits<'a> {
             let squared_norm = label.key_and_norm(number).1;
             // Unless it was foreseen, this arrives while the group is loaded.
             prefetch::whole(record.lane(number).usual_offsets());
-            if scored == 0 {
-                scorer.load(vectors, &shortlist.pairs, group);
-            }
             scored += 1;
             search.prefetch_queue.ask::<16>();
-            let lane = Lane { sheet, record, number, squared_norm };
+            let chains = chosen.chains(candidate.nth.into());
+ let lane = Lane { round, chains, sheet, record, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
-                || scorer.score(vectors, lane, (query, plan)),
+                || lane.score(vectors, rivals),
             );
             let millionths = score::millionths(dot, query.squared_norm, squared_norm);
             if millionths >= needed {

@@ -1,31 +1,30 @@
-//! The groups that a round looks into, and their pairs.
+//! The groups that a round looks into.
 //!
 //! With a good threshold one round takes every group that passes. With a weak one most would pass,
 //! so the first round takes only the best few peptides, and the threshold that they give spares
 //! the next round most of the others.
 
+use std::hint::select_unpredictable;
+
 use spectra::score::PERFECT;
 use spectra::{Distinct, SearchOptions};
 
 use super::bounds::GroupBounds;
-use super::pairs::{AT_ONCE, Pairs, Room, room_for, vector_at};
+use super::chosen_pairs::BySlot;
+use super::pairs::{room_for, vector_at};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, beyond, first, parts_of};
+use super::vectors::{BitSet, PLACES, VECTOR, Vectors, first, parts_of};
 use crate::prefetch::LINE;
-use crate::sheet::posting::{Posting, SLOTS};
-use crate::sheet::{GroupHeader, LANES, TILE, UNIT};
+use crate::sheet::{GroupHeader, LANES, TILE};
 
 #[derive(Default)]
 pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
-    pub pairs: Pairs,
-    /// Where in the sheet the column of each pair starts. That of a single is the unit. It only grows.
-    column_starts: Vec<Words>,
     /// The slots of the range's groups that no round has taken yet.
     remaining: BitSet,
     /// How many peptides the next round should take.
@@ -48,11 +47,6 @@ impl Shortlist {
     #[inline(always)]
     pub fn groups(&self) -> &[u32] {
         &self.groups[..self.group_count]
-    }
-
-    #[inline(always)]
-    pub fn column_starts(&self) -> &[Words] {
-        &self.column_starts
     }
 
     /// Takes the next round's groups, asks for their heads, and returns their slots.
@@ -103,8 +97,8 @@ impl Shortlist {
         for tile in range.tiles() {
             self.remaining[tile % TILES] &= !chosen[tile % TILES];
             for some in bytemuck::cast::<u64, [u16; TILE / VECTOR]>(chosen[tile % TILES]) {
-                numbers.compress(some, vector_at(groups, listed));
-                (numbers, listed) = (numbers + VECTOR as u32, listed + some.count_ones());
+                listed += numbers.compress(some, vector_at(groups, listed));
+                numbers = numbers + VECTOR as u32;
             }
         }
         self.group_count = count;
@@ -162,133 +156,43 @@ impl Shortlist {
         }
     }
 
-    /// Takes the chosen groups' pairs from `all`.
-    #[inline(always)]
-    pub fn take_pairs(
-        &mut self,
-        vectors: impl Vectors,
-        chosen: BitSet,
-        all: &Pairs,
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front());
-        let (mut writer, mut kept) = (self.pairs.writer(all.len() + VECTOR), 0);
-        let ((postings, last_postings), (tags, last_tags)) =
-            (postings.as_chunks::<AT_ONCE>(), tags.as_chunks::<AT_ONCE>());
-        for (postings, tags) in postings.iter().zip(tags) {
-            queue.ask::<4>();
-            writer.extend(
-                #[inline(always)]
-                |room| kept = take(vectors, &chosen, (postings, tags), room),
-            );
-        }
-        if !last_postings.is_empty() {
-            writer.extend(
-                #[inline(always)]
-                |room| kept = take(vectors, &chosen, (last_postings, last_tags), room),
-            );
-        }
-        writer.pop(beyond(kept, all.len()));
-        writer.finish();
-    }
-
-    /// Drops the groups that lie outside the window, and asks for the others' columns.
-    /// `by_slot` is any memory.
+    /// Drops the groups that lie outside the window, and asks for the fronts of the others' records.
     #[inline(always)]
     pub fn read_heads(
         &mut self,
         vectors: impl Vectors,
         (range, plan): (&SheetRange<'_>, &Plan),
-        by_slot: &mut [u32; SLOTS],
+        by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let (entry, heads) = (range.sheet.entry(), range.sheet.heads());
+        let (entry, heads, ions) = (range.sheet.entry(), range.sheet.heads(), plan.dense_ions);
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
         prefetch_queue.ask::<16>();
-        // The pairs of a dropped group, and the padding, are sent to the start of the sheet.
-        by_slot[0] = 0;
-        let mut queue = prefetch_queue.back(range.sheet.bytes(), VECTOR * groups.len());
         for place in 0..groups.len() {
             let (group, head) = (groups[place], &heads[groups[place] as usize]);
-            let is_inside = u32::from((head.lowest_key <= highest) & (head.highest_key >= lowest));
-            by_slot[group as usize % SLOTS] = head.columns_and_lane * is_inside;
+            let is_inside = (head.lowest_key <= highest) & (head.highest_key >= lowest);
+            // The pairs of a dropped group are sent to the start of the sheet.
+            by_slot.set(group, select_unpredictable(is_inside, head.columns_and_lane, 0));
             groups[count] = group;
-            count += is_inside as usize;
-            let rarest = (head.dense_ions & plan.dense_ions | 1).ilog2() as usize;
+            count += usize::from(is_inside);
+        }
+        self.group_count = count;
+        prefetch_queue.ask::<16>();
+        let mut queue = prefetch_queue.back(range.sheet.bytes(), VECTOR * count);
+        for &group in &groups[..count] {
+            let head = &heads[group as usize];
+            let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
-            let end_line = head.scales().wrapping_add(2 * LANES as u32).div_ceil(LINE as u32);
-            let lines = end_line.wrapping_sub(first_line).min(VECTOR as u32) * is_inside;
-            queue.push_first(vectors.load(&PLACES) + first_line, lines as usize);
+            let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
+            let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
+            queue.push_first(vectors.load(&PLACES) + first_line, lines);
         }
         drop(queue);
-        self.group_count = count;
         let mut pages = prefetch_queue.pages(range.sheet.bytes(), count);
-        for &group in self.groups() {
-            pages.push_one(by_slot[group as usize % SLOTS] / (LANES * LINE) as u32, true);
-        }
-        drop(pages);
-        self.find_columns(vectors, range, by_slot, prefetch_queue);
-    }
-
-    #[inline(always)]
-    fn find_columns(
-        &mut self,
-        vectors: impl Vectors,
-        range: &SheetRange<'_>,
-        by_slot: &[u32; SLOTS],
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        const LAST_LANE: u32 = LANES as u32 - 1;
-        let postings = self.pairs.padded().0;
-        let starts = room_for(&mut self.column_starts, postings.len());
-        look_up(postings, by_slot, starts, prefetch_queue);
-        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
-        for (starts, postings) in starts.iter_mut().zip(postings) {
-            let (heads, postings) = (vectors.load(starts), vectors.load(postings));
-            let numbers = postings >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
-            let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
-            let is_column = postings << Posting::IS_COLUMN.leading_zeros();
-            *starts = is_column
-                .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
-                .words();
-            let (lines, columns) = (start >> LINE.ilog2(), is_column.signed_below(0));
-            let in_one_line = (start & (LINE as u32 - 1)).signed_below((LINE - LANES + 1) as u32);
-            queue.push(lines, columns);
-            queue.push(lines + 1, columns & !in_one_line);
-        }
-    }
-}
-
-/// Copies the pairs of the chosen slots, and returns the set of those in the last vector.
-#[inline(always)]
-fn take(
-    vectors: impl Vectors,
-    chosen: &BitSet,
-    (postings, tags): (&[Words], &[Words]),
-    room: &mut Room<'_>,
-) -> u16 {
-    let mut kept = 0;
-    for (postings, tags) in postings.iter().zip(tags) {
-        kept = vectors.load(postings).in_set(chosen);
-        room.push(vectors.load(postings), vectors.load(tags), kept);
-    }
-    kept
-}
-
-/// Kept apart from the vector code, where it would become gathers, which many processors do slowly.
-#[inline(never)]
-fn look_up(
-    postings: &[Words],
-    by_slot: &[u32; SLOTS],
-    found: &mut [Words],
-    prefetch_queue: &mut PrefetchQueue,
-) {
-    let mut queue = prefetch_queue.front();
-    for (found, postings) in found.iter_mut().zip(postings) {
-        queue.ask::<2>();
-        for (found, &posting) in found.iter_mut().zip(postings) {
-            *found = by_slot[Posting(posting).slot()];
+        for &group in &groups[..count] {
+            let line = heads[group as usize].columns_and_lane / (LANES * LINE) as u32;
+            pages.push_one(line, true);
         }
     }
 }

@@ -1,11 +1,11 @@
 //! The memory that searches work in. It is kept from one to the next.
 
-use spectra::{Peaks, SearchOptions};
+use spectra::SearchOptions;
 
 use super::admission::Admission;
 use super::bounds::{GroupBounds, Sums};
 use super::candidates::Candidates;
-use super::exact::GroupScorer;
+use super::chosen_pairs::{BySlot, ChosenPairs};
 use super::lanes::LaneSums;
 use super::pairs::Pairs;
 use super::plan::Plan;
@@ -14,7 +14,6 @@ use super::query_runs::QueryRuns;
 use super::shortlist::Shortlist;
 use crate::kept_groups::KeptGroups;
 use crate::search::cancel_check::CancelCheck;
-use crate::sheet::posting::SLOTS;
 
 /// What the queries of one search share.
 pub(super) struct Search<'call, 'cancel_check> {
@@ -29,12 +28,12 @@ pub(super) struct Search<'call, 'cancel_check> {
 
 /// What one query keeps from step to step.
 pub(super) struct Buffers {
-    pub peaks: Peaks,
     pub query: Box<QueryRuns>,
     pub plan: Plan,
     /// Only while its range has rounds to come.
     pub kept: Walked,
     pub shortlist: Shortlist,
+    pub chosen: ChosenPairs,
     pub candidates: Candidates,
 }
 
@@ -42,9 +41,9 @@ pub(super) struct Buffers {
 pub(super) struct Scratch {
     pub sums: Box<Sums>,
     pub walked: Walked,
-    pub heads_by_slot: Box<[u32; SLOTS]>,
+    pub by_slot: Box<BySlot>,
     pub lane_sums: LaneSums,
-    pub scorer: GroupScorer,
+    pub rivals: Vec<u64>,
 }
 
 /// All the pairs and bounds of one range.
@@ -55,16 +54,16 @@ pub(super) struct Walked {
 
 impl Default for Buffers {
     fn default() -> Buffers {
-        let (peaks, plan, kept, shortlist, candidates) = Default::default();
-        Buffers { peaks, query: bytemuck::zeroed_box(), plan, kept, shortlist, candidates }
+        let (chosen, plan, kept, shortlist, candidates) = Default::default();
+        Buffers { chosen, query: bytemuck::zeroed_box(), plan, kept, shortlist, candidates }
     }
 }
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        let (walked, lane_sums, scorer) = Default::default();
-        let (sums, heads_by_slot) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
-        Scratch { sums, walked, heads_by_slot, lane_sums, scorer }
+        let (walked, lane_sums, rivals) = Default::default();
+        let (sums, by_slot) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
+        Scratch { sums, walked, by_slot, lane_sums, rivals }
     }
 }
 

@@ -12,7 +12,7 @@ use super::{BitSet, ShortVectors, Shorts, VECTOR, Vectors, Words};
 
 /// The words in one register.
 const HALF: usize = 8;
-type Halves = [__m256i; 2];
+type Registers = [__m256i; 2];
 
 /// For each set of eight lanes, its members.
 const MEMBERS: &[[u8; HALF]; 256] = &{
@@ -43,13 +43,13 @@ impl Avx2 {
 
     /// The words whose sign bit is set.
     #[inline(always)]
-    fn signs(self, [low, high]: Halves) -> u16 {
+    fn signs(self, [low, high]: Registers) -> u16 {
         unsafe { (_mm256_movemask_ps(cast(low)) | _mm256_movemask_ps(cast(high)) << HALF) as u16 }
     }
 }
 
-/// Works an expression out for the low halves of some vectors, and for their high halves.
-macro_rules! each_half {
+/// Works an expression out for the first registers of some vectors, and for their second ones.
+macro_rules! each_register {
     ($($vector:ident),* => $half:expr) => {
         [
             { $(let $vector = $vector[0];)* unsafe { $half } },
@@ -61,14 +61,14 @@ macro_rules! each_half {
 macro_rules! one_instruction {
     ($($name:ident: $instruction:ident),*) => {$(
         #[inline(always)]
-        fn $name(self, one: Halves, other: Halves) -> Halves {
-            each_half!(one, other => $instruction(one, other))
+        fn $name(self, one: Registers, other: Registers) -> Registers {
+            each_register!(one, other => $instruction(one, other))
         }
     )*};
 }
 
 impl Vectors for Avx2 {
-    type Raw = Halves;
+    type Raw = Registers;
 
     #[inline(always)]
     fn enable<R>(self, work: impl FnOnce() -> R) -> R {
@@ -81,7 +81,9 @@ impl Vectors for Avx2 {
 
     one_instruction! {
         add: _mm256_add_epi32, sub: _mm256_sub_epi32, and: _mm256_and_si256, or: _mm256_or_si256,
-        shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, times: _mm256_madd_epi16
+        shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, times: _mm256_madd_epi16,
+        min: _mm256_min_epu32, max: _mm256_max_epu32, add_halves: _mm256_adds_epu16,
+        max_halves: _mm256_max_epu16, scale_halves: _mm256_mulhi_epu16
     }
 
     #[inline(always)]
@@ -95,53 +97,65 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn raw_splat(self, word: u32) -> Halves {
+    fn raw_splat(self, word: u32) -> Registers {
         [unsafe { _mm256_set1_epi32(word as i32) }; 2]
     }
 
     #[inline(always)]
-    fn after(self, words: Halves, before: Halves) -> Halves {
+    fn raise_halves(self, words: Registers) -> Registers {
+        each_register!(words => _mm256_slli_epi16::<8>(words))
+    }
+
+    #[inline(always)]
+    fn halves_at_least(self, words: Registers, least: Registers) -> u32 {
+        let [low, high] =
+            each_register!(words, least => _mm256_cmpeq_epi16(_mm256_min_epu16(words, least), least));
+        unsafe {
+            let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(low, high));
+            _mm256_movemask_epi8(bytes) as u32
+        }
+    }
+
+    #[inline(always)]
+    fn after(self, words: Registers, before: Registers) -> Registers {
         let before = [before[1], words[0]];
-        each_half!(words, before => {
+        each_register!(words, before => {
             _mm256_alignr_epi8::<12>(words, _mm256_permute2x128_si256::<0x21>(before, words))
         })
     }
 
     #[inline(always)]
-    fn if_at_most(self, [one, other]: [Halves; 2], then: Halves, or: Halves) -> Halves {
-        let lower = each_half!(one, other => _mm256_min_epu32(one, other));
-        each_half!(one, lower, then, or => {
+    fn if_at_most(self, [one, other]: [Registers; 2], then: Registers, or: Registers) -> Registers {
+        let lower = each_register!(one, other => _mm256_min_epu32(one, other));
+        each_register!(one, lower, then, or => {
             _mm256_blendv_epi8(or, then, _mm256_cmpeq_epi32(one, lower))
         })
     }
 
     #[inline(always)]
-    fn if_negative(self, words: Halves, then: Halves, or: Halves) -> Halves {
-        each_half!(words, then, or => cast(_mm256_blendv_ps(cast(or), cast(then), cast(words))))
+    fn if_negative(self, words: Registers, then: Registers, or: Registers) -> Registers {
+        each_register!(words, then, or => cast(_mm256_blendv_ps(cast(or), cast(then), cast(words))))
     }
 
     #[inline(always)]
-    fn at_most(self, one: Halves, other: Halves) -> u16 {
-        self.equal(one, each_half!(one, other => _mm256_min_epu32(one, other)))
+    fn at_most(self, one: Registers, other: Registers) -> u16 {
+        self.equal(one, each_register!(one, other => _mm256_min_epu32(one, other)))
     }
 
     #[inline(always)]
-    fn equal(self, one: Halves, other: Halves) -> u16 {
-        self.signs(each_half!(one, other => _mm256_cmpeq_epi32(one, other)))
+    fn equal(self, one: Registers, other: Registers) -> u16 {
+        self.signs(each_register!(one, other => _mm256_cmpeq_epi32(one, other)))
     }
 
     #[inline(always)]
-    fn signed_below(self, one: Halves, other: Halves, among: &[u8; 2]) -> u16 {
-        let [low, high] = each_half!(one, other, among => {
-            _mm256_movemask_ps(cast(_mm256_cmpgt_epi32(other, one))) as u16 & u16::from(among)
-        });
-        low | high << HALF
+    fn signed_below(self, one: Registers, other: Registers) -> u16 {
+        self.signs(each_register!(one, other => _mm256_cmpgt_epi32(other, one)))
     }
 
     #[inline(always)]
-    fn in_set(self, words: Halves, set: &BitSet) -> u16 {
+    fn in_set(self, words: Registers, set: &BitSet) -> u16 {
         let quarters: [__m256; 4] = cast(*set);
-        self.signs(each_half!(words => {
+        self.signs(each_register!(words => {
             // A blend looks at sign bits, so the bits that choose a quarter are shifted there.
             let place = _mm256_srli_epi32::<5>(words);
             let is_odd = cast(_mm256_slli_epi32::<23>(words));
@@ -162,16 +176,29 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn compress(self, words: Halves, kept: u16, out: &mut Words) -> u32 {
+    fn compress(self, words: Registers, kept: u16, out: &mut Words) -> usize {
         let kept = kept.to_le_bytes();
-        let [low, high]: [[u32; HALF]; 2] = cast(each_half!(words, kept => {
+        let [low, high]: [[u32; HALF]; 2] = cast(each_register!(words, kept => {
             let members = _mm_cvtsi64_si128(cast(MEMBERS[usize::from(kept)]));
             _mm256_permutevar8x32_epi32(words, _mm256_cvtepu8_epi32(members))
         }));
         out[..HALF].copy_from_slice(&low);
-        out[kept[0].count_ones() as usize..][..HALF].copy_from_slice(&high);
-        kept[0].count_ones() + kept[1].count_ones()
+        let [low_count, high_count] = kept.map(|set| as_whole_register(set.count_ones()));
+        out[low_count..][..HALF].copy_from_slice(&high);
+        low_count + high_count
     }
+}
+
+/// A compiler that sees how small a count is adds it up in bytes, and must then widen each sum again.
+#[inline(always)]
+fn as_whole_register(count: u32) -> usize {
+    let mut count = (count as usize).min(HALF);
+    // SAFETY: this is only a comment, so the count stays what it was.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(reg) count, options(pure, nomem, nostack, preserves_flags));
+        std::hint::assert_unchecked(count <= HALF);
+    }
+    count
 }
 
 /// Only an [`Avx2`] makes one.
@@ -194,8 +221,7 @@ impl ShortVectors for Avx2Shorts {
     type Raw = __m256i;
 
     one_short_instruction! {
-        add: _mm256_adds_epu16, min: _mm256_min_epu16, max: _mm256_max_epu16,
-        scaled: _mm256_mulhi_epu16
+        add: _mm256_adds_epu16, min: _mm256_min_epu16, scaled: _mm256_mulhi_epu16
     }
 
     #[inline(always)]
@@ -209,16 +235,11 @@ impl ShortVectors for Avx2Shorts {
     }
 
     #[inline(always)]
-    fn low_bytes_raised(self, shorts: __m256i) -> __m256i {
-        unsafe { _mm256_slli_epi16::<8>(shorts) }
-    }
-
-    #[inline(always)]
-    fn at_least(self, shorts: Halves, least: __m256i) -> u32 {
-        let [one, other] = each_half!(shorts => _mm256_cmpeq_epi16(self.min(shorts, least), least));
+    fn at_least(self, shorts: __m256i, least: __m256i) -> u16 {
         unsafe {
-            let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(one, other));
-            _mm256_movemask_epi8(bytes) as u32
+            let [low, high]: [__m128i; 2] =
+                cast(_mm256_cmpeq_epi16(self.min(shorts, least), least));
+            _mm_movemask_epi8(_mm_packs_epi16(low, high)) as u16
         }
     }
 

@@ -49,7 +49,9 @@ impl Vectors for Avx512 {
 
     one_instruction! {
         add: _mm512_add_epi32, sub: _mm512_sub_epi32, and: _mm512_and_si512, or: _mm512_or_si512,
-        shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, times: _mm512_madd_epi16
+        shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, times: _mm512_madd_epi16,
+        min: _mm512_min_epu32, max: _mm512_max_epu32, add_halves: _mm512_adds_epu16,
+        max_halves: _mm512_max_epu16, scale_halves: _mm512_mulhi_epu16
     }
 
     #[inline(always)]
@@ -60,6 +62,16 @@ impl Vectors for Avx512 {
     #[inline(always)]
     fn raw_splat(self, word: u32) -> __m512i {
         unsafe { _mm512_set1_epi32(word as i32) }
+    }
+
+    #[inline(always)]
+    fn raise_halves(self, words: __m512i) -> __m512i {
+        unsafe { _mm512_slli_epi16::<8>(words) }
+    }
+
+    #[inline(always)]
+    fn halves_at_least(self, words: __m512i, least: __m512i) -> u32 {
+        unsafe { _mm512_cmpge_epu16_mask(words, least) }
     }
 
     #[inline(always)]
@@ -88,8 +100,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: __m512i, other: __m512i, among: &[u8; 2]) -> u16 {
-        unsafe { _mm512_mask_cmplt_epi32_mask(u16::from_le_bytes(*among), one, other) }
+    fn signed_below(self, one: __m512i, other: __m512i) -> u16 {
+        unsafe { _mm512_cmplt_epi32_mask(one, other) }
     }
 
     #[inline(always)]
@@ -102,8 +114,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn compress(self, words: __m512i, kept: u16, out: &mut Words) -> u32 {
+    fn compress(self, words: __m512i, kept: u16, out: &mut Words) -> usize {
         *out = cast(unsafe { _mm512_mask_compress_epi32(words, kept, words) });
-        kept.count_ones()
+        kept.count_ones() as usize
     }
 }

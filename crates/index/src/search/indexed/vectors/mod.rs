@@ -43,17 +43,24 @@ pub(super) trait Vectors: Copy {
     fn sub(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn and(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn or(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn min(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn max(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn shl(self, words: Self::Raw, bits: Self::Raw) -> Self::Raw;
     fn shr(self, words: Self::Raw, bits: Self::Raw) -> Self::Raw;
     fn times(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn add_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn max_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn scale_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn raise_halves(self, words: Self::Raw) -> Self::Raw;
+    fn halves_at_least(self, words: Self::Raw, least: Self::Raw) -> u32;
     fn after(self, words: Self::Raw, before: Self::Raw) -> Self::Raw;
     fn if_at_most(self, compared: [Self::Raw; 2], then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn if_negative(self, words: Self::Raw, then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn at_most(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn equal(self, one: Self::Raw, other: Self::Raw) -> u16;
-    fn signed_below(self, one: Self::Raw, other: Self::Raw, among: &[u8; 2]) -> u16;
+    fn signed_below(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn in_set(self, words: Self::Raw, set: &BitSet) -> u16;
-    fn compress(self, words: Self::Raw, kept: u16, out: &mut Words) -> u32;
+    fn compress(self, words: Self::Raw, kept: u16, out: &mut Words) -> usize;
 
     #[inline(always)]
     fn load(self, words: &Words) -> Vector<Self> {
@@ -116,6 +123,44 @@ impl<V: Vectors> Vector<V> {
         Vector(self.0, self.0.times(self.1, other.raw(self.0)))
     }
 
+    #[inline(always)]
+    pub fn min(self, other: impl Operand<V>) -> Self {
+        Vector(self.0, self.0.min(self.1, other.raw(self.0)))
+    }
+
+    #[inline(always)]
+    pub fn max(self, other: impl Operand<V>) -> Self {
+        Vector(self.0, self.0.max(self.1, other.raw(self.0)))
+    }
+
+    /// This and the next few take the words as 32 *halves* of 16 bits. A sum stops at `u16::MAX`.
+    #[inline(always)]
+    pub fn add_halves(self, other: Self) -> Self {
+        Vector(self.0, self.0.add_halves(self.1, other.1))
+    }
+
+    #[inline(always)]
+    pub fn max_halves(self, other: Self) -> Self {
+        Vector(self.0, self.0.max_halves(self.1, other.1))
+    }
+
+    /// Times `factors` over 2^16, rounded down.
+    #[inline(always)]
+    pub fn scale_halves(self, factors: impl Operand<V>) -> Self {
+        Vector(self.0, self.0.scale_halves(self.1, factors.raw(self.0)))
+    }
+
+    /// The low byte of each, times 256.
+    #[inline(always)]
+    pub fn raise_halves(self) -> Self {
+        Vector(self.0, self.0.raise_halves(self.1))
+    }
+
+    #[inline(always)]
+    pub fn halves_at_least(self, least: u16) -> u32 {
+        self.0.halves_at_least(self.1, self.0.raw_splat(both_halves(least)))
+    }
+
     /// The word before each, which for the first is the last of `before`.
     #[inline(always)]
     pub fn after(self, before: Self) -> Self {
@@ -152,13 +197,7 @@ impl<V: Vectors> Vector<V> {
     /// The words that lie below `limit`, if all have signs.
     #[inline(always)]
     pub fn signed_below(self, limit: impl Operand<V>) -> u16 {
-        self.signed_below_among(limit, &[u8::MAX; 2])
-    }
-
-    /// The same, but only those of a set.
-    #[inline(always)]
-    pub fn signed_below_among(self, limit: impl Operand<V>, set: &[u8; 2]) -> u16 {
-        self.0.signed_below(self.1, limit.raw(self.0), set)
+        self.0.signed_below(self.1, limit.raw(self.0))
     }
 
     /// The words that are in `set`, modulo its size.
@@ -169,9 +208,14 @@ impl<V: Vectors> Vector<V> {
 
     /// Puts the `kept` words at the front of `out`, and anything in the rest of it. Counts them.
     #[inline(always)]
-    pub fn compress(self, kept: u16, out: &mut Words) -> u32 {
+    pub fn compress(self, kept: u16, out: &mut Words) -> usize {
         self.0.compress(self.1, kept, out)
     }
+}
+
+#[inline(always)]
+pub(super) fn both_halves(half: u16) -> u32 {
+    u32::from(half) * 0x1_0001
 }
 
 /// The whole vectors among some words.
@@ -184,12 +228,6 @@ pub(super) fn parts_of(words: &[u32]) -> &[Words] {
 #[inline(always)]
 pub(super) fn first(count: usize) -> u16 {
     ((1u32 << count.min(VECTOR)) - 1) as u16
-}
-
-/// How many of a set lie beyond the end, if it belongs to the last vector of so many words.
-#[inline(always)]
-pub(super) fn beyond(set: u16, words: usize) -> u32 {
-    (u32::from(set) >> 1 >> (words.wrapping_sub(1) % VECTOR)).count_ones()
 }
 
 #[derive(Clone, Copy)]

@@ -1,5 +1,7 @@
 //! The operations in plain Rust, which define what the others must give.
 
+use bytemuck::cast;
+
 use super::{BitSet, ShortVectors, Shorts, VECTOR, Vectors, Words};
 use crate::sheet::ones;
 
@@ -15,6 +17,19 @@ macro_rules! word_by_word {
     )*};
 }
 
+macro_rules! half_by_half {
+    ($($name:ident: $operation:expr),*) => {$(
+        #[inline(always)]
+        fn $name(self, one: Words, other: Words) -> Words {
+            let [mut one, other]: [[u16; 2 * VECTOR]; 2] = cast([one, other]);
+            for place in 0..2 * VECTOR {
+                one[place] = $operation(one[place], other[place]);
+            }
+            cast(one)
+        }
+    )*};
+}
+
 impl Vectors for Portable {
     type Raw = Words;
 
@@ -26,7 +41,22 @@ impl Vectors for Portable {
     word_by_word! {
         add: u32::wrapping_add, sub: u32::wrapping_sub, and: std::ops::BitAnd::bitand,
         or: std::ops::BitOr::bitor, shl: u32::wrapping_shl, shr: u32::wrapping_shr,
-        times: |one, other| u32::from(one as u16) * u32::from(other as u16)
+        times: |one, other| u32::from(one as u16) * u32::from(other as u16),
+        min: u32::min, max: u32::max
+    }
+
+    half_by_half! { add_halves: u16::saturating_add, max_halves: u16::max, scale_halves: scaled }
+
+    #[inline(always)]
+    fn raise_halves(self, words: Words) -> Words {
+        each(|place| words[place] << 8 & 0xff00_ff00)
+    }
+
+    #[inline(always)]
+    fn halves_at_least(self, words: Words, least: Words) -> u32 {
+        let [words, least]: [[Shorts; 2]; 2] = cast([words, least]);
+        let part = |nth: usize| u32::from(PortableShorts.at_least(words[nth], least[nth]));
+        part(0) | part(1) << VECTOR
     }
 
     #[inline(always)]
@@ -65,9 +95,8 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: Words, other: Words, among: &[u8; 2]) -> u16 {
-        u16::from_le_bytes(*among)
-            & select(|place| one[place].cast_signed() < other[place].cast_signed())
+    fn signed_below(self, one: Words, other: Words) -> u16 {
+        select(|place| one[place].cast_signed() < other[place].cast_signed())
     }
 
     #[inline(always)]
@@ -77,11 +106,11 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn compress(self, words: Words, kept: u16, out: &mut Words) -> u32 {
+    fn compress(self, words: Words, kept: u16, out: &mut Words) -> usize {
         for (out, place) in out.iter_mut().zip(ones(kept.into())) {
             *out = words[place];
         }
-        kept.count_ones()
+        kept.count_ones() as usize
     }
 }
 
@@ -91,10 +120,7 @@ struct PortableShorts;
 impl ShortVectors for PortableShorts {
     type Raw = Shorts;
 
-    word_by_word! {
-        add: u16::saturating_add, min: u16::min, max: u16::max,
-        scaled: |one, other| ((u32::from(one) * u32::from(other)) >> 16) as u16
-    }
+    word_by_word! { add: u16::saturating_add, min: u16::min, scaled: scaled }
 
     #[inline(always)]
     fn raw_splat(self, short: u16) -> Shorts {
@@ -107,20 +133,19 @@ impl ShortVectors for PortableShorts {
     }
 
     #[inline(always)]
-    fn low_bytes_raised(self, shorts: Shorts) -> Shorts {
-        each(|place| shorts[place] << 8)
-    }
-
-    #[inline(always)]
-    fn at_least(self, [low, high]: [Shorts; 2], least: Shorts) -> u32 {
-        u32::from(select(|place| low[place] >= least[place]))
-            | u32::from(select(|place| high[place] >= least[place])) << VECTOR
+    fn at_least(self, shorts: Shorts, least: Shorts) -> u16 {
+        select(|place| shorts[place] >= least[place])
     }
 
     #[inline(always)]
     fn highest(self, shorts: Shorts) -> u16 {
         shorts.into_iter().fold(0, u16::max)
     }
+}
+
+#[inline(always)]
+fn scaled(one: u16, other: u16) -> u16 {
+    ((u32::from(one) * u32::from(other)) >> 16) as u16
 }
 
 #[inline(always)]

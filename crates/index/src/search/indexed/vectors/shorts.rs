@@ -18,10 +18,8 @@ pub(in crate::search::indexed) trait ShortVectors: Copy {
     fn raw_spread(self, bytes: &[u8; VECTOR]) -> Self::Raw;
     fn add(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn min(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
-    fn max(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn scaled(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
-    fn low_bytes_raised(self, shorts: Self::Raw) -> Self::Raw;
-    fn at_least(self, shorts: [Self::Raw; 2], least: Self::Raw) -> u32;
+    fn at_least(self, shorts: Self::Raw, least: Self::Raw) -> u16;
     fn highest(self, shorts: Self::Raw) -> u16;
 
     #[inline(always)]
@@ -65,27 +63,15 @@ impl<S: ShortVectors> ShortVector<S> {
         ShortVector(self.0, self.0.min(self.1, other.1))
     }
 
-    #[inline(always)]
-    pub fn max(self, other: Self) -> Self {
-        ShortVector(self.0, self.0.max(self.1, other.1))
-    }
-
     /// Times `factors` over 2^16, rounded down.
     #[inline(always)]
     pub fn scaled(self, factors: Self) -> Self {
         ShortVector(self.0, self.0.scaled(self.1, factors.1))
     }
 
-    /// Each low byte times 256.
     #[inline(always)]
-    pub fn low_bytes_raised(self) -> Self {
-        ShortVector(self.0, self.0.low_bytes_raised(self.1))
-    }
-
-    /// The set of those that are at least `least`, among its own and then those of `next`.
-    #[inline(always)]
-    pub fn at_least(self, next: Self, least: u16) -> u32 {
-        self.0.at_least([self.1, next.1], self.0.raw_splat(least))
+    pub fn at_least(self, least: u16) -> u16 {
+        self.0.at_least(self.1, self.0.raw_splat(least))
     }
 
     #[inline(always)]
