@@ -9,6 +9,8 @@ use spectra::{Distinct, HitRef, SearchOptions};
 pub(crate) struct Ranking<'a> {
     /// Best first, each with its peptide's first bytes, which nearly always tell peptides apart.
     hits: SmallVec<[(u32, HitRef<'a>); 4]>,
+    /// A bit for the hash of each prefix that has been among them, which spares most looks at them.
+    seen: [u64; 4],
 }
 
 impl<'a> Ranking<'a> {
@@ -18,11 +20,12 @@ impl<'a> Ranking<'a> {
     pub fn offer(&mut self, hit: HitRef<'a>, options: &SearchOptions) -> u32 {
         let k = usize::from(options.k);
         let rank = |hit: &HitRef<'_>| (Reverse(hit.score), hit.deposit, hit.index);
-        let prefix = prefix_of(hit.peptide);
         let twin = match options.distinct {
             Distinct::Peptide => self.place_of(hit.peptide),
             Distinct::Spectrum => None,
         };
+        let prefix = prefix_of(hit.peptide);
+        self.seen[hash(prefix) / 64] |= 1 << (hash(prefix) % 64);
         // The place that the hit must win: its twin's, a new one, or the last.
         let mut place = twin.unwrap_or(self.hits.len().min(k - 1));
         match self.hits.get(place) {
@@ -47,6 +50,9 @@ impl<'a> Ranking<'a> {
     #[inline]
     fn place_of(&self, peptide: &[u8]) -> Option<usize> {
         let prefix = prefix_of(peptide);
+        if self.seen[hash(prefix) / 64] >> (hash(prefix) % 64) & 1 == 0 {
+            return None;
+        }
         self.hits.iter().position(|(held, hit)| *held == prefix && hit.peptide == peptide)
     }
 
@@ -59,6 +65,7 @@ impl<'a> Ranking<'a> {
     /// Empties the list, best first, and keeps its memory.
     #[inline]
     pub fn drain(&mut self) -> impl Iterator<Item = HitRef<'a>> {
+        self.seen = [0; _];
         self.hits.drain(..).map(|(_, hit)| hit)
     }
 }
@@ -66,4 +73,9 @@ impl<'a> Ranking<'a> {
 #[inline]
 fn prefix_of(peptide: &[u8]) -> u32 {
     peptide.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes))
+}
+
+#[inline]
+fn hash(prefix: u32) -> usize {
+    (prefix.wrapping_mul(0x9e37_79b9) >> 24) as usize
 }

@@ -114,9 +114,7 @@ impl<'a> GroupLabel<'a> {
     #[inline(always)]
     pub fn deposit(&self, lane: usize) -> Result<u32, Damaged> {
         let (deposit_bytes, index_bytes) = self.identity_bytes();
-        let bytes =
-            self.rest.get(lane * (deposit_bytes + index_bytes)..).and_then(<[u8]>::first_chunk);
-        Ok(u32::from_le_bytes(*bytes.ok_or(Damaged)?) & !(u64::MAX << (8 * deposit_bytes)) as u32)
+        self.number_at(lane * (deposit_bytes + index_bytes), deposit_bytes)
     }
 
     #[inline]
@@ -128,10 +126,15 @@ impl<'a> GroupLabel<'a> {
     #[inline]
     fn identity(&self, lane: usize) -> Result<(u32, u32), Damaged> {
         let (deposit_bytes, index_bytes) = self.identity_bytes();
-        let both = deposit_bytes + index_bytes;
-        let bytes = self.rest.get(lane * both..(lane + 1) * both).ok_or(Damaged)?;
-        let (deposit, index) = bytes.split_at(deposit_bytes);
-        Ok((read_number(deposit), read_number(index)))
+        let index = lane * (deposit_bytes + index_bytes) + deposit_bytes;
+        Ok((self.deposit(lane)?, self.number_at(index, index_bytes)?))
+    }
+
+    /// It reads four bytes whatever the number's own, for which the sheet's padding leaves room.
+    #[inline(always)]
+    fn number_at(&self, start: usize, bytes: usize) -> Result<u32, Damaged> {
+        let four = self.rest.get(start..).and_then(<[u8]>::first_chunk).ok_or(Damaged)?;
+        Ok(u32::from_le_bytes(*four) & !(u64::MAX << (8 * bytes)) as u32)
     }
 
     #[inline(always)]
@@ -251,9 +254,4 @@ fn checksum(group: usize, label: &[u8]) -> u32 {
 
 fn precursor_of(key: u32) -> f64 {
     f64::from(key) / 1e5
-}
-
-#[inline]
-fn read_number(bytes: &[u8]) -> u32 {
-    bytes.iter().rev().fold(0, |number, &byte| number << 8 | u32::from(byte))
 }

@@ -6,12 +6,13 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::pairs::{Pairs, Tag};
+use super::lists::window;
+use super::pairs::{AT_ONCE, Pairs, Room, Tag};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{VECTOR, Vector, Vectors, Words, both_halves, parts_of};
+use super::vectors::{VECTOR, Vector, Vectors, Words, both_halves};
 use crate::prefetch;
 use crate::sheet::dense::{DENSE_IONS, SHARES_PER_BYTE};
 use crate::sheet::posting::{Posting, SLOTS};
@@ -23,6 +24,8 @@ const DROPPED_BITS: u32 = 13;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
 const CLASSES: usize = 4;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);
+/// The turns of the walk by which a line is asked for again before it is read.
+const AHEAD: usize = 4;
 /// The vectors of pairs whose terms are worked out together.
 const TERM_VECTORS: usize = 128;
 
@@ -74,25 +77,60 @@ pub(super) fn walk(
     pairs: &mut Pairs,
     prefetch_queue: &mut PrefetchQueue,
 ) -> Result<(), Damaged> {
-    let (stretches, words) = (plan.stretches(), range.sheet.words());
-    let (mut writer, mut queue) = (pairs.writer(plan.postings), prefetch_queue.front());
-    for run in 0..query.runs.min(Tag::RUNS) {
+    let (wholes, tails, words) = (plan.wholes(), plan.tails(), range.sheet.words());
+    let mut writer = pairs.writer(VECTOR * (AT_ONCE * wholes.len() + query.runs));
+    let (mut queue, mut outcome) = (prefetch_queue.front(), Ok(()));
+    // That draws a line into the first-level cache, and makes up for dropped requests.
+    let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
+    for some in 0..query.runs.min(Tag::RUNS).div_ceil(AT_ONCE) {
+        queue.ask::<4>();
+        let ahead = tails.starts.as_chunks::<AT_ONCE>().0[(some + AHEAD) % (Tag::RUNS / AT_ONCE)];
+        ahead.iter().for_each(|&start| ask_again(start as usize));
+        writer.extend(
+            #[inline(always)]
+            |room| {
+                for run in AT_ONCE * some..AT_ONCE * (some + 1) {
+                    let Some(postings) = window(words, tails.starts[run] as usize) else {
+                        return outcome = Err(Damaged);
+                    };
+                    visit(vectors, (postings, tails.sets[run] as u16), (query, run), room);
+                }
+            },
+        );
+        outcome?;
+    }
+    for (nth, some) in wholes.iter().enumerate() {
         queue.ask::<2>();
-        // That draws them into the first-level cache, and makes up for dropped requests.
-        let ahead = words.as_ptr().wrapping_add(stretches.starts[(run + 4) % Tag::RUNS] as usize);
-        (0..3).for_each(|line| prefetch::line(ahead.wrapping_add(VECTOR * line).addr()));
-        let stretch = stretches.starts[run] as usize..stretches.ends[run] as usize;
-        let (origin, limit) = (query.origins[run], query.limits[run]);
-        let (tag, mut kept) = (vectors.splat(query.tags[run]), 0);
-        for postings in parts_of(words.get(stretch).ok_or(Damaged)?) {
-            let postings = vectors.load(postings) - origin;
-            kept = postings.signed_below(limit);
-            writer.push_tagged(postings, tag, kept);
-        }
-        writer.pop((u32::from(kept) >> stretches.last_counts[run]).count_ones() as usize);
+        let ahead = &wholes[(nth + AHEAD).min(wholes.len() - 1)];
+        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));
+        writer.extend(
+            #[inline(always)]
+            |room| {
+                for &whole in some {
+                    let Some(postings) = window(words, whole as usize / Tag::RUNS) else {
+                        return outcome = Err(Damaged);
+                    };
+                    visit(vectors, (postings, u16::MAX), (query, whole as usize % Tag::RUNS), room);
+                }
+            },
+        );
+        outcome?;
     }
     writer.finish();
     Ok(())
+}
+
+/// Makes pairs of those among a set of postings that a run holds.
+#[inline(always)]
+fn visit(
+    vectors: impl Vectors,
+    (postings, set): (&Words, u16),
+    (query, run): (&QueryRuns, usize),
+    room: &mut Room<'_>,
+) {
+    let postings = vectors.load(postings) + query.shifts[run];
+    let kept = postings.signed_below(query.limits[run]) & set;
+    room.push_tagged(postings, vectors.splat(query.tags[run]), kept);
 }
 
 impl Sums {
@@ -125,8 +163,10 @@ impl Sums {
     fn add_terms(&mut self, vectors: usize, prefetch_queue: &mut PrefetchQueue) {
         let sums: &mut [u16; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
         let mut queue = prefetch_queue.front();
-        for terms in &self.terms[..vectors] {
-            queue.ask::<1>();
+        for (nth, terms) in self.terms[..vectors].iter().enumerate() {
+            if nth % 4 == 0 {
+                queue.ask::<4>();
+            }
             for term in terms {
                 let sum = &mut sums[usize::from(term.place)];
                 *sum = sum.wrapping_add(term.product);
@@ -148,7 +188,7 @@ impl Sums {
         let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front());
         let mut factors = [0; DENSE_IONS];
         for (factor, &ion) in factors.iter_mut().zip(ions) {
-            *factor = both_halves(plan.dense_tag(ion as usize % DENSE_IONS).factor);
+            *factor = both_halves(plan.dense_tags()[ion as usize % DENSE_IONS].factor);
         }
         for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
             queue.ask::<4>();

@@ -8,7 +8,7 @@ use std::ops::Range;
 use spectra::{Distinct, SearchOptions};
 
 use super::admission::Admission;
-use super::pairs::room_for;
+use super::lists::room_for;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::vectors::{PLACES, ShortVectors, Shorts, VECTOR, Vectors};

@@ -86,7 +86,7 @@ impl Lane<'_> {
         let (peaks, length) = (record.lane(number), Length::of(self.squared_norm));
         for ion in ones(record.head.dense_ions & plan.dense_ions) {
             let position = sheet.entry().dense_ions[ion];
-            visit(peaks.peak(record.dense_column(ion), position), plan.dense_tag(ion));
+            visit(peaks.peak(record.dense_column(ion), position), &plan.dense_tags()[ion]);
         }
         let column_of = record.columns();
         for (posting, tag) in chosen.follow(chains.columns) {

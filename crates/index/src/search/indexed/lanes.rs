@@ -5,11 +5,11 @@ use bytemuck::{Pod, Zeroable, must_cast_mut, must_cast_ref};
 use super::bounds::Term;
 use super::candidates::{Candidate, Candidates};
 use super::chosen_pairs::ChosenPairs;
-use super::pairs::{Tag, room_for};
+use super::lists::{room_for, window};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
-use super::vectors::{ShortVectors, Shorts, Vector, Vectors, Words};
+use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
 use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, ones};
@@ -64,19 +64,16 @@ impl LaneSums {
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
-        let all_starts = chosen.column_starts()[..terms.len()].as_flattened().as_chunks::<8>().0;
-        let mut ahead = all_starts[all_starts.len().min(4)..].iter();
-        for (terms, starts) in terms.as_flattened().as_chunks::<8>().0.iter().zip(all_starts) {
-            queue.ask::<2>();
-            // As in the walk.
-            for &start in ahead.next().unwrap_or(starts) {
-                prefetch::line(prefetch::address_of(bytes) + start as usize);
-            }
-            let terms: &[Term; 8] = must_cast_ref(terms);
-            for nth in 0..8 {
+        let all_starts = &chosen.column_starts()[..terms.len()];
+        for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
+            queue.ask::<4>();
+            let ahead = &all_starts[(part + 2).min(all_starts.len() - 1)];
+            let terms: &[Term; VECTOR] = must_cast_ref(terms);
+            for nth in 0..VECTOR {
+                // As in the walk.
+                prefetch::line(prefetch::address_of(bytes) + ahead[nth] as usize);
                 // Only damage puts one outside the sheet.
-                let weights = bytes.get(starts[nth] as usize..starts[nth] as usize + LANES);
-                let Some(weights) = weights.and_then(<[u8]>::as_array) else { return };
+                let Some(weights) = window(bytes, starts[nth] as usize) else { return };
                 let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
                 let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
                 *sums = (shorts.load(sums) + products).shorts();
@@ -97,13 +94,14 @@ impl LaneSums {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
         let (found, mut count) = (candidates.room(groups.len()), 0);
         let mut queue = prefetch_queue.front();
+        let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
         for (nth, &group) in groups.iter().enumerate() {
             queue.ask::<4>();
-            let (head, sums) = (&heads[group as usize], &self.sums[group as usize % SLOTS]);
+            let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
-            for ion in ones(head.dense_ions & plan.dense_ions) {
+            for ion in ones(head.dense_ions & ions) {
                 let weights = shorts.spread(record.dense_column(ion).weights);
-                products = products + weights.scaled(shorts.splat(plan.dense_tag(ion).factor));
+                products = products + weights.scaled(shorts.splat(tags[ion].factor));
             }
             let columns = products.scaled(shorts.load(&record.scales()));
             let kept = KEPT_LANES.as_flattened()[LANES - head.lanes()..].first_chunk();
@@ -127,10 +125,11 @@ impl LaneSums {
 /// scaled by the single's whole product.
 #[inline(always)]
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
-    let product = (postings >> Posting::VALUE_SHIFT & 255).times(tags >> Tag::FACTOR_SHIFT);
-    // Over 1,020, which is a whole share. It is rounded down here, and once more with the unit.
-    let product = ((product + (product >> 8)) >> 10) + 2;
+    // In the high half, the value times 2^16 over 1,020, which is a whole share, is a little over 64.25
+    // times the value. The product is rounded down here, and once more with the unit.
+    let value = postings << (22 - Posting::VALUE_SHIFT) & 255 << 22;
+    let product = (value + (value >> 8) + (1 << 16)).scale_halves(tags & 0xffff_0000) + (2 << 16);
     let is_column = postings << Posting::IS_COLUMN.leading_zeros();
     let place = (postings & Posting::SLOT) << (2 * LANES).ilog2();
-    is_column.if_negative(tags & 0xffff_0000 | LANES as u32, product << 16) | place
+    is_column.if_negative(tags & 0xffff_0000 | LANES as u32, product) | place
 }

@@ -21,6 +21,7 @@ mod candidates;
 mod chosen_pairs;
 mod exact;
 mod lanes;
+mod lists;
 mod locate;
 mod pairs;
 mod plan;

@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::lists::{room_for, vector_at, window_mut};
 use super::query_runs::PADDED_PEAKS;
 use super::vectors::{VECTOR, Vector, Vectors, Words};
 
@@ -54,6 +55,32 @@ pub(super) struct Writer<'a> {
     len: &'a mut usize,
 }
 
+/// The vectors that one turn of a loop takes.
+pub(super) const AT_ONCE: usize = 4;
+const ROOM: usize = AT_ONCE * VECTOR;
+
+pub(super) struct Room<'a> {
+    postings: &'a mut [u32; ROOM],
+    tags: &'a mut [u32; ROOM],
+    count: usize,
+}
+
+impl Room<'_> {
+    #[inline(always)]
+    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
+        postings.compress(kept, vector_at(self.postings, self.count));
+        self.count += tags.compress(kept, vector_at(self.tags, self.count));
+    }
+
+    /// The same for pairs that share a tag.
+    #[inline(always)]
+    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
+        *vector_at(self.tags, self.count) = tag.words();
+        self.count += postings.compress(kept, vector_at(self.postings, self.count));
+    }
+
+}
+
 impl Pairs {
     #[inline(always)]
     pub fn len(&self) -> usize {
@@ -70,24 +97,20 @@ impl Pairs {
     /// For at most so many pairs.
     #[inline(always)]
     pub fn writer(&mut self, most: usize) -> Writer<'_> {
-        let room = most + VECTOR;
+        let room = most + ROOM;
         let (postings, tags) = (room_for(&mut self.postings, room), room_for(&mut self.tags, room));
         Writer { postings, tags, count: 0, len: &mut self.len }
     }
 }
 
 impl Writer<'_> {
+    /// Room for [`AT_ONCE`] vectors, which `fill` writes without any more checks.
     #[inline(always)]
-    pub fn push<V: Vectors>(&mut self, postings: Vector<V>, tags: Vector<V>, kept: u16) {
-        postings.compress(kept, vector_at(self.postings, self.count));
-        self.count += tags.compress(kept, vector_at(self.tags, self.count));
-    }
-
-    /// The same for pairs that share a tag.
-    #[inline(always)]
-    pub fn push_tagged<V: Vectors>(&mut self, postings: Vector<V>, tag: Vector<V>, kept: u16) {
-        *vector_at(self.tags, self.count) = tag.words();
-        self.count += postings.compress(kept, vector_at(self.postings, self.count));
+    pub fn extend(&mut self, fill: impl FnOnce(&mut Room<'_>)) {
+        let (postings, tags) = (window_mut(self.postings, self.count), window_mut(self.tags, self.count));
+        let mut room = Room { postings, tags, count: 0 };
+        fill(&mut room);
+        self.count += room.count;
     }
 
     /// Takes the last few back.
@@ -104,26 +127,3 @@ impl Writer<'_> {
     }
 }
 
-/// The first `count` of a list that only grows.
-#[inline(always)]
-pub(super) fn room_for<T: Copy + Default>(list: &mut Vec<T>, count: usize) -> &mut [T] {
-    #[cold]
-    fn grow<T: Copy + Default>(list: &mut Vec<T>, count: usize) {
-        list.resize(count + count / 2, T::default());
-    }
-    if list.len() < count {
-        grow(list, count);
-    }
-    &mut list[..count]
-}
-
-#[inline(always)]
-pub(super) fn vector_at(list: &mut [u32], start: usize) -> &mut Words {
-    // In a loop this is one comparison, where slicing makes two and an addition.
-    assert!(start < list.len().saturating_sub(VECTOR - 1));
-    // SAFETY: the list has a vector's words from `start` on, as was just checked.
-    #[allow(unsafe_code)]
-    unsafe {
-        &mut *list.as_mut_ptr().add(start).cast()
-    }
-}

@@ -1,9 +1,13 @@
 //! The dense rows and the postings that a query must read in one range. They are listed first, so that
-//! they can be asked for ahead of time.
+//! they can be asked for ahead of time. It also makes the walk two long loops: a loop for each run
+//! would end on a branch that cannot be foreseen.
+//!
+//! A run's postings are read as any number of *whole* vectors, and then its *tail* of at most 16.
 
 use bytemuck::Zeroable;
 
-use super::pairs::{Tag, vector_at};
+use super::lists::{room_for, vector_at};
+use super::pairs::{AT_ONCE, Tag};
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
@@ -13,9 +17,9 @@ use crate::sheet::axis::LONG_LISTS;
 use crate::sheet::dense::DENSE_IONS;
 use crate::sheet::{LISTS_PER_BASE, Sheet, ones};
 
-/// A usual query reads 2,500. Only peaks that crowd into a few daltons, in the query and in the library
+/// A usual query reads 130. Only peaks that crowd into a few daltons, in the query and in the library
 /// alike, need more than this. The range is then scanned, which bounds a search's memory.
-const MAX_POSTINGS: usize = 1 << 17;
+const MAX_WHOLES: usize = 8192;
 /// The unit, and the bases of fragments up to 1,700 m/z.
 const USUAL_FIRST_LINES: usize = 7;
 
@@ -23,8 +27,9 @@ pub(super) struct Plan {
     tables: Box<Tables>,
     /// The set of the dense ions that the query reaches.
     pub dense_ions: u64,
-    /// Those of all runs, each rounded up to whole lines.
-    pub postings: usize,
+    /// It only grows.
+    wholes: Vec<u32>,
+    whole_count: usize,
 }
 
 #[derive(Zeroable)]
@@ -36,30 +41,36 @@ struct Tables {
     reached: [u32; DENSE_IONS + VECTOR],
     /// For each run, the places of its two entries in the directory.
     entries: [[u32; Tag::RUNS]; 2],
-    stretches: Stretches,
+    tails: Tails,
 }
 
-/// For each run, the postings of its list that belong to the range.
+/// For each run, and empty for the rest of the last vector of runs.
 #[derive(Zeroable)]
 #[repr(C)]
-pub(super) struct Stretches {
-    /// Both count the sheet's words. They lie whole vectors apart, and at least one.
+pub(super) struct Tails {
+    /// The place among the sheet's words of a vector that holds the tail.
     pub starts: [u32; Tag::RUNS],
-    pub ends: [u32; Tag::RUNS],
-    /// How many of the last vector's words are its own.
-    pub last_counts: [u32; Tag::RUNS],
+    /// The set of those words that belong to it.
+    pub sets: [u32; Tag::RUNS],
 }
 
 impl Default for Plan {
     fn default() -> Plan {
-        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, postings: 0 }
+        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, wholes: Vec::new(), whole_count: 0 }
     }
 }
 
 impl Plan {
+    /// Each is its place among the sheet's words times [`Tag::RUNS`], plus its run. The last few may have
+    /// the run after the query's last.
     #[inline(always)]
-    pub fn stretches(&self) -> &Stretches {
-        &self.tables.stretches
+    pub fn wholes(&self) -> &[[u32; AT_ONCE]] {
+        self.wholes[..self.whole_count.next_multiple_of(AT_ONCE)].as_chunks().0
+    }
+
+    #[inline(always)]
+    pub fn tails(&self) -> &Tails {
+        &self.tables.tails
     }
 
     #[inline(always)]
@@ -68,8 +79,8 @@ impl Plan {
     }
 
     #[inline(always)]
-    pub fn dense_tag(&self, ion: usize) -> &Tag {
-        Tag::of(&self.tables.dense_tags.as_flattened()[ion])
+    pub fn dense_tags(&self) -> &[Tag; DENSE_IONS] {
+        bytemuck::must_cast_ref(&self.tables.dense_tags)
     }
 
     /// Finds the runs' entries in the directory, and asks for them.
@@ -115,7 +126,7 @@ impl Plan {
         prefetch_queue: &mut PrefetchQueue,
     ) -> bool {
         let (sheet, tiles) = (range.sheet, range.tiles());
-        if query.are_too_many || !self.find_stretches(vectors, sheet, query, prefetch_queue) {
+        if query.are_too_many || !self.list_postings(vectors, sheet, query, prefetch_queue) {
             return false;
         }
         prefetch_queue.ask::<8>();
@@ -143,7 +154,7 @@ impl Plan {
     }
 
     #[inline(always)]
-    fn find_stretches(
+    fn list_postings(
         &mut self,
         vectors: impl Vectors,
         sheet: Sheet<'_>,
@@ -152,36 +163,55 @@ impl Plan {
     ) -> bool {
         prefetch_queue.ask::<16>();
         look_up(sheet, query, &mut self.tables);
-        let Stretches { starts, ends, last_counts } = &mut self.tables.stretches;
-        let [starts, ends, last_counts] = [starts, ends, last_counts].map(|it| it.as_chunks_mut().0);
-        self.postings = 0;
+        let Tables { entries: [starts, ends], tails, .. } = &mut *self.tables;
+        let (steps, one) = (vectors.load(&PLACES) << (VECTOR * Tag::RUNS).ilog2(), vectors.splat(1));
+        let mut count = 0;
         for part in 0..query.vectors() {
             prefetch_queue.ask::<8>();
-            let runs = VECTOR.min(query.runs - VECTOR * part);
-            let (bases, start) = (vectors.load(&last_counts[part]), vectors.load(&starts[part]));
-            let lengths = (vectors.load(&ends[part]) - start) & 0xffff;
-            let lengths = vectors.load(&PLACES).if_at_most(runs as u32 - 1, lengths, 0);
-            // An empty stretch is the sheet's first line, which is read anyway.
-            let start = lengths.if_at_most(0, 0, bases + start + sheet.first_posting());
-            let before_last = (lengths.max(1) - 1) & !15;
-            let end = start + before_last + 16;
-            [starts[part], ends[part]] = [start.words(), end.words()];
-            last_counts[part] = (lengths - before_last).words();
+            let (bases, start) = (&parts_of(&tails.starts)[part], vectors.load(&parts_of(starts)[part]));
+            let lengths = (vectors.load(&parts_of(ends)[part]) - start) & 0xffff;
+            // An empty tail lies in the sheet's first line, which is read anyway.
+            let start = lengths.if_at_most(0, 0, vectors.load(bases) + start + sheet.first_posting());
+            let (last, wholes) = (start + lengths.max(1) - 1, (lengths.max(1) - 1) >> 4);
+            let tail = start + (wholes << 4);
+            // Its vector must not reach into a line that is not needed.
+            let read = tail.min(last & !15);
+            tails.starts.as_chunks_mut().0[part] = read.words();
+            tails.sets.as_chunks_mut().0[part] =
+                (((one << (lengths - (wholes << 4))) - 1) << ((tail - read) & 15)).words();
 
-            let first_lines = start >> 4;
-            let line_counts = lengths.if_at_most(0, 0, ((end + 15) >> 4) - first_lines);
-            let line_counts = line_counts.min(MAX_POSTINGS as u32).words();
-            let lines = line_counts.iter().sum::<u32>() as usize;
-            self.postings += VECTOR * lines;
-            if self.postings > MAX_POSTINGS {
+            let firsts = start << Tag::RUNS.ilog2() | (vectors.load(&PLACES) + (VECTOR * part) as u32);
+            let (firsts, wholes) = (firsts.words(), wholes.words());
+            let total = count + wholes.iter().sum::<u32>() as usize;
+            if total > MAX_WHOLES {
                 return false;
             }
-            prefetch_queue.pages(sheet.bytes(), 0).push(first_lines, !lengths.equal(0));
-            let mut queue = prefetch_queue.back(sheet.bytes(), lines);
-            for (&first, &count) in first_lines.words().iter().zip(&line_counts) {
-                queue.push_run(vectors, first, count as usize);
+            prefetch_queue.pages(sheet.bytes(), 0).push(start >> 4, !lengths.equal(0));
+            let mut queue = prefetch_queue.back(sheet.bytes(), VECTOR);
+            queue.push(tail >> 4, !lengths.equal(0));
+            queue.push(last >> 4, (tail >> 4).signed_below(last >> 4));
+            // Each run gets a whole vector of the list, and the next overwrites the surplus.
+            let list = room_for(&mut self.wholes, total + VECTOR);
+            for (&first, &wholes) in std::hint::black_box(&firsts).iter().zip(std::hint::black_box(&wholes)) {
+                let (mut some, mut left) = (steps + first, wholes as usize);
+                *vector_at(list, count) = some.words();
+                while left > VECTOR {
+                    std::hint::cold_path();
+                    (count, left) = (count + VECTOR, left - VECTOR);
+                    some = some + (VECTOR * VECTOR * Tag::RUNS) as u32;
+                    *vector_at(list, count) = some.words();
+                }
+                count += left;
             }
         }
+        let list = room_for(&mut self.wholes, count + VECTOR);
+        *vector_at(list, count) = vectors.splat(query.runs as u32).words();
+        let mut queue = prefetch_queue.back(sheet.bytes(), count);
+        for some in parts_of(&list[..count.next_multiple_of(VECTOR)]) {
+            queue.push_first(vectors.load(some) >> (VECTOR * Tag::RUNS).ilog2(), VECTOR);
+        }
+        queue.pop(count.wrapping_neg() % VECTOR);
+        self.whole_count = count;
         true
     }
 
@@ -215,14 +245,16 @@ impl Plan {
     }
 }
 
-/// Finds what each run's two entries say, and puts its list's base in place of its last count. It is kept
+/// Replaces each run's two entries with what they say, and its tail's start with its list's base. It is kept
 /// apart from the vector code, where it would become gathers, which many processors do slowly.
 #[inline(never)]
-fn look_up(sheet: Sheet<'_>, query: &QueryRuns, Tables { entries, stretches, .. }: &mut Tables) {
+fn look_up(sheet: Sheet<'_>, query: &QueryRuns, Tables { entries, tails, .. }: &mut Tables) {
     let (directory, bases) = (sheet.directory(), sheet.bases());
-    for run in 0..VECTOR * query.vectors() {
-        stretches.last_counts[run] = bases[query.lists[run] as usize / LISTS_PER_BASE % bases.len()];
-        stretches.starts[run] = directory[entries[0][run] as usize].into();
-        stretches.ends[run] = directory[entries[1][run] as usize].into();
+    for some in 0..query.runs.min(Tag::RUNS).div_ceil(AT_ONCE) {
+        for run in AT_ONCE * some..AT_ONCE * (some + 1) {
+            tails.starts[run] = bases[query.lists[run] as usize / LISTS_PER_BASE % bases.len()];
+            entries[0][run] = directory[entries[0][run] as usize].into();
+            entries[1][run] = directory[entries[1][run] as usize].into();
+        }
     }
 }

@@ -5,7 +5,7 @@
 //! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
 //! which lets their look-ups overlap, before any of the lines is asked for.
 
-use super::pairs::{room_for, vector_at};
+use super::lists::{room_for, vector_at, window};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
 
@@ -80,15 +80,18 @@ impl PrefetchQueue {
 
     #[inline(always)]
     pub fn ask<const LINES: usize>(&mut self) {
-        self.front().ask::<LINES>();
+        if self.asked + LINES <= self.touched
+            && let Some(lines) = window::<_, LINES>(&self.lines, self.asked)
+        {
+            lines.iter().for_each(|&line| ask_for(self.origin, line));
+            self.asked += LINES;
+        }
     }
 
     /// Like [`Self::back`], for lines whose pages should be touched before the next queued ones are asked for.
     #[inline(always)]
     pub fn pages<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
-        let distance = self.distance_of(value);
-        let lines = room_for(&mut self.pages, self.page_count + most + VECTOR);
-        Back { distance, lines, end: self.page_count, queued: &mut self.page_count }
+        Back::new(self.distance_of(value), (&mut self.pages, &mut self.page_count), most)
     }
 
     /// The same for the page of one item.
@@ -115,9 +118,16 @@ impl PrefetchQueue {
     /// For at most so many lines of `value`, which starts on one.
     #[inline(always)]
     pub fn back<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
+        Back::new(self.distance_of(value), (&mut self.lines, &mut self.queued), most)
+    }
+
+    #[inline(always)]
+    pub fn back_and_pages<T>(&mut self, value: &[T], lines: usize, pages: usize) -> (Back<'_>, Back<'_>) {
         let distance = self.distance_of(value);
-        let lines = room_for(&mut self.lines, self.queued + most + VECTOR);
-        Back { distance, lines, end: self.queued, queued: &mut self.queued }
+        (
+            Back::new(distance, (&mut self.lines, &mut self.queued), lines),
+            Back::new(distance, (&mut self.pages, &mut self.page_count), pages),
+        )
     }
 
     /// Queues `count` lines of `value` in a row, which are 16 at most.
@@ -162,7 +172,12 @@ pub(super) struct Back<'a> {
     queued: &'a mut usize,
 }
 
-impl Back<'_> {
+impl<'a> Back<'a> {
+    #[inline(always)]
+    fn new(distance: u32, (lines, queued): (&'a mut Vec<u32>, &'a mut usize), most: usize) -> Self {
+        Back { distance, lines: room_for(lines, *queued + most + VECTOR), end: *queued, queued }
+    }
+
     #[inline(always)]
     pub fn push<V: Vectors>(&mut self, lines: Vector<V>, kept: u16) {
         self.end += (lines + self.distance).compress(kept, vector_at(self.lines, self.end));
@@ -175,16 +190,10 @@ impl Back<'_> {
         self.end += count;
     }
 
-    /// Queues `count` lines in a row.
+    /// Takes the last few back.
     #[inline(always)]
-    pub fn push_run(&mut self, vectors: impl Vectors, first: u32, mut count: usize) {
-        let mut lines = vectors.load(&PLACES) + first;
-        while count > VECTOR {
-            std::hint::cold_path();
-            self.push_first(lines, VECTOR);
-            (lines, count) = (lines + VECTOR as u32, count - VECTOR);
-        }
-        self.push_first(lines, count);
+    pub fn pop(&mut self, count: usize) {
+        self.end -= count;
     }
 
     #[inline(always)]

@@ -7,7 +7,8 @@
 use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
-use super::pairs::{Tag, vector_at};
+use super::lists::vector_at;
+use super::pairs::Tag;
 use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
 use crate::sheet::axis::{LAST_POSITION, last_position_of, list_of};
 use crate::sheet::ones;
@@ -39,8 +40,9 @@ pub(super) struct QueryRuns {
     /// Those of the last vector that belong to no run are [`NOWHERE`].
     pub lists: [u32; Tag::RUNS],
     pub tags: [u32; Tag::RUNS],
-    /// It holds a posting of its list if that, less its origin, is below its limit. All have signs.
-    pub origins: [u32; Tag::RUNS],
+    /// It holds a posting of its list if that, plus its shift, is below its limit. All have signs.
+    /// The run after the last holds none.
+    pub shifts: [u32; Tag::RUNS],
     pub limits: [u32; Tag::RUNS],
     pub runs: usize,
     pub peak_count: usize,
@@ -49,7 +51,8 @@ pub(super) struct QueryRuns {
     /// The tolerance is so wide that there are no runs, and everything must be scanned.
     pub are_too_many: bool,
     pub squared_norm: u32,
-    bound_per_millionth: f32,
+    /// Times 2^32.
+    bound_per_millionth: u32,
 }
 
 impl QueryRuns {
@@ -58,7 +61,7 @@ impl QueryRuns {
         self.set_peaks(vectors, query, tolerance);
         let length = (self.squared_norm.max(1) as f32).sqrt();
         let multiple = (LONGEST / length) as u32;
-        self.bound_per_millionth = length * multiple as f32 * (SAFETY_FACTOR / 1e6);
+        self.bound_per_millionth = (length * multiple as f32 * (SAFETY_FACTOR / 1e6 * (1u64 << 32) as f32)) as u32;
         let (mut own_firsts, mut own_lasts) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
         for peak in 0..PADDED_PEAKS {
             own_firsts[peak] = self.lowest[peak].saturating_sub(ABOVE);
@@ -87,19 +90,21 @@ impl QueryRuns {
         for part in 0..self.vectors() {
             let firsts = vectors.load(&parts_of(&self.firsts)[part]) << Posting::POSITION_SHIFT;
             let ends = (vectors.load(&parts_of(&self.widths)[part]) + 1) << Posting::POSITION_SHIFT;
-            self.origins.as_chunks_mut().0[part] = (firsts + SIGN).words();
+            self.shifts.as_chunks_mut().0[part] = (vectors.splat(SIGN) - firsts).words();
             self.limits.as_chunks_mut().0[part] = (ends + SIGN).words();
         }
+        self.limits[self.runs] = SIGN;
     }
 
     /// The least that a spectrum's bound can be if it has this score. A *bound* is a sum of factors,
     /// each times a library peak's weight over its spectrum's length.
     #[inline(always)]
     pub fn bound_for(&self, millionths: u32) -> u16 {
-        (((millionths as f32 - 0.5) * self.bound_per_millionth) as u16).max(1)
+        let bound = u64::from(millionths.saturating_sub(1)) * u64::from(self.bound_per_millionth);
+        (bound >> 32).clamp(1, u16::MAX.into()) as u16
     }
 
-    /// That of a pair's posting, from which its run's origin has been subtracted.
+    /// That of a pair's posting, to which its run's shift has been added.
     #[inline(always)]
     pub fn position_of(&self, posting: Posting, tag: &Tag) -> u32 {
         self.firsts[tag.run()] + ((posting.0 ^ SIGN) >> Posting::POSITION_SHIFT)
@@ -203,6 +208,6 @@ impl QueryRuns {
         if runs > PADDED_PEAKS {
             self.lists[runs..runs.next_multiple_of(VECTOR)].fill(NOWHERE);
         }
-        Some(runs)
+        (runs < Tag::RUNS).then_some(runs)
     }
 }

@@ -11,7 +11,7 @@ use spectra::{Distinct, SearchOptions};
 
 use super::bounds::GroupBounds;
 use super::chosen_pairs::BySlot;
-use super::pairs::{room_for, vector_at};
+use super::lists::{room_for, vector_at};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
@@ -169,30 +169,22 @@ impl Shortlist {
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
         prefetch_queue.ask::<16>();
+        let (mut queue, mut pages) =
+            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
         for place in 0..groups.len() {
-            let (group, head) = (groups[place], &heads[groups[place] as usize]);
-            let is_inside = (head.lowest_key <= highest) & (head.highest_key >= lowest);
+            let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
-            by_slot.set(group, select_unpredictable(is_inside, head.columns_and_lane, 0));
+            let is_inside = u32::from((head.lowest_key <= highest) & (head.highest_key >= lowest));
+            by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
-            count += usize::from(is_inside);
-        }
-        self.group_count = count;
-        prefetch_queue.ask::<16>();
-        let mut queue = prefetch_queue.back(range.sheet.bytes(), VECTOR * count);
-        for &group in &groups[..count] {
-            let head = &heads[group as usize];
+            count += is_inside as usize;
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
             let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
-            queue.push_first(vectors.load(&PLACES) + first_line, lines);
+            queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
+            pages.push_one(last_line, is_inside == 1);
         }
-        drop(queue);
-        let mut pages = prefetch_queue.pages(range.sheet.bytes(), count);
-        for &group in &groups[..count] {
-            let line = heads[group as usize].columns_and_lane / (LANES * LINE) as u32;
-            pages.push_one(line, true);
-        }
+        self.group_count = count;
     }
 }

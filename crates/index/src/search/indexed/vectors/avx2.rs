@@ -93,7 +93,7 @@ impl Vectors for Avx2 {
             0, 257, 514, 771, 1028, 1285, 1542, 1799, 2056, 2313, 2570, 2827, 3084, 3341, 3598,
             3855,
         ];
-        Avx2Shorts { twice: std::hint::black_box(twice) }
+        Avx2Shorts { twice: cast(*std::hint::black_box(twice)) }
     }
 
     #[inline(always)]
@@ -205,7 +205,7 @@ fn as_whole_register(count: u32) -> usize {
 #[derive(Clone, Copy)]
 struct Avx2Shorts {
     /// Each byte's place, twice.
-    twice: &'static Shorts,
+    twice: __m256i,
 }
 
 macro_rules! one_short_instruction {
@@ -231,7 +231,7 @@ impl ShortVectors for Avx2Shorts {
 
     #[inline(always)]
     fn raw_spread(self, bytes: &[u8; VECTOR]) -> __m256i {
-        unsafe { _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*bytes)), cast(*self.twice)) }
+        unsafe { _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*bytes)), self.twice) }
     }
 
     #[inline(always)]
