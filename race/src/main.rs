@@ -70,6 +70,7 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
+        for n in 0..10 { new::P[n].store(get(&format!("p{n}")).map_or(usize::MAX, |v| v as usize), std::sync::atomic::Ordering::Relaxed) } //P
         let twice = words.contains(&"twice");
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();
@@ -117,6 +118,6 @@ fn main() {
         results.sort_by(|a, b| (a[1] / a[0]).total_cmp(&(b[1] / b[0])));
         let (m, ratio) = (results[results.len() / 2], |r: [f64; 5]| r[1] / r[0]);
         let same = if results.iter().all(|r| r[3] == 0.0) { "" } else { " DIFFERENT HITS" };
-        println!("{cores}x {case}: {:.2} -> {:.2} = {:.3} ({:.2}-{:.2}) was {:.2}{same}", m[0], m[1], ratio(m), ratio(results[0]), ratio(results[results.len() - 1]), m[4] / m[0]);
+        println!("{cores}x {case}: {:.2} -> {:.2} = {:.3} ({:.2}-{:.2}) was {:.3}{same}", m[0], m[1], ratio(m), ratio(results[0]), ratio(results[results.len() - 1]), m[4] / m[0]);
     } }
 }

@@ -66,7 +66,7 @@ impl LaneSums {
         let bytes = sheet.bytes();
         let all_starts = &chosen.column_starts()[..terms.len()];
         for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
-            queue.ask::<4>();
+            queue.ask::<16>();
             let ahead = &all_starts[(part + 2).min(all_starts.len() - 1)];
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
             for nth in 0..VECTOR {

@@ -54,8 +54,6 @@ use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 const MAX_UNDER_WAY: usize = 12;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
-/// A query's lines have all been asked for at least so many turns before its own.
-const TURNS_AHEAD: usize = 2;
 
 pub(super) struct Kernel {
     cpu: Cpu,
@@ -83,7 +81,7 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let under_way = index_queries.len().min(MAX_UNDER_WAY);
+        let under_way = index_queries.len().min(crate::p(3, MAX_UNDER_WAY));
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());
@@ -132,8 +130,7 @@ fn take_turns<'a, 'call>(
             under_way.push_back((place, state, search.prefetch_queue.mark()));
         } else if let Some((place, state, mark)) = under_way.pop_front() {
             turns_to_next_start = turns_to_next_start.saturating_sub(1);
-            let soon = under_way.iter().take(TURNS_AHEAD).next_back();
-            search.prefetch_queue.ask_through(soon.map_or(mark, |later| later.2));
+            search.prefetch_queue.prepare(mark);
             state.step(vectors, search)?;
             if state.is_done() {
                 finish(place, state.hits());

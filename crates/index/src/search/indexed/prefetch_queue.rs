@@ -15,8 +15,6 @@ const LINES_PER_PAGE: u32 = 64;
 const FEWEST_UNTOUCHED: usize = 150;
 /// and no more than this many are left to ask for.
 const FEWEST_TOUCHED: usize = 64;
-/// Before a query's turn, this many lines are asked for beyond its own.
-const MARGIN: usize = 8;
 
 /// A queue of lines, each as its signed distance from an origin. One that is over 128 GB away is
 /// not asked for, which only costs time.
@@ -30,6 +28,8 @@ pub(super) struct PrefetchQueue {
     queued: usize,
     /// The lines that were once before the first.
     forgotten: usize,
+    /// The mark of the last step that has begun.
+    read: usize,
     /// A line of each page that is still to touch. It only grows.
     pages: Vec<u32>,
     page_count: usize,
@@ -44,7 +44,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
-        self.page_count = 0;
+        (self.page_count, self.forgotten, self.read) = (0, 0, 0);
     }
 
     #[inline(always)]
@@ -52,16 +52,18 @@ impl PrefetchQueue {
         Mark(self.forgotten + self.queued)
     }
 
-    /// Asks for all that was queued before a mark.
+    /// Prepares for a step that reads the lines from the last such mark to this one.
     #[inline(always)]
-    pub fn ask_through(&mut self, Mark(end): Mark) {
-        let is_running_out = self.asked + FEWEST_TOUCHED >= self.touched;
-        if end > self.forgotten + self.touched
-            || is_running_out && self.queued >= self.touched + FEWEST_UNTOUCHED
+    pub fn prepare(&mut self, Mark(end): Mark) {
+        let lead = crate::p(0, 160);
+        let start = std::mem::replace(&mut self.read, end);
+        let is_running_out = self.asked + crate::p(2, FEWEST_TOUCHED) >= self.touched;
+        if (end + lead).min(self.forgotten + self.queued) > self.forgotten + self.touched
+            || is_running_out && self.queued >= self.touched + crate::p(1, FEWEST_UNTOUCHED)
         {
             self.touch_pages();
         }
-        let end = (end + MARGIN).saturating_sub(self.forgotten).min(self.touched);
+        let end = (start + lead).saturating_sub(self.forgotten).min(self.touched);
         if let Some(lines) = self.lines.get(self.asked..end) {
             let (eights, rest) = lines.as_chunks::<8>();
             eights
