@@ -26,8 +26,6 @@ const CLASSES: usize = 4;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);
 /// The turns of the walk by which a line is asked for again before it is read.
 const AHEAD: usize = 4;
-/// The vectors of pairs whose terms are worked out together.
-const TERM_VECTORS: usize = 128;
 
 /// Half a word for each slot.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -57,7 +55,7 @@ pub(super) struct Sums {
     /// The low bits of a posting are its place: the classes have the even rows, and the columns the
     /// second. The rest is never touched, but with so many any 16 bits are a place.
     sums: [GroupBounds; (1 << 16) / SLOTS],
-    terms: [[Term; VECTOR]; TERM_VECTORS],
+    terms: [[Term; VECTOR]; 2],
 }
 
 /// A factor times a share, and the place of the sum that it belongs to.
@@ -79,12 +77,12 @@ pub(super) fn walk(
 ) -> Result<(), Damaged> {
     let (wholes, tails, words) = (plan.wholes(), plan.tails(), range.sheet.words());
     let mut writer = pairs.writer(VECTOR * (AT_ONCE * wholes.len() + query.runs));
-    let (mut queue, mut outcome) = (prefetch_queue.front(), Ok(()));
+    let (mut queue, mut outcome) = (prefetch_queue.front::<3>(), Ok(()));
 let ahead = crate::p(4, AHEAD);
     // That draws a line into the first-level cache, and makes up for dropped requests.
     let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
     for some in 0..query.runs.min(Tag::RUNS).div_ceil(AT_ONCE) {
-        queue.ask::<4>();
+        queue.ask();
         let ahead = tails.starts.as_chunks::<AT_ONCE>().0[(some + ahead) % (Tag::RUNS / AT_ONCE)];
         ahead.iter().for_each(|&start| ask_again(start as usize));
         writer.extend(
@@ -101,7 +99,7 @@ let ahead = crate::p(4, AHEAD);
         outcome?;
     }
     for (nth, some) in wholes.iter().enumerate() {
-        queue.ask::<4>();
+        queue.ask();
         let ahead = &wholes[(nth + ahead).min(wholes.len() - 1)];
         ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));
         writer.extend(
@@ -149,30 +147,17 @@ impl Sums {
             }
         }
         let (postings, tags) = pairs.padded();
-        for (postings, tags) in postings.chunks(TERM_VECTORS).zip(tags.chunks(TERM_VECTORS)) {
-            prefetch_queue.ask::<16>();
-            for (terms, (postings, tags)) in self.terms.iter_mut().zip(postings.iter().zip(tags)) {
-                *terms =
-                    bytemuck::cast(terms_of(vectors.load(postings), vectors.load(tags)).words());
-            }
-            self.add_terms(postings.len(), prefetch_queue);
-        }
-    }
-
-    /// This needs no vectors, so one copy serves every processor.
-    #[inline(never)]
-    fn add_terms(&mut self, vectors: usize, prefetch_queue: &mut PrefetchQueue) {
         let sums: &mut [u16; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
-        let mut queue = prefetch_queue.front();
-        for (nth, terms) in self.terms[..vectors].iter().enumerate() {
-            if nth % 4 == 0 {
-                queue.ask::<4>();
-            }
-            for term in terms {
-                let sum = &mut sums[usize::from(term.place)];
-                *sum = sum.wrapping_add(term.product);
-            }
+        let mut queue = prefetch_queue.front::<1>();
+        // Terms are added a turn after they were worked out, so neither half of a turn waits for the other.
+        self.terms = Zeroable::zeroed();
+        let terms = std::hint::black_box(&mut self.terms);
+        for (nth, (postings, tags)) in postings.iter().zip(tags).enumerate() {
+            queue.ask();
+            terms[!nth % 2] = bytemuck::cast(terms_of(vectors.load(postings), vectors.load(tags)).words());
+            add_terms(&terms[nth % 2], sums);
         }
+        add_terms(&terms[postings.len() % 2], sums);
     }
 
     /// Makes the bounds from the dense rows and the sums.
@@ -186,13 +171,13 @@ impl Sums {
     ) {
         // A product with a row lacks 8 bits, and its share 2 more.
         const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
-        let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front());
+        let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front::<4>());
         let mut factors = [0; DENSE_IONS];
         for (factor, &ion) in factors.iter_mut().zip(ions) {
             *factor = both_halves(plan.dense_tags()[ion as usize % DENSE_IONS].factor);
         }
         for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
-            queue.ask::<4>();
+            queue.ask();
             // They start with all that rounding down can lose.
             let start = vectors.splat(both_halves(ions.len() as u16 + ROW_UNITS - 1));
             let [mut high, mut low] = [start; TILE_VECTORS];
@@ -211,6 +196,14 @@ impl Sums {
                 bounds.0[tile % TILES][part] = dense.add_halves(columns).add_halves(singles).words();
             }
         }
+    }
+}
+
+#[inline(always)]
+fn add_terms(terms: &[Term; VECTOR], sums: &mut [u16; 1 << 16]) {
+    for term in terms {
+        let sum = &mut sums[usize::from(term.place)];
+        *sum = sum.wrapping_add(term.product);
     }
 }
 

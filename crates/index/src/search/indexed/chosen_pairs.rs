@@ -64,11 +64,11 @@ impl ChosenPairs {
         all: &Pairs,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front());
+        let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front::<2>());
         let (mut writer, mut kept) = (self.pairs.writer(all.len()), 0);
         let ((postings, last_postings), (tags, last_tags)) = (postings.as_chunks::<2>(), tags.as_chunks::<2>());
         for (postings, tags) in postings.iter().zip(tags) {
-            queue.ask::<2>();
+            queue.ask();
             writer.extend(
                 #[inline(always)]
                 |room| kept = take(vectors, &chosen, (postings, tags), room),
@@ -130,6 +130,7 @@ impl ChosenPairs {
             let first_pair = |kind: usize| by_slot.0[kind + group as usize % SLOTS].first_pair;
             *chains = Chains { singles: first_pair(0), columns: first_pair(SLOTS) };
         }
+        prefetch_queue.ask::<8>();
         let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
         for (starts, postings) in starts.iter_mut().zip(postings) {
             let (heads, postings) = (vectors.load(starts), vectors.load(postings));
@@ -171,9 +172,9 @@ fn look_up(
     links: &mut [Words],
     prefetch_queue: &mut PrefetchQueue,
 ) {
-    let (mut queue, mut place) = (prefetch_queue.front(), 0);
+    let (mut queue, mut place) = (prefetch_queue.front::<2>(), 0);
     for ((postings, heads), links) in postings.iter().zip(heads).zip(links) {
-        queue.ask::<2>();
+        queue.ask();
         for nth in 0..VECTOR {
             let own = &mut by_slot.0[postings[nth] as usize % (2 * SLOTS)];
             (heads[nth], links[nth]) = (own.columns_and_lane, own.first_pair);

@@ -51,7 +51,7 @@ impl LaneSums {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
-        let mut queue = prefetch_queue.front();
+        let mut queue = prefetch_queue.front::<6>();
         for &group in groups {
             // That is all that rounding down can lose.
             let columns = [peaks as u16; LANES];
@@ -64,19 +64,22 @@ impl LaneSums {
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
+let far=crate::p(5,5);
         let all_starts = &chosen.column_starts()[..terms.len()];
         for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
-            queue.ask::<16>();
-            let ahead = &all_starts[(part + 2).min(all_starts.len() - 1)];
+            queue.ask();
+            let ahead = &all_starts[(part + far).min(all_starts.len() - 1)];
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
-            for nth in 0..VECTOR {
-                // As in the walk.
-                prefetch::line(prefetch::address_of(bytes) + ahead[nth] as usize);
-                // Only damage puts one outside the sheet.
-                let Some(weights) = window(bytes, starts[nth] as usize) else { return };
-                let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
-                let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
-                *sums = (shorts.load(sums) + products).shorts();
+            // As in the walk.
+            ahead.iter().for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));
+            for (terms, starts) in terms.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0) {
+                for nth in 0..8 {
+                    // Only damage puts one outside the sheet.
+                    let Some(weights) = window(bytes, starts[nth] as usize) else { return };
+                    let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
+                    let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
+                    *sums = (shorts.load(sums) + products).shorts();
+                }
             }
         }
     }
@@ -93,10 +96,10 @@ impl LaneSums {
     ) {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
         let (found, mut count) = (candidates.room(groups.len()), 0);
-        let mut queue = prefetch_queue.front();
+        let mut queue = prefetch_queue.front::<3>();
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
         for (nth, &group) in groups.iter().enumerate() {
-            queue.ask::<4>();
+            queue.ask();
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
             for ion in ones(head.dense_ions & ions) {

@@ -8,7 +8,7 @@ use bytemuck::Zeroable;
 
 use super::lists::{room_for, vector_at};
 use super::pairs::{AT_ONCE, Tag};
-use super::prefetch_queue::PrefetchQueue;
+use super::prefetch_queue::{Mark, PrefetchQueue};
 use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
 use super::vectors::{PLACES, VECTOR, Vectors, Words, first, parts_of};
@@ -30,6 +30,8 @@ pub(super) struct Plan {
     /// It only grows.
     wholes: Vec<u32>,
     whole_count: usize,
+    /// Where the dense rows lie in the queue.
+    pub rows: [Mark; 2],
 }
 
 #[derive(Zeroable)]
@@ -56,7 +58,7 @@ pub(super) struct Tails {
 
 impl Default for Plan {
     fn default() -> Plan {
-        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, wholes: Vec::new(), whole_count: 0 }
+        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, wholes: Vec::new(), whole_count: 0, rows: Default::default() }
     }
 }
 
@@ -98,6 +100,7 @@ impl Plan {
         prefetch_queue.touch(range.sheet.bytes(), 0);
         for (side, row) in entry.rows_around(&range.groups).into_iter().enumerate() {
             let mut lines_before = vectors.splat(u32::MAX);
+            prefetch_queue.ask::<8>();
             prefetch_queue.touch(directory, row.fine as usize);
             prefetch_queue.touch(directory, (row.coarse + 2 * LONG_LISTS) as usize);
             let mut queue = prefetch_queue.back(directory, query.runs);
@@ -138,6 +141,7 @@ impl Plan {
         prefetch_queue.touch(sheet.dense_rows(), tiles.end);
         prefetch_queue.touch(sheet.heads(), range.groups.start);
         prefetch_queue.touch(sheet.heads(), range.groups.end);
+        let before_rows = prefetch_queue.mark();
         let mut queue = prefetch_queue.back(sheet.dense_rows(), count * tiles.len());
         for (part, ions) in
             parts_of(&self.tables.reached)[..count.div_ceil(VECTOR)].iter().enumerate()
@@ -148,6 +152,7 @@ impl Plan {
             }
         }
         drop(queue);
+        self.rows = [before_rows, prefetch_queue.mark()];
         let [first, last] = [tiles.start, tiles.end - 1].map(|tile| tile * size_of::<u64>() / LINE);
         prefetch_queue.push_run(vectors, sheet.first_groups(), first, last + 1 - first);
         true
@@ -161,7 +166,7 @@ impl Plan {
         query: &QueryRuns,
         prefetch_queue: &mut PrefetchQueue,
     ) -> bool {
-        prefetch_queue.ask::<16>();
+        prefetch_queue.ask::<12>();
         look_up(sheet, query, &mut self.tables);
         let Tables { entries: [starts, ends], tails, .. } = &mut *self.tables;
         let (steps, one) = (vectors.load(&PLACES) << (VECTOR * Tag::RUNS).ilog2(), vectors.splat(1));

@@ -5,6 +5,8 @@
 //! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
 //! which lets their look-ups overlap, before any of the lines is asked for.
 
+use std::ops::Range;
+
 use super::lists::{room_for, vector_at, window};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
@@ -28,15 +30,15 @@ pub(super) struct PrefetchQueue {
     queued: usize,
     /// The lines that were once before the first.
     forgotten: usize,
-    /// The mark of the last step that has begun.
-    read: usize,
+    /// The marks between which lie the lines of the step that has begun last.
+    read: Range<usize>,
     /// A line of each page that is still to touch. It only grows.
     pages: Vec<u32>,
     page_count: usize,
 }
 
 /// The end of the queue at some moment.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Mark(usize);
 
 impl PrefetchQueue {
@@ -44,7 +46,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
-        (self.page_count, self.forgotten, self.read) = (0, 0, 0);
+        (self.page_count, self.forgotten, self.read) = (0, 0, 0..0);
     }
 
     #[inline(always)]
@@ -56,7 +58,9 @@ impl PrefetchQueue {
     #[inline(always)]
     pub fn prepare(&mut self, Mark(end): Mark) {
         let lead = crate::p(0, 160);
-        let start = std::mem::replace(&mut self.read, end);
+        let start = self.read.end;
+        self.read = start..end;
+        self.asked = self.asked.max(start - self.forgotten);
         let is_running_out = self.asked + crate::p(2, FEWEST_TOUCHED) >= self.touched;
         if (end + lead).min(self.forgotten + self.queued) > self.forgotten + self.touched
             || is_running_out && self.queued >= self.touched + crate::p(1, FEWEST_UNTOUCHED)
@@ -64,20 +68,32 @@ impl PrefetchQueue {
             self.touch_pages();
         }
         let end = (start + lead).saturating_sub(self.forgotten).min(self.touched);
-        if let Some(lines) = self.lines.get(self.asked..end) {
-            let (eights, rest) = lines.as_chunks::<8>();
-            eights
-                .iter()
-                .for_each(|eight| eight.iter().for_each(|&line| ask_for(self.origin, line)));
-            rest.iter().for_each(|&line| ask_for(self.origin, line));
+        if self.asked < end {
+            self.ask_for_all(self.asked..end);
             self.asked = end;
         }
     }
 
+    /// Asks once more for some of the present step's lines.
     #[inline(always)]
-    pub fn front(&mut self) -> Front<'_> {
-        let lines = &self.lines[self.asked..self.touched];
-        Front { origin: self.origin, lines, touched: self.touched, asked: &mut self.asked }
+    pub fn ask_again(&self, [Mark(start), Mark(end)]: [Mark; 2]) {
+        self.ask_for_all(start - self.forgotten..end - self.forgotten);
+    }
+
+    #[inline(never)]
+    fn ask_for_all(&self, places: Range<usize>) {
+        // The list is longer than the queue, and a few more lines cost less than another loop.
+        let lines = &self.lines[places.start..][..places.len().next_multiple_of(4)];
+        for four in lines.as_chunks::<4>().0 {
+            four.iter().for_each(|&line| ask_for(self.origin, line));
+        }
+    }
+
+    #[inline(always)]
+    pub fn front<const LINES: usize>(&mut self) -> Front<'_, LINES> {
+        let (lines, rest) = self.lines[self.asked..self.touched].as_chunks();
+        let end = self.touched - rest.len();
+        Front { origin: self.origin, lines: lines.iter(), end, asked: &mut self.asked }
     }
 
     #[inline(always)]
@@ -111,10 +127,11 @@ impl PrefetchQueue {
     fn touch_pages(&mut self) {
         self.pages[..self.page_count].iter().for_each(|&line| ask_for(self.origin, line));
         self.page_count = 0;
-        self.lines.copy_within(self.asked..self.queued, 0);
-        self.forgotten += self.asked;
-        self.queued -= self.asked;
-        (self.asked, self.touched) = (0, self.queued);
+        let over = self.read.start - self.forgotten;
+        self.lines.copy_within(over..self.queued, 0);
+        (self.forgotten, self.asked) = (self.read.start, self.asked - over);
+        self.queued -= over;
+        self.touched = self.queued;
     }
 
     /// For at most so many lines of `value`, which starts on one.
@@ -140,29 +157,28 @@ impl PrefetchQueue {
 }
 
 /// The front of the queue, held in registers for the length of a loop.
-pub(super) struct Front<'a> {
+pub(super) struct Front<'a, const LINES: usize> {
     origin: usize,
-    lines: &'a [u32],
-    touched: usize,
+    lines: std::slice::Iter<'a, [u32; LINES]>,
+    end: usize,
     asked: &'a mut usize,
 }
 
-impl Front<'_> {
+impl<const LINES: usize> Front<'_, LINES> {
     /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
     /// then never idle and never waited for.
     #[inline(always)]
-    pub fn ask<const LINES: usize>(&mut self) {
-        if let Some((next, later)) = self.lines.split_first_chunk::<LINES>() {
-            next.iter().for_each(|&line| ask_for(self.origin, line));
-            self.lines = later;
+    pub fn ask(&mut self) {
+        if let Some(lines) = self.lines.next() {
+            lines.iter().for_each(|&line| ask_for(self.origin, line));
         }
     }
 }
 
-impl Drop for Front<'_> {
+impl<const LINES: usize> Drop for Front<'_, LINES> {
     #[inline(always)]
     fn drop(&mut self) {
-        *self.asked = self.touched - self.lines.len();
+        *self.asked = self.end - LINES * self.lines.len();
     }
 }
 

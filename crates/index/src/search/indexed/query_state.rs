@@ -65,7 +65,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
     ) {
         self.best.threshold = index_query.threshold.max(search.options.floor).max(1);
         self.packed = Some(index_query.query);
-        search.prefetch_queue.ask::<24>();
+        search.prefetch_queue.ask::<16>();
         let (query, tolerance) = (&mut *self.buffers.query, search.options.fragment);
         with!(vectors, query.load(vectors, index_query.query, tolerance));
         self.next_range(vectors, search);
@@ -96,6 +96,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 let Scratch { sums, walked: Walked { pairs, bounds }, .. } = scratch;
                 with!(vectors, walk(vectors, range, (query, plan), pairs, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
+if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
                 with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
                 shortlist.start(range, search.options);
@@ -114,6 +115,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
                 let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
+if crate::p(7,1)==1 {prefetch_queue.ask_again(shortlist.fronts);}
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(
                     vectors,
@@ -152,7 +154,8 @@ impl<'a, 'call> QueryState<'a, 'call> {
         *step = Step::Rank;
         with!(vectors, {
             candidates.form_contests(search.options);
-            let most = 2 * usize::from(search.options.k);
+            search.prefetch_queue.ask::<8>();
+let most = usize::from(search.options.k) * 5 / 4 + 2;
             candidates.prefetch(vectors, range, most, search.prefetch_queue);
         });
     }

@@ -13,7 +13,7 @@ use super::bounds::GroupBounds;
 use super::chosen_pairs::BySlot;
 use super::lists::{room_for, vector_at};
 use super::plan::Plan;
-use super::prefetch_queue::PrefetchQueue;
+use super::prefetch_queue::{Mark, PrefetchQueue};
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, PLACES, VECTOR, Vectors, first, parts_of};
@@ -25,6 +25,8 @@ pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
+    /// Where the fronts of their records lie in the queue.
+    pub fronts: [Mark; 2],
     /// The slots of the range's groups that no round has taken yet.
     remaining: BitSet,
     /// How many peptides the next round should take.
@@ -169,6 +171,7 @@ impl Shortlist {
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
         prefetch_queue.ask::<16>();
+        let before = prefetch_queue.mark();
         let (mut queue, mut pages) =
             prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
         for place in 0..groups.len() {
@@ -185,6 +188,7 @@ impl Shortlist {
             queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
             pages.push_one(last_line, is_inside == 1);
         }
-        self.group_count = count;
+        drop((queue, pages));
+        (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);
     }
 }
