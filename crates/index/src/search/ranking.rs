@@ -33,11 +33,12 @@ impl<'a> Ranking<'a> {
             Some(_) => {}
             None => self.hits.push((prefix, hit)),
         }
-        while place > 0 && rank(&hit) < rank(&self.hits[place - 1].1) {
-            self.hits[place] = self.hits[place - 1];
+        let hits = &mut self.hits[..=place];
+        while place > 0 && rank(&hit) < rank(&hits[place - 1].1) {
+            hits[place] = hits[place - 1];
             place -= 1;
         }
-        self.hits[place] = (prefix, hit);
+        hits[place] = (prefix, hit);
         self.threshold(k)
     }
 

@@ -27,7 +27,7 @@ const OFFSET_BITS: usize = 3;
 const MIDDLE_BYTES: usize = 3;
 /// A record's parts are read as so many bytes, whatever their true length, and then need no more checks.
 /// The front ends with the scales, and the dense columns end so far into it.
-const DENSE_BYTES: usize = DENSE_IONS * LANES;
+const DENSE_BYTES: usize = (DENSE_IONS + 1) * LANES;
 const FRONT_BYTES: usize = DENSE_BYTES + MIDDLE_BYTES + 2 * LANES;
 pub(super) const MAX_READ: usize = Posting::COLUMNS * LANES;
 const LANE_OFFSET_BYTES: usize = 128;
@@ -139,9 +139,16 @@ impl<'a> Record<'a> {
 
     #[inline(always)]
     pub fn dense_column(&self, ion: usize) -> Column<'a> {
-        let nth = (self.head.dense_ions & !(u64::MAX << ion)).count_ones() as u8;
-        let start = (DENSE_BYTES - (usize::from(nth) + 1) * self.head.lanes()) % DENSE_BYTES;
-        Column { weights: self.front[start..].first_chunk().expect("the scales follow"), nth }
+        self.dense_column_after(self.head.dense_ions & !(u64::MAX << ion))
+    }
+
+    /// The one that comes after those of a set of ions, which are the group's commonest.
+    #[inline(always)]
+    pub fn dense_column_after(&self, ions: u64) -> Column<'a> {
+        let (nth, lanes) = (ions.count_ones() as usize, self.head.lanes());
+        let all: &[u8; DENSE_BYTES] = self.front[LANES - lanes..].first_chunk().expect("the scales follow");
+        let weights = all[DENSE_IONS * LANES - nth * lanes..].first_chunk().expect("there is room for one more");
+        Column { weights, nth: nth as u8 }
     }
 
     /// Gives the column that a posting names.

@@ -78,13 +78,13 @@ pub(super) fn walk(
     let (wholes, tails, words) = (plan.wholes(), plan.tails(), range.sheet.words());
     let mut writer = pairs.writer(VECTOR * (AT_ONCE * wholes.len() + query.runs));
     let (mut queue, mut outcome) = (prefetch_queue.front::<3>(), Ok(()));
-let ahead = crate::p(4, AHEAD);
+let ahead = crate::p(4, AHEAD);let again=ahead>0;
     // That draws a line into the first-level cache, and makes up for dropped requests.
     let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
     for some in 0..query.runs.min(Tag::RUNS).div_ceil(AT_ONCE) {
         queue.ask();
         let ahead = tails.starts.as_chunks::<AT_ONCE>().0[(some + ahead) % (Tag::RUNS / AT_ONCE)];
-        ahead.iter().for_each(|&start| ask_again(start as usize));
+        if again {ahead.iter().for_each(|&start| ask_again(start as usize));}
         writer.extend(
             #[inline(always)]
             |room| {
@@ -100,8 +100,8 @@ let ahead = crate::p(4, AHEAD);
     }
     for (nth, some) in wholes.iter().enumerate() {
         queue.ask();
-        let ahead = &wholes[(nth + ahead).min(wholes.len() - 1)];
-        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));
+        if again {let ahead = &wholes[(nth + ahead).min(wholes.len() - 1)];
+        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));}
         writer.extend(
             #[inline(always)]
             |room| {

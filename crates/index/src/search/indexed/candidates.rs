@@ -12,9 +12,9 @@ use super::lists::room_for;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::vectors::{PLACES, ShortVectors, Shorts, VECTOR, Vectors};
-use crate::prefetch::LINE;
+use crate::prefetch::{self, LINE};
 use crate::sheet::record::Record;
-use crate::sheet::{Damaged, GroupLabel, LANES, ones};
+use crate::sheet::{Damaged, GroupHeader, GroupLabel, LANES, Sheet, ones};
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
@@ -36,6 +36,11 @@ impl Candidate {
     }
 
     #[inline(always)]
+    pub fn best_lane(&self, vectors: impl Vectors) -> usize {
+        self.reaching(vectors, self.highest).trailing_zeros() as usize % LANES
+    }
+
+    #[inline(always)]
     pub fn remove(&mut self, vectors: impl Vectors, lane: usize) {
         const ALL_BUT_MIDDLE: &[u16; 2 * LANES] = &{
             let mut all = [u16::MAX; _];
@@ -48,7 +53,7 @@ impl Candidate {
     }
 }
 
-/// `its highest bound | the place of the candidate that has it | its first place | its last`.
+/// `its highest bound | the place of the candidate that has it | the others' highest | its last place`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Contest(u64);
 
@@ -64,8 +69,16 @@ impl Contest {
     }
 
     #[inline(always)]
-    pub fn places(self) -> Range<usize> {
-        usize::from((self.0 >> 16) as u16)..usize::from(self.0 as u16) + 1
+    pub fn highest_of_others(self) -> u16 {
+        (self.0 >> 16) as u16
+    }
+
+    /// Those of a peptide's contest.
+    #[inline(always)]
+    pub fn places(self, all: &[Candidate]) -> Range<usize> {
+        let last = usize::from(self.0 as u16);
+        let before = all[..last].iter().rposition(|one| one.first_group != all[last].first_group);
+        before.map_or(0, |before| before + 1)..last + 1
     }
 }
 
@@ -131,20 +144,21 @@ impl Candidates {
     #[inline(always)]
     pub fn form_contests(&mut self, options: &SearchOptions) {
         let (contests, mut count) = (room_for(&mut self.contests, self.count), 0);
-        let (mut peptide, mut best, mut first) = (u32::MAX, 0, 0);
+        let (mut peptide, mut best, mut second) = (u32::MAX, 0, 0);
         for (candidate, place) in self.all[..self.count].iter().zip(0..) {
             let is_new = (options.distinct == Distinct::Spectrum)
                 | (peptide != u32::from(candidate.first_group));
-            (best, first) = std::hint::select_unpredictable(is_new, (0, place), (best, first));
-            best = best.max(u64::from(candidate.highest) << 16 | place);
+            (best, second) = std::hint::select_unpredictable(is_new, (0, 0), (best, second));
+            let own = u64::from(candidate.highest) << 16 | place;
+            (best, second) = (best.max(own), second.max(best.min(own)));
             (peptide, count) = (candidate.first_group.into(), count + usize::from(is_new));
-            contests[count - 1] = Contest(best << 32 | first << 16 | place);
+            contests[count - 1] = Contest(best << 32 | second & !0xffff | place);
         }
         contests[..count].sort_unstable_by_key(|contest| !contest.0);
         self.contest_count = count;
     }
 
-    /// Asks for the labels and the offsets of the lanes with which the first `most` contests begin.
+    /// Asks for what the favourites of the first `most` contests are likely to need.
     #[inline(always)]
     pub fn prefetch(
         &self,
@@ -154,18 +168,16 @@ impl Candidates {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
-        let mut queue = prefetch_queue.back(sheet.bytes(), VECTOR * self.contest_count);
-        for contest in self.contests[..self.contest_count].iter().take(most) {
+        let mut queue = prefetch_queue.back(sheet.bytes(), 2 * VECTOR * self.contest_count);
+        for contest in &self.contests[..self.contest_count.min(most)] {
             let favourite = &self.all[contest.favourite()];
             let record = sheet.record(&heads[usize::from(favourite.group)]);
-            let lane = favourite.reaching(vectors, favourite.highest).trailing_zeros() as usize;
-            let ([first, last], label) = (
-                [lane, lane + 1].map(|lane| (record.offsets_of(lane) / 8 / LINE) as u32),
-                usual_label(&record),
-            );
-            queue.push_one(first, first < label.start);
-            queue.push_one(last, (first < last) & (last < label.start));
-            queue.push_first(vectors.load(&PLACES) + label.start, label.len());
+            let lanes = favourite.reaching(vectors, favourite.highest - favourite.highest / crate::p(8,8) as u16);
+            let (label, places) = (usual_label(&record), vectors.load(&PLACES));
+            let [first, last] = [lanes.trailing_zeros(), u16::BITS - lanes.leading_zeros()]
+                .map(|lane| (record.offsets_of(lane as usize) / 8 / LINE) as u32);
+            queue.push_first(places + first, (first..label.start.min(last + 1)).len().min(VECTOR));
+            queue.push_first(places + label.start, label.len());
         }
     }
 
@@ -183,6 +195,14 @@ impl Candidates {
             prefetch_queue.push_run(vectors, sheet.bytes(), label.start as usize, label.len());
         }
     }
+}
+
+/// For a lane that was not foreseen. Its label and its offsets then take one trip to memory, and not three.
+#[inline(always)]
+pub(super) fn prefetch_now(sheet: &Sheet<'_>, head: &GroupHeader, lane: usize) {
+    let (record, start) = (sheet.record(head), prefetch::address_of(sheet.bytes()));
+    (0..4).for_each(|line| prefetch::line(start + record.label() + LINE * line));
+    prefetch::whole(record.lane(lane).usual_offsets());
 }
 
 /// The lines of a record's label, if that has the usual length.

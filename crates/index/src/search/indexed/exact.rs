@@ -36,7 +36,7 @@ impl Lane<'_> {
     #[inline(always)]
     pub fn score(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u8) {
         let (query, mut heaviest) = (self.round.0, [0u8; PADDED_PEAKS]);
-        let (mut dot, mut matched, mut have_left_some) = (0, 0u64, 0u64);
+        let (mut dot, mut left_over) = (0, 0);
         self.visit_peaks(
             #[inline(always)]
             |(position, weight), tag| {
@@ -46,26 +46,28 @@ impl Lane<'_> {
                 let now = before.max(std::hint::select_unpredictable(is_near, weight, 0));
                 heaviest[peak] = now as u8;
                 dot += (now - before) * query.weights[peak];
-                matched |= u64::from(now > 0) << peak;
-                have_left_some |= u64::from(now - before != weight) << peak;
+                left_over |= (weight + before - now) & query.overlaps[peak];
             },
         );
-        if have_left_some & query.overlapping != 0 {
+        let matched = heaviest.iter().fold(0, |count, &weight| count + weight.min(1));
+        if left_over != 0 {
             std::hint::cold_path();
+            let mut matched = matched;
             for peak in ones(query.overlapping) {
+ matched -= heaviest[peak].min(1);
                 dot -= u32::from(heaviest[peak]) * query.weights[peak];
             }
             let (more_dot, more_matched) = vectors.enable(
                 #[inline(always)]
                 || self.score_overlapping(vectors, rivals),
             );
-            (dot, matched) = (dot + more_dot, matched & !query.overlapping | more_matched);
+            return (dot + more_dot, matched + more_matched);
         }
-        (dot, matched.count_ones() as u8)
+        (dot, matched)
     }
 
     #[inline(always)]
-    fn score_overlapping(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u64) {
+    fn score_overlapping(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u8) {
         let (query, mut count) = (self.round.0, 0);
         // Only damage, or a query that is out of order, can make them more than fit.
         let mut contested = [Peak::default(); PADDED_PEAKS];
@@ -99,14 +101,14 @@ impl Lane<'_> {
     }
 }
 
-/// The dot product and the set of the matched query peaks, by the score's whole rule.
+/// The dot product and the number of matched peaks, by the score's whole rule.
 #[inline(always)]
 fn settle(
     vectors: impl Vectors,
     contested: &[Peak],
     query: &QueryRuns,
     rivals: &mut Vec<u64>,
-) -> (u32, u64) {
+) -> (u32, u8) {
     rivals.clear();
     for (place, one) in contested.iter().enumerate() {
         let (position, mut peaks) = (one.position & LAST_POSITION, 0);
@@ -133,5 +135,5 @@ fn settle(
         (query_taken, library_taken) = (query_taken | peak & taken, library_taken | place & taken);
         dot += ((!rival & taken) >> 40) as u32;
     }
-    (dot, query_taken)
+    (dot, query_taken.count_ones() as u8)
 }

@@ -80,6 +80,7 @@ impl PrefetchQueue {
         self.ask_for_all(start - self.forgotten..end - self.forgotten);
     }
 
+pub fn ask_own(&self) {self.ask_again([Mark(self.read.start),Mark(self.read.end.min(self.read.start+64))])}
     #[inline(never)]
     fn ask_for_all(&self, places: Range<usize>) {
         // The list is longer than the queue, and a few more lines cost less than another loop.

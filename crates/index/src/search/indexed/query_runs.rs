@@ -33,6 +33,8 @@ pub(super) struct QueryRuns {
     pub lowest: [u32; PADDED_PEAKS],
     pub spans: [u32; PADDED_PEAKS],
     pub weights: [u32; PADDED_PEAKS],
+    /// All ones for those of [`Self::overlapping`], and else 0.
+    pub overlaps: [u32; PADDED_PEAKS],
     // For each run.
     pub firsts: [u32; Tag::RUNS],
     /// Its last position less its first.
@@ -174,7 +176,9 @@ impl QueryRuns {
         overlapping &= self.all_peaks() & !1;
         self.overlapping = overlapping | overlapping >> 1;
         let last_of = |peak: usize| self.lowest[peak] + self.spans[peak] + BELOW;
+        self.overlaps = [0; _];
         for peak in ones(overlapping) {
+ self.overlaps[peak - 1..=peak].fill(u32::MAX);
             let first = self.lowest[peak].saturating_sub(ABOVE);
             for earlier in (0..peak).rev().take_while(|&earlier| last_of(earlier) >= first) {
                 if self.weights[earlier] >= self.weights[peak] {

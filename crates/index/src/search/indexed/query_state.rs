@@ -82,6 +82,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
         };
         let Buffers { query, plan, shortlist, chosen, candidates, .. } = buffers;
         let (scratch, prefetch_queue) = (&mut *search.scratch, &mut *search.prefetch_queue);
+        if crate::p(9,0)>>(*step as usize)&1==1 {prefetch_queue.ask_own();}
         match step {
             Step::Plan => {
                 search.cancel_check.spend(RANGE_WORK)?;
@@ -114,7 +115,7 @@ if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
             }
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
-                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
+                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (&*shortlist, least));
 if crate::p(7,1)==1 {prefetch_queue.ask_again(shortlist.fronts);}
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(

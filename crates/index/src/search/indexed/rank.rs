@@ -3,7 +3,7 @@
 use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
-use super::candidates::Candidate;
+use super::candidates::{Candidate, prefetch_now};
 use super::chosen_pairs::ChosenPairs;
 use super::exact::Lane;
 use super::plan::Plan;
@@ -12,8 +12,9 @@ use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
 use crate::search::ranking::Ranking;
-use crate::sheet::{BLOCK, Block, Damaged, LANES, Prepared};
-use crate::{Stopped, prefetch};
+use crate::sheet::record::Record;
+use crate::sheet::{BLOCK, Block, Damaged, Prepared};
+use crate::Stopped;
 
 /// A query's hits so far.
 #[derive(Default)]
@@ -32,21 +33,28 @@ impl<'a> TopHits<'a> {
         range: &SheetRange<'a>,
         Buffers { query, plan, chosen, candidates, .. }: &mut Buffers,
     ) -> Result<(), Stopped> {
-        let (contests, candidates) = candidates.contests();
+        let ((contests, candidates), heads) = (candidates.contests(), range.sheet.heads());
+        let round = (&**query, &*plan, &*chosen);
         for contest in contests {
-            let mut least = query.bound_for(self.threshold);
-            if contest.highest() < least {
+            if contest.highest() < query.bound_for(self.threshold) {
                 break;
             }
-            for place in std::iter::once(contest.favourite()).chain(contest.places()) {
-                let (candidate, round) = (&mut candidates[place], (&**query, &*plan, &*chosen));
-                if candidate.highest >= least {
-                    let (needed, scored) = self
-                        .rank_group(vectors, search, range, round, candidate)
-                        .map_err(|damaged| range.report(damaged))?;
-                    search.cancel_check.spend(1 + scored)?;
-                    least = query.bound_for(needed);
+            let (mut place, mut others) = (contest.favourite(), None);
+            loop {
+                let candidate = &mut candidates[place];
+                let record = &range.sheet.record(&heads[usize::from(candidate.group)]);
+                let (needed, scored) = self
+                    .rank_group(vectors, search, (range, record), round, candidate)
+                    .map_err(|damaged| range.report(damaged))?;
+                search.cancel_check.spend(1 + scored)?;
+                let least = query.bound_for(needed);
+                if contest.highest_of_others() < least {
+                    break;
                 }
+                let others = others.get_or_insert_with(|| contest.places(candidates));
+                let Some(next) = others.find(|&it| candidates[it].highest >= least) else { break };
+                place = next;
+                prefetch_now(&range.sheet, &heads[usize::from(candidates[place].group)], candidates[place].best_lane(vectors));
             }
         }
         Ok(())
@@ -59,25 +67,21 @@ impl<'a> TopHits<'a> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
-        range: &SheetRange<'a>,
+        (range, record): (&SheetRange<'a>, &Record<'a>),
         round @ (query, _, chosen): (&QueryRuns, &Plan, &ChosenPairs),
         candidate: &mut Candidate,
     ) -> Result<(u32, u32), Damaged> {
         let (sheet, options, rivals) = (range.sheet, search.options, &mut search.scratch.rivals);
         let group = usize::from(candidate.group);
-        let record = &sheet.record(&sheet.heads()[group]);
         let label = sheet.label_of(group, record)?;
         let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
         while candidate.highest >= query.bound_for(needed) {
-            let highest = candidate.reaching(vectors, candidate.highest);
-            let number = highest.trailing_zeros() as usize % LANES;
+            let number = candidate.best_lane(vectors);
             candidate.remove(vectors, number);
             if !search.admission.admits(range, &label, number)? {
                 continue;
             }
             let squared_norm = label.key_and_norm(number).1;
-            // Unless it was foreseen, this arrives while the group is loaded.
-            prefetch::whole(record.lane(number).usual_offsets());
             scored += 1;
             search.prefetch_queue.ask::<16>();
             let chains = chosen.chains(candidate.nth.into());
@@ -91,7 +95,8 @@ impl<'a> TopHits<'a> {
                 let no_peaks = &Peaks::default();
                 let spectrum = label.verify()?.spectrum(number, sheet.entry().charge, no_peaks)?;
                 self.offer(range, spectrum, Match { millionths, matched_peaks }, options);
-                needed = self.needed_by(label.peptide, options);
+                let own = if options.distinct == Distinct::Peptide { millionths } else { 0 };
+                needed = self.threshold.max(own);
             }
         }
         Ok((needed, scored))
@@ -136,6 +141,7 @@ impl<'a> TopHits<'a> {
         }
     }
 
+    #[inline(always)]
     fn offer(
         &mut self,
         range: &SheetRange<'a>,

@@ -25,6 +25,8 @@ pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
+    /// The most dense ions that one of them shares with the query.
+    pub most_ions: u32,
     /// Where the fronts of their records lie in the queue.
     pub fronts: [Mark; 2],
     /// The slots of the range's groups that no round has taken yet.
@@ -171,6 +173,7 @@ impl Shortlist {
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
         prefetch_queue.ask::<16>();
+        let mut most_ions = 0;
         let before = prefetch_queue.mark();
         let (mut queue, mut pages) =
             prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
@@ -181,6 +184,7 @@ impl Shortlist {
             by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
             count += is_inside as usize;
+            most_ions = most_ions.max((head.dense_ions & ions).count_ones());
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
@@ -188,6 +192,7 @@ impl Shortlist {
             queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
             pages.push_one(last_line, is_inside == 1);
         }
+        self.most_ions = most_ions;
         drop((queue, pages));
         (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);
     }
