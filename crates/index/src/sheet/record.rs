@@ -139,13 +139,8 @@ impl<'a> Record<'a> {
 
     #[inline(always)]
     pub fn dense_column(&self, ion: usize) -> Column<'a> {
-        self.dense_column_after(self.head.dense_ions & !(u64::MAX << ion))
-    }
-
-    /// The one that comes after those of a set of ions, which are the group's commonest.
-    #[inline(always)]
-    pub fn dense_column_after(&self, ions: u64) -> Column<'a> {
-        let (nth, lanes) = (ions.count_ones() as usize, self.head.lanes());
+        let nth = (self.head.dense_ions & !(u64::MAX << ion)).count_ones() as usize;
+        let lanes = self.head.lanes();
         let all: &[u8; DENSE_BYTES] = self.front[LANES - lanes..].first_chunk().expect("the scales follow");
         let weights = all[DENSE_IONS * LANES - nth * lanes..].first_chunk().expect("there is room for one more");
         Column { weights, nth: nth as u8 }

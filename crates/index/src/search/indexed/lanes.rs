@@ -9,11 +9,10 @@ use super::lists::{room_for, window};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
-use super::shortlist::Shortlist;
 use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
 use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
-use crate::sheet::LANES;
+use crate::sheet::{LANES, ones};
 
 /// The 16 numbers from its place `LANES - n` on keep the first `n` lanes.
 static KEPT_LANES: [Shorts; 2] = [[u16::MAX; LANES], [0; LANES]];
@@ -91,12 +90,11 @@ let far=crate::p(5,5);
         &self,
         vectors: impl Vectors,
         (range, plan): (&SheetRange<'_>, &Plan),
-        (shortlist, least): (&Shortlist, u16),
+        (groups, least): (&[u32], u16),
         candidates: &mut Candidates,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
-        let (groups, most_ions) = (shortlist.groups(), shortlist.most_ions);
         let (found, mut count) = (candidates.room(groups.len()), 0);
         let mut queue = prefetch_queue.front::<3>();
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
@@ -104,14 +102,9 @@ let far=crate::p(5,5);
             queue.ask();
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
-            // Every group takes as many turns, since a wrong branch costs more than those that add nothing.
-            let mut left = head.dense_ions & ions;
-            let before_last = head.dense_ions & !(u64::MAX << (left | 1).ilog2());
-            for _ in 0..most_ions {
-                let (ion, less_one) = (left.trailing_zeros() as usize, left.wrapping_sub(1));
-                let column = record.dense_column_after(before_last & less_one & !left);
-                products = products + shorts.spread(column.weights).scaled(shorts.splat(tags[ion].factor));
-                left &= less_one;
+            for ion in ones(head.dense_ions & ions) {
+                let weights = shorts.spread(record.dense_column(ion).weights);
+                products = products + weights.scaled(shorts.splat(tags[ion].factor));
             }
             let columns = products.scaled(shorts.load(&record.scales()));
             let kept = KEPT_LANES.as_flattened()[LANES - head.lanes()..].first_chunk();

@@ -37,8 +37,8 @@ pub(super) struct Plan {
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 struct Tables {
-    /// For each dense ion, the tag of the run that holds it. Zeros follow.
-    dense_tags: [Words; DENSE_IONS / VECTOR + 1],
+    /// For each dense ion, the tag of the run that holds it.
+    dense_tags: [Words; DENSE_IONS / VECTOR],
     /// The members of [`Plan::dense_ions`].
     reached: [u32; DENSE_IONS + VECTOR],
     /// For each run, the places of its two entries in the directory.
@@ -81,7 +81,7 @@ impl Plan {
     }
 
     #[inline(always)]
-    pub fn dense_tags(&self) -> &[Tag; DENSE_IONS + VECTOR] {
+    pub fn dense_tags(&self) -> &[Tag; DENSE_IONS] {
         bytemuck::must_cast_ref(&self.tables.dense_tags)
     }
 

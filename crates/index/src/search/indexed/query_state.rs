@@ -115,7 +115,7 @@ if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
             }
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
-                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (&*shortlist, least));
+                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
 if crate::p(7,1)==1 {prefetch_queue.ask_again(shortlist.fronts);}
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(

@@ -25,8 +25,6 @@ pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
-    /// The most dense ions that one of them shares with the query.
-    pub most_ions: u32,
     /// Where the fronts of their records lie in the queue.
     pub fronts: [Mark; 2],
     /// The slots of the range's groups that no round has taken yet.
@@ -40,7 +38,7 @@ pub(super) struct Shortlist {
 impl Shortlist {
     #[inline(always)]
     pub fn start(&mut self, range: &SheetRange<'_>, options: &SearchOptions) {
-        (self.remaining, self.quota) = (range.slots(), 3 * u32::from(options.k));
+        (self.remaining, self.quota) = (range.slots(), crate::p(10,30) as u32 * u32::from(options.k) / 10);
     }
 
     /// No round will take any other of this tile's groups.
@@ -67,8 +65,9 @@ impl Shortlist {
             [threshold, PERFECT].map(|it| GroupBounds::least_for(query.bound_for(it)));
         let (mut chosen, mut count) = self.reaching(vectors, range, bounds, least);
         let mut cut = least;
-        if count / 2 > self.quota {
+        if count * 10 / crate::p(11,20) as u32 > self.quota {
             cut = self.find_cut(vectors, (range, bounds), distinct, least, perfect.max(least));
+ cut = least.max((cut as usize * crate::p(13,100) / 100) as u16);
             (chosen, count) = self.reaching(vectors, range, bounds, cut);
         }
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
@@ -145,7 +144,7 @@ impl Shortlist {
                 let counted = self.remaining[tile % TILES] & (first_groups[tile] | other_groups);
                 reaching += (counted & bounds.reaching(vectors, tile, middle)).count_ones();
             }
-            if middle == low && reaching / 2 <= self.quota {
+            if middle == low && reaching * 10 / crate::p(12,20) as u32 <= self.quota {
                 return low;
             } else if reaching >= self.quota {
                 (low, reaching_low) = (middle, reaching);
@@ -173,7 +172,6 @@ impl Shortlist {
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
         prefetch_queue.ask::<16>();
-        let mut most_ions = 0;
         let before = prefetch_queue.mark();
         let (mut queue, mut pages) =
             prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
@@ -184,7 +182,6 @@ impl Shortlist {
             by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
             count += is_inside as usize;
-            most_ions = most_ions.max((head.dense_ions & ions).count_ones());
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
@@ -192,7 +189,6 @@ impl Shortlist {
             queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
             pages.push_one(last_line, is_inside == 1);
         }
-        self.most_ions = most_ions;
         drop((queue, pages));
         (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);
     }
