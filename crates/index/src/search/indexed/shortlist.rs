@@ -38,7 +38,7 @@ pub(super) struct Shortlist {
 impl Shortlist {
     #[inline(always)]
     pub fn start(&mut self, range: &SheetRange<'_>, options: &SearchOptions) {
-        (self.remaining, self.quota) = (range.slots(), crate::p(10,30) as u32 * u32::from(options.k) / 10);
+        (self.remaining, self.quota) = (range.slots(), 3 * u32::from(options.k));
     }
 
     /// No round will take any other of this tile's groups.
@@ -65,9 +65,8 @@ impl Shortlist {
             [threshold, PERFECT].map(|it| GroupBounds::least_for(query.bound_for(it)));
         let (mut chosen, mut count) = self.reaching(vectors, range, bounds, least);
         let mut cut = least;
-        if count * 10 / crate::p(11,20) as u32 > self.quota {
+        if count / 2 > self.quota {
             cut = self.find_cut(vectors, (range, bounds), distinct, least, perfect.max(least));
- cut = least.max((cut as usize * crate::p(13,100) / 100) as u16);
             (chosen, count) = self.reaching(vectors, range, bounds, cut);
         }
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
@@ -144,7 +143,7 @@ impl Shortlist {
                 let counted = self.remaining[tile % TILES] & (first_groups[tile] | other_groups);
                 reaching += (counted & bounds.reaching(vectors, tile, middle)).count_ones();
             }
-            if middle == low && reaching * 10 / crate::p(12,20) as u32 <= self.quota {
+            if middle == low && reaching / 2 <= self.quota {
                 return low;
             } else if reaching >= self.quota {
                 (low, reaching_low) = (middle, reaching);

@@ -22,6 +22,12 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         one << (other & 31),
         one >> (other & 31),
         short.times(other & !0x8000),
+        one.min(other),
+        one.max(other),
+        one.add_halves(other),
+        one.max_halves(other),
+        one.scale_halves(other),
+        one.raise_halves(),
         one.after(other),
         one.if_negative(other, third),
         one.if_at_most(other, third, 7),
@@ -34,14 +40,12 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
     let all = [
         left + right,
         left.min(right),
-        left.max(right),
         left.scaled(right),
-        left.low_bytes_raised(),
         shorts.spread(&bytes),
         shorts.splat(left.highest()),
     ];
     let numbers = sets.into_iter().chain(all.into_iter().flat_map(|some| some.shorts()));
-    let numbers = numbers.map(u32::from).chain([left.at_least(right, least)]);
+    let numbers = numbers.map(u32::from).chain([left.at_least(least).into(), one.halves_at_least(least)]);
     (words.map(Vector::words).into(), numbers.collect())
 }
 
