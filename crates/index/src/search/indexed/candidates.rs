@@ -23,8 +23,6 @@ pub(super) struct Candidate {
     pub bounds: Shorts,
     pub highest: u16,
     pub group: u16,
-    /// Its place among the round's groups.
-    pub nth: u16,
     pub first_group: u16,
 }
 
