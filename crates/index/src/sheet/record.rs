@@ -188,16 +188,10 @@ impl LanePeaks<'_> {
     /// Its peak in the column at this position.
     #[inline(always)]
     pub fn peak(&self, column: Column<'_>, position: u32) -> (u32, u8) {
-        (self.position(column.nth, position), column.weights[self.lane % LANES])
-    }
-
-    /// That of its peak in the `nth` column, of which the dense ones are the first.
-    #[inline(always)]
-    pub fn position(&self, nth: u8, of_column: u32) -> u32 {
-        let bit = self.first_bit % 8 + OFFSET_BITS * usize::from(nth);
+        let bit = self.first_bit % 8 + OFFSET_BITS * usize::from(column.nth);
         let bits = u16::from_le_bytes([self.offsets[bit / 8], self.offsets[bit / 8 + 1]]);
         let offset = (u32::from(bits) >> (bit % 8)) % (1 << OFFSET_BITS);
-        of_column.wrapping_add(offset).wrapping_sub(BELOW)
+        (position.wrapping_add(offset).wrapping_sub(BELOW), column.weights[self.lane % LANES])
     }
 }
 

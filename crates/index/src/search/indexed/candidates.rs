@@ -23,6 +23,8 @@ pub(super) struct Candidate {
     pub bounds: Shorts,
     pub highest: u16,
     pub group: u16,
+    /// Its place among the round's groups.
+    pub nth: u16,
     pub first_group: u16,
 }
 

@@ -1,5 +1,7 @@
 //! The pairs of a round's groups, and where their columns lie.
 
+use bytemuck::Zeroable;
+
 use super::lists::room_for;
 use super::pairs::{Pairs, Room, Tag};
 use super::prefetch_queue::PrefetchQueue;
@@ -9,26 +11,48 @@ use crate::prefetch::LINE;
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, UNIT};
 
-/// The keys that are compared together.
-const KEYS_AT_ONCE: usize = u64::BITS as usize;
-/// In a key, it stands for all lanes.
-const COLUMN: u16 = LANES as u16;
+/// It ends a chain.
+const NO_PAIR: u32 = u32::MAX;
 
-/// All lists only grow.
+/// A group's singles form one *chain*, and its columns another. All lists only grow.
 #[derive(Default)]
 pub(super) struct ChosenPairs {
     pub pairs: Pairs,
     /// Where in the sheet the column of each pair starts. That of a single is the unit.
     column_starts: Vec<Words>,
-    /// Half a word for each pair, which is its slot times 32, plus its lane.
-    keys: Vec<[Words; 2]>,
+    /// For each pair, the place of the next in its chain.
+    links: Vec<Words>,
+    /// For each of the round's groups.
+    chains: Vec<Chains>,
 }
 
-/// For each chosen slot, the place of the columns as its group's head has it.
-pub(super) type BySlot = [u32; SLOTS];
+/// The places of the first pairs in a group's two chains.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Chains {
+    pub singles: u32,
+    pub columns: u32,
+}
 
-/// Some pairs, as sets that are not empty. Each comes with the place from which it counts.
-pub(super) type PairSets = Vec<(u64, usize)>;
+/// Memory for one step. The low bits of a posting, which are its kind and its slot, are its place.
+#[derive(Zeroable)]
+#[repr(C)]
+pub(super) struct BySlot([HeadAndChain; 2 * SLOTS]);
+
+#[derive(Clone, Copy, Zeroable)]
+#[repr(C)]
+struct HeadAndChain {
+    columns_and_lane: u32,
+    first_pair: u32,
+}
+
+impl BySlot {
+    #[inline(always)]
+    pub fn set(&mut self, group: u32, columns_and_lane: u32) {
+        self.0[group as usize % SLOTS].first_pair = NO_PAIR;
+        self.0[SLOTS + group as usize % SLOTS] =
+            HeadAndChain { columns_and_lane, first_pair: NO_PAIR };
+    }
+}
 
 impl ChosenPairs {
     /// Takes the pairs of the `chosen` slots from `all`.
@@ -66,58 +90,49 @@ impl ChosenPairs {
         &self.column_starts
     }
 
-    /// Visits the posting, the tag and the column's start of each pair that concerns a lane.
+    /// Those of the round's `nth` group.
     #[inline(always)]
-    pub fn visit_lane(
-        &self,
-        vectors: impl Vectors,
-        (group, lane): (usize, usize),
-        sets: &mut PairSets,
-        mut visit: impl FnMut(Posting, &Tag, u32),
-    ) {
-        let keys = &self.keys[..self.pairs.len().div_ceil(KEYS_AT_ONCE)];
-        let (sets, mut count, mut pairs) = (room_for(sets, keys.len()), 0, 0);
-        let wanted = [COLUMN, lane as u16].map(|lane| (group % SLOTS * 2 * LANES) as u16 + lane);
-        for (nth, [low, high]) in keys.iter().enumerate() {
-            let set = u64::from(vectors.load(low).halves_among(wanted))
-                | u64::from(vectors.load(high).halves_among(wanted)) << 32;
-            sets[count] = (set, KEYS_AT_ONCE * nth);
-            (count, pairs) = (count + usize::from(set != 0), pairs + set.count_ones());
-        }
-        let (postings, tags) = self.pairs.padded();
-        let starts = self.column_starts[..postings.len()].as_flattened();
-        let (postings, tags, mut next) = (postings.as_flattened(), tags.as_flattened(), 0);
-        // A loop for each set would end on a branch that cannot be foreseen.
-        for _ in 0..pairs {
-            let (set, first) = &mut sets[next];
-            let place = *first + set.trailing_zeros() as usize;
-            *set &= *set - 1;
-            next += usize::from(*set == 0);
-            visit(Posting(postings[place]), Tag::of(&tags[place]), starts[place]);
-        }
+    pub fn chains(&self, nth: usize) -> Chains {
+        self.chains[nth]
     }
 
-    /// Asks for the columns. `by_slot` must have been set for every chosen group.
+    /// Each pair's posting and tag, from the chain's first on.
+    #[inline(always)]
+    pub fn follow(&self, mut place: u32) -> impl Iterator<Item = (Posting, &Tag)> {
+        let (postings, tags) = self.pairs.padded();
+        let links = self.links[..postings.len()].as_flattened();
+        let (postings, tags) = (postings.as_flattened(), tags.as_flattened());
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let pair = (Posting(*postings.get(place as usize)?), Tag::of(&tags[place as usize]));
+                place = links[place as usize];
+                Some(pair)
+            },
+        )
+    }
+
+    /// Asks for the columns, and makes the chains. `by_slot` must have been set for every chosen group.
     #[inline(always)]
     pub fn find_columns(
         &mut self,
         vectors: impl Vectors,
-        range: &SheetRange<'_>,
-        by_slot: &BySlot,
+        (range, groups): (&SheetRange<'_>, &[u32]),
+        by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         const LAST_LANE: u32 = LANES as u32 - 1;
         let postings = self.pairs.padded().0;
         let starts = room_for(&mut self.column_starts, postings.len());
-        let keys = room_for(&mut self.keys, self.pairs.len().div_ceil(KEYS_AT_ONCE));
-        if let Some(last) = keys.last_mut() {
-            *last = [[u32::MAX; VECTOR]; 2];
+        let links = room_for(&mut self.links, postings.len());
+        look_up(postings, by_slot, starts, links, prefetch_queue);
+        for (chains, &group) in room_for(&mut self.chains, groups.len()).iter_mut().zip(groups) {
+            let first_pair = |kind: usize| by_slot.0[kind + group as usize % SLOTS].first_pair;
+            *chains = Chains { singles: first_pair(0), columns: first_pair(SLOTS) };
         }
-        let keys: &mut [[u16; VECTOR]] = bytemuck::must_cast_slice_mut(keys);
-        look_up(postings, by_slot, starts, prefetch_queue);
         prefetch_queue.ask::<8>();
         let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
-        for ((starts, postings), keys) in starts.iter_mut().zip(postings).zip(keys) {
+        for (starts, postings) in starts.iter_mut().zip(postings) {
             let (heads, postings) = (vectors.load(starts), vectors.load(postings));
             let numbers = postings >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
             let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
@@ -125,8 +140,6 @@ impl ChosenPairs {
             *starts = is_column
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
-            let lanes = is_column.if_negative(u32::from(COLUMN), numbers & LAST_LANE);
-            *keys = ((postings & Posting::SLOT) << (2 * LANES).ilog2() | lanes).words().map(|key| key as u16);
             let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
             queue.push(lines, is_column.signed_below(0));
             queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
@@ -154,15 +167,18 @@ fn take(
 #[inline(never)]
 fn look_up(
     postings: &[Words],
-    by_slot: &BySlot,
+    by_slot: &mut BySlot,
     heads: &mut [Words],
+    links: &mut [Words],
     prefetch_queue: &mut PrefetchQueue,
 ) {
-    let mut queue = prefetch_queue.front::<2>();
-    for (postings, heads) in postings.iter().zip(heads) {
+    let (mut queue, mut place) = (prefetch_queue.front::<2>(), 0);
+    for ((postings, heads), links) in postings.iter().zip(heads).zip(links) {
         queue.ask();
-        for (head, &posting) in heads.iter_mut().zip(postings) {
-            *head = by_slot[Posting(posting).slot()];
+        for nth in 0..VECTOR {
+            let own = &mut by_slot.0[postings[nth] as usize % (2 * SLOTS)];
+            (heads[nth], links[nth]) = (own.columns_and_lane, own.first_pair);
+            (own.first_pair, place) = (place, place + 1);
         }
     }
 }

@@ -4,15 +4,13 @@
 //! is near, which is its library peaks' first choice. So each query peak simply takes the heaviest of its
 //! own. Pairs must be sorted only if a library peak that is left over may have a second choice.
 
-use std::hint::select_unpredictable;
-
-use super::chosen_pairs::{ChosenPairs, PairSets};
+use super::chosen_pairs::{Chains, ChosenPairs};
 use super::pairs::Tag;
 use super::plan::Plan;
 use super::query_runs::{PADDED_PEAKS, QueryRuns};
 use super::vectors::{VECTOR, Vectors, parts_of};
 use crate::sheet::axis::LAST_POSITION;
-use crate::sheet::posting::{Length, Posting};
+use crate::sheet::posting::Length;
 use crate::sheet::record::Record;
 use crate::sheet::{Sheet, ones};
 
@@ -22,37 +20,30 @@ struct Peak {
     weight: u8,
 }
 
-/// Memory for one score at a time.
-#[derive(Default)]
-pub(super) struct ScoreRoom {
-    sets: PairSets,
-    rivals: Vec<u64>,
-}
-
 /// The spectrum to score, and all that leads to its peaks.
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
     pub round: (&'a QueryRuns, &'a Plan, &'a ChosenPairs),
     pub sheet: Sheet<'a>,
     pub record: &'a Record<'a>,
-    pub group: usize,
+    pub chains: Chains,
     pub number: usize,
     pub squared_norm: u32,
 }
 
 impl Lane<'_> {
-    /// The dot product and the number of matched peaks.
+    /// The dot product and the number of matched peaks. `rivals` is any memory.
     #[inline(always)]
-    pub fn score(&self, vectors: impl Vectors, room: &mut ScoreRoom) -> (u32, u8) {
+    pub fn score(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u8) {
         let (query, mut heaviest) = (self.round.0, [0u8; PADDED_PEAKS]);
         let (mut dot, mut left_over) = (0, 0);
-        self.visit_peaks(vectors, &mut room.sets,
+        self.visit_peaks(
             #[inline(always)]
             |(position, weight), tag| {
                 let peak = tag.peak();
                 let is_near = position.wrapping_sub(query.lowest[peak]) <= query.spans[peak];
                 let (weight, before) = (u32::from(weight), u32::from(heaviest[peak]));
-                let now = before.max(select_unpredictable(is_near, weight, 0));
+                let now = before.max(std::hint::select_unpredictable(is_near, weight, 0));
                 heaviest[peak] = now as u8;
                 dot += (now - before) * query.weights[peak];
                 left_over |= (weight + before - now) & query.overlaps[peak];
@@ -68,7 +59,7 @@ impl Lane<'_> {
             }
             let (more_dot, more_matched) = vectors.enable(
                 #[inline(always)]
-                || self.score_overlapping(vectors, room),
+                || self.score_overlapping(vectors, rivals),
             );
             return (dot + more_dot, matched + more_matched);
         }
@@ -76,42 +67,37 @@ impl Lane<'_> {
     }
 
     #[inline(always)]
-    fn score_overlapping(&self, vectors: impl Vectors, room: &mut ScoreRoom) -> (u32, u8) {
+    fn score_overlapping(&self, vectors: impl Vectors, rivals: &mut Vec<u64>) -> (u32, u8) {
         let (query, mut count) = (self.round.0, 0);
         // Only damage, or a query that is out of order, can make them more than fit.
         let mut contested = [Peak::default(); PADDED_PEAKS];
-        self.visit_peaks(vectors, &mut room.sets,
+        self.visit_peaks(
             #[inline(always)]
             |(position, weight), tag| {
                 contested[count % PADDED_PEAKS] = Peak { position, weight };
                 count += usize::from(weight > 0) & (query.overlapping >> tag.peak()) as usize;
             },
         );
-        settle(vectors, &contested[..count.min(PADDED_PEAKS)], query, &mut room.rivals)
+        settle(vectors, &contested[..count.min(PADDED_PEAKS)], query, rivals)
     }
 
     /// Visits the position and the weight of each peak that a run holds, and of some that weigh nothing.
     #[inline(always)]
-    fn visit_peaks(&self, vectors: impl Vectors, sets: &mut PairSets, mut visit: impl FnMut((u32, u8), &Tag)) {
-        let &Lane { round: (query, plan, chosen), sheet, record, group, number, .. } = self;
+    fn visit_peaks(&self, mut visit: impl FnMut((u32, u8), &Tag)) {
+        let &Lane { round: (query, plan, chosen), sheet, record, chains, number, .. } = self;
         let (peaks, length) = (record.lane(number), Length::of(self.squared_norm));
         for ion in ones(record.head.dense_ions & plan.dense_ions) {
             let position = sheet.entry().dense_ions[ion];
             visit(peaks.peak(record.dense_column(ion), position), &plan.dense_tags()[ion]);
         }
-        let (weights, dense) = (&sheet.bytes()[number..], record.head.dense_ions.count_ones() as u8);
-        chosen.visit_lane(vectors, (group, number), sets, #[inline(always)] |posting, tag, start| {
-            let (is_column, position) = (posting.is_column(), query.position_of(posting, tag));
-            let nth = dense + select_unpredictable(is_column, posting, Posting(0)).number() as u8;
-            let weight = weights.get(start as usize).copied().unwrap_or(0);
-            visit(
-                (
-                    select_unpredictable(is_column, peaks.position(nth, position), position),
-                    select_unpredictable(is_column, weight, length.weight(posting.value())),
-                ),
-                tag,
-            );
-        });
+        let column_of = record.columns();
+        for (posting, tag) in chosen.follow(chains.columns) {
+            visit(peaks.peak(column_of(posting), query.position_of(posting, tag)), tag);
+        }
+        for (posting, tag) in chosen.follow(chains.singles) {
+            let value = std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);
+            visit((query.position_of(posting, tag), length.weight(value)), tag);
+        }
     }
 }
 

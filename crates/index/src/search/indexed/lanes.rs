@@ -98,7 +98,7 @@ let far=crate::p(5,5);
         let (found, mut count) = (candidates.room(groups.len()), 0);
         let mut queue = prefetch_queue.front::<3>();
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
-        for &group in groups {
+        for (nth, &group) in groups.iter().enumerate() {
             queue.ask();
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
@@ -115,6 +115,7 @@ let far=crate::p(5,5);
                 bounds,
                 highest,
                 group: group as u16,
+ nth: nth as u16,
                 first_group: record.first_group(),
             };
             count += usize::from(highest >= least);

@@ -109,7 +109,8 @@ if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
                     vectors,
                     shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
                 );
-                with!(vectors, chosen.find_columns(vectors, range, by_slot, prefetch_queue));
+                let round = (&*range, shortlist.groups());
+                with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {

@@ -68,10 +68,10 @@ impl<'a> TopHits<'a> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
         (range, record): (&SheetRange<'a>, &Record<'a>),
-        round @ (query, ..): (&QueryRuns, &Plan, &ChosenPairs),
+        round @ (query, _, chosen): (&QueryRuns, &Plan, &ChosenPairs),
         candidate: &mut Candidate,
     ) -> Result<(u32, u32), Damaged> {
-        let (sheet, options, room) = (range.sheet, search.options, &mut search.scratch.score_room);
+        let (sheet, options, rivals) = (range.sheet, search.options, &mut search.scratch.rivals);
         let group = usize::from(candidate.group);
         let label = sheet.label_of(group, record)?;
         let (mut needed, mut scored) = (self.needed_by(label.peptide, options), 0);
@@ -84,10 +84,11 @@ impl<'a> TopHits<'a> {
             let squared_norm = label.key_and_norm(number).1;
             scored += 1;
             search.prefetch_queue.ask::<16>();
-             let lane = Lane { round, group, sheet, record, number, squared_norm };
+            let chains = chosen.chains(candidate.nth.into());
+ let lane = Lane { round, chains, sheet, record, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
-                || lane.score(vectors, room),
+                || lane.score(vectors, rivals),
             );
             let millionths = score::millionths(dot, query.squared_norm, squared_norm);
             if millionths >= needed {

@@ -18,7 +18,6 @@ use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, PLACES, VECTOR, Vectors, first, parts_of};
 use crate::prefetch::LINE;
-use crate::sheet::posting::SLOTS;
 use crate::sheet::{GroupHeader, LANES, TILE};
 
 #[derive(Default)]
@@ -179,7 +178,7 @@ impl Shortlist {
             let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
             let is_inside = u32::from((head.lowest_key <= highest) & (head.highest_key >= lowest));
-            by_slot[group as usize % SLOTS] = head.columns_and_lane & is_inside.wrapping_neg();
+            by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
             count += is_inside as usize;
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;

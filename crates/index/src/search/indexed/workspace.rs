@@ -6,7 +6,6 @@ use super::admission::Admission;
 use super::bounds::{GroupBounds, Sums};
 use super::candidates::Candidates;
 use super::chosen_pairs::{BySlot, ChosenPairs};
-use super::exact::ScoreRoom;
 use super::lanes::LaneSums;
 use super::pairs::Pairs;
 use super::plan::Plan;
@@ -44,7 +43,7 @@ pub(super) struct Scratch {
     pub walked: Walked,
     pub by_slot: Box<BySlot>,
     pub lane_sums: LaneSums,
-    pub score_room: ScoreRoom,
+    pub rivals: Vec<u64>,
 }
 
 /// All the pairs and bounds of one range.
@@ -62,9 +61,9 @@ impl Default for Buffers {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        let (walked, lane_sums, score_room) = Default::default();
+        let (walked, lane_sums, rivals) = Default::default();
         let (sums, by_slot) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
-        Scratch { sums, walked, by_slot, lane_sums, score_room }
+        Scratch { sums, walked, by_slot, lane_sums, rivals }
     }
 }
 

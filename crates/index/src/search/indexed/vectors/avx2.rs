@@ -46,14 +46,6 @@ impl Avx2 {
     fn signs(self, [low, high]: Registers) -> u16 {
         unsafe { (_mm256_movemask_ps(cast(low)) | _mm256_movemask_ps(cast(high)) << HALF) as u16 }
     }
-
-    #[inline(always)]
-    fn half_signs(self, [low, high]: Registers) -> u32 {
-        unsafe {
-            let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(low, high));
-            _mm256_movemask_epi8(bytes) as u32
-        }
-    }
 }
 
 /// Works an expression out for the first registers of some vectors, and for their second ones.
@@ -116,14 +108,12 @@ impl Vectors for Avx2 {
 
     #[inline(always)]
     fn halves_at_least(self, words: Registers, least: Registers) -> u32 {
-        self.half_signs(each_register!(words, least => _mm256_cmpeq_epi16(_mm256_min_epu16(words, least), least)))
-    }
-
-    #[inline(always)]
-    fn halves_among(self, words: Registers, [one, other]: [Registers; 2]) -> u32 {
-        self.half_signs(each_register!(words, one, other => {
-            _mm256_or_si256(_mm256_cmpeq_epi16(words, one), _mm256_cmpeq_epi16(words, other))
-        }))
+        let [low, high] =
+            each_register!(words, least => _mm256_cmpeq_epi16(_mm256_min_epu16(words, least), least));
+        unsafe {
+            let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(low, high));
+            _mm256_movemask_epi8(bytes) as u32
+        }
     }
 
     #[inline(always)]

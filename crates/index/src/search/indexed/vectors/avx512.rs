@@ -75,11 +75,6 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn halves_among(self, words: __m512i, [one, other]: [__m512i; 2]) -> u32 {
-        unsafe { _mm512_cmpeq_epi16_mask(words, one) | _mm512_cmpeq_epi16_mask(words, other) }
-    }
-
-    #[inline(always)]
     fn after(self, words: __m512i, before: __m512i) -> __m512i {
         unsafe { _mm512_alignr_epi32::<15>(words, before) }
     }

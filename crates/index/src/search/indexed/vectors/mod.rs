@@ -53,7 +53,6 @@ pub(super) trait Vectors: Copy {
     fn scale_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn raise_halves(self, words: Self::Raw) -> Self::Raw;
     fn halves_at_least(self, words: Self::Raw, least: Self::Raw) -> u32;
-    fn halves_among(self, words: Self::Raw, both: [Self::Raw; 2]) -> u32;
     fn after(self, words: Self::Raw, before: Self::Raw) -> Self::Raw;
     fn if_at_most(self, compared: [Self::Raw; 2], then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn if_negative(self, words: Self::Raw, then: Self::Raw, or: Self::Raw) -> Self::Raw;
@@ -160,13 +159,6 @@ impl<V: Vectors> Vector<V> {
     #[inline(always)]
     pub fn halves_at_least(self, least: u16) -> u32 {
         self.0.halves_at_least(self.1, self.0.raw_splat(both_halves(least)))
-    }
-
-    /// Those that are one of these two.
-    #[inline(always)]
-    pub fn halves_among(self, [one, other]: [u16; 2]) -> u32 {
-        let both = [self.0.raw_splat(both_halves(one)), self.0.raw_splat(both_halves(other))];
-        self.0.halves_among(self.1, both)
     }
 
     /// The word before each, which for the first is the last of `before`.

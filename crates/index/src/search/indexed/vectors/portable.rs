@@ -60,14 +60,6 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
-    fn halves_among(self, words: Words, [one, other]: [Words; 2]) -> u32 {
-        let [low, high] = cast::<_, [Shorts; 2]>(words).map(|halves| {
-            select(|place| (halves[place] == one[0] as u16) | (halves[place] == other[0] as u16))
-        });
-        u32::from(low) | u32::from(high) << VECTOR
-    }
-
-    #[inline(always)]
     fn shorts(self) -> impl ShortVectors {
         PortableShorts
     }
