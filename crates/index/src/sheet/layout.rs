@@ -235,6 +235,11 @@ impl<'a> Sheet<'a> {
         self.section(self.shape.sections.lines, self.entry().lines.into())
     }
 
+    #[inline(always)]
+    pub fn before_heads(self) -> &'a [u8] {
+        self.section(0, self.shape.sections.heads as usize)
+    }
+
     /// The whole sheet.
     #[inline(always)]
     pub fn words(self) -> &'a [u32] {

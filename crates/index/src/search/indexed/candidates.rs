@@ -168,7 +168,7 @@ impl Candidates {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
-        let mut queue = prefetch_queue.back(sheet.bytes(), 2 * VECTOR * self.contest_count);
+        let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), 2 * VECTOR * self.contest_count, self.contest_count);
         for contest in &self.contests[..self.contest_count.min(most)] {
             let favourite = &self.all[contest.favourite()];
             let record = sheet.record(&heads[usize::from(favourite.group)]);
@@ -177,6 +177,7 @@ impl Candidates {
             let [first, last] = [lanes.trailing_zeros(), u16::BITS - lanes.leading_zeros()]
                 .map(|lane| (record.offsets_of(lane as usize) / 8 / LINE) as u32);
             queue.push_first(places + first, (first..label.start.min(last + 1)).len().min(VECTOR));
+            pages.push_one(label.end - 1, true);
             queue.push_first(places + label.start, label.len());
         }
     }
@@ -191,8 +192,9 @@ impl Candidates {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
         for candidate in &self.all[..self.count] {
             let label = usual_label(&sheet.record(&heads[usize::from(candidate.group)]));
-            prefetch_queue.touch(sheet.bytes(), LINE * label.start as usize);
-            prefetch_queue.push_run(vectors, sheet.bytes(), label.start as usize, label.len());
+            let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), 0, 0);
+            pages.push_one(label.end - 1, true);
+            queue.push_first(vectors.load(&PLACES) + label.start, label.len());
         }
     }
 }

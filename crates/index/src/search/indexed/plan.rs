@@ -97,12 +97,14 @@ impl Plan {
         let (entry, directory) = (range.sheet.entry(), range.sheet.directory());
         prefetch::whole(entry);
         prefetch_queue.push_run(vectors, range.sheet.bytes(), 0, USUAL_FIRST_LINES);
-        prefetch_queue.touch(range.sheet.bytes(), 0);
+        prefetch_queue.touch(vectors, range.sheet.before_heads());
         for (side, row) in entry.rows_around(&range.groups).into_iter().enumerate() {
             let mut lines_before = vectors.splat(u32::MAX);
             prefetch_queue.ask::<8>();
-            prefetch_queue.touch(directory, row.fine as usize);
-            prefetch_queue.touch(directory, (row.coarse + 2 * LONG_LISTS) as usize);
+            for start in [row.fine, row.coarse + LONG_LISTS] {
+                let rest = directory.get(start as usize..).unwrap_or_default();
+                prefetch_queue.touch(vectors, &rest[..rest.len().min(if start == row.fine {1024} else {1700})]);
+            }
             let mut queue = prefetch_queue.back(directory, query.runs);
             for part in 0..query.vectors() {
                 let lists = vectors.load(&parts_of(&query.lists)[part]);
@@ -136,11 +138,9 @@ impl Plan {
         self.find_dense_ions(vectors, sheet, query);
         prefetch_queue.ask::<8>();
         let count = self.reached_ions().len();
-        let first_rows = (vectors.load(&PLACES) + tiles.start as u32) << DENSE_IONS.ilog2();
-        prefetch_queue.pages(sheet.dense_rows(), 0).push_first(first_rows, tiles.len());
-        prefetch_queue.touch(sheet.dense_rows(), tiles.end);
-        prefetch_queue.touch(sheet.heads(), range.groups.start);
-        prefetch_queue.touch(sheet.heads(), range.groups.end);
+        let rows = &sheet.dense_rows()[tiles.clone()];
+        prefetch_queue.touch(vectors, rows);
+        prefetch_queue.touch(vectors, &sheet.heads()[range.groups.clone()]);
         let before_rows = prefetch_queue.mark();
         let mut queue = prefetch_queue.back(sheet.dense_rows(), count * tiles.len());
         for (part, ions) in
@@ -191,8 +191,9 @@ impl Plan {
             if total > MAX_WHOLES {
                 return false;
             }
-            prefetch_queue.pages(sheet.bytes(), 0).push(start >> 4, !lengths.equal(0));
-            let mut queue = prefetch_queue.back(sheet.bytes(), VECTOR);
+            let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), VECTOR, VECTOR);
+            pages.push(start >> 4, !lengths.equal(0));
+            pages.push(last >> 4, (start >> 10).signed_below(last >> 10));
             queue.push(tail >> 4, !lengths.equal(0));
             queue.push(last >> 4, (tail >> 4).signed_below(last >> 4));
             // Each run gets a whole vector of the list, and the next overwrites the surplus.

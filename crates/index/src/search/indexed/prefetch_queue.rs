@@ -107,16 +107,14 @@ pub fn ask_own(&self) {self.ask_again([Mark(self.read.start),Mark(self.read.end.
         }
     }
 
-    /// Like [`Self::back`], for lines whose pages should be touched before the next queued ones are asked for.
+    /// The pages of `value`, which are 17 at most, will be touched before the next queued lines are asked for.
     #[inline(always)]
-    pub fn pages<T>(&mut self, value: &[T], most: usize) -> Back<'_> {
-        Back::new(self.distance_of(value), (&mut self.pages, &mut self.page_count), most)
-    }
-
-    /// The same for the page of one item.
-    #[inline(always)]
-    pub fn touch<T>(&mut self, items: &[T], place: usize) {
-        self.pages(items, 0).push_one((place * size_of::<T>() / LINE) as u32, true);
+    pub fn touch<T>(&mut self, vectors: impl Vectors, value: &[T]) {
+        let (first, last) = (self.distance_of(value), self.distance_of(&value[value.len()..]));
+        let count = (last | (LINES_PER_PAGE - 1)).wrapping_sub(first) / LINES_PER_PAGE;
+        let mut pages = Back::new(first, (&mut self.pages, &mut self.page_count), 1);
+        pages.push_first(vectors.load(&PLACES) << LINES_PER_PAGE.ilog2(), VECTOR.min(count as usize));
+        pages.push_one(last.wrapping_sub(first), true);
     }
 
     #[inline(always)]

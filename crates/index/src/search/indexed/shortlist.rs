@@ -173,7 +173,7 @@ impl Shortlist {
         prefetch_queue.ask::<16>();
         let before = prefetch_queue.mark();
         let (mut queue, mut pages) =
-            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
+            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), 2 * groups.len());
         for place in 0..groups.len() {
             let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
@@ -186,7 +186,9 @@ impl Shortlist {
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
             let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
             queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
-            pages.push_one(last_line, is_inside == 1);
+            let far_line = last_line + head.lanes() as u32;
+            pages.push_one(first_line, is_inside == 1);
+            pages.push_one(far_line, (is_inside == 1) & (far_line ^ first_line >= 64));
         }
         drop((queue, pages));
         (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);
