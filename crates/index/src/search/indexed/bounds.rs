@@ -24,8 +24,8 @@ const DROPPED_BITS: u32 = 13;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
 const CLASSES: usize = 4;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);
-/// The turns of the walk by which a line is asked for again before it is read.
-const AHEAD: usize = 4;
+/// The vectors by which a line is asked for again before it is read.
+const AHEAD: usize = 16;
 
 /// Half a word for each slot.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -75,16 +75,17 @@ pub(super) fn walk(
     pairs: &mut Pairs,
     prefetch_queue: &mut PrefetchQueue,
 ) -> Result<(), Damaged> {
-    let (wholes, tails, words) = (plan.wholes(), plan.tails(), range.sheet.words());
+    let (wholes, tails, words) = (plan.wholes(0), plan.tails(), range.sheet.words());
     let mut writer = pairs.writer(VECTOR * (AT_ONCE * wholes.len() + query.runs));
     let (mut queue, mut outcome) = (prefetch_queue.front::<3>(), Ok(()));
-let ahead = crate::p(4, AHEAD);let again=ahead>0;
+
     // That draws a line into the first-level cache, and makes up for dropped requests.
     let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
-    for some in 0..query.runs.min(Tag::RUNS).div_ceil(AT_ONCE) {
+    let turns = query.runs.min(Tag::RUNS).div_ceil(AT_ONCE);
+    for some in 0..turns {
         queue.ask();
-        let ahead = tails.starts.as_chunks::<AT_ONCE>().0[(some + ahead) % (Tag::RUNS / AT_ONCE)];
-        if again {ahead.iter().for_each(|&start| ask_again(start as usize));}
+        let ahead = &tails.starts.as_chunks::<AT_ONCE>().0[(some + AHEAD / AT_ONCE).min(turns - 1)];
+        ahead.iter().for_each(|&start| ask_again(start as usize));
         writer.extend(
             #[inline(always)]
             |room| {
@@ -92,16 +93,15 @@ let ahead = crate::p(4, AHEAD);let again=ahead>0;
                     let Some(postings) = window(words, tails.starts[run] as usize) else {
                         return outcome = Err(Damaged);
                     };
-                    visit(vectors, (postings, tails.sets[run] as u16), (query, run), room);
+                    visit(vectors, (postings, &tails.sets[run][0]), (query, run), room);
                 }
             },
         );
         outcome?;
     }
-    for (nth, some) in wholes.iter().enumerate() {
+    for (some, ahead) in wholes.iter().zip(plan.wholes(AHEAD)) {
         queue.ask();
-        if again {let ahead = &wholes[(nth + ahead).min(wholes.len() - 1)];
-        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));}
+        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));
         writer.extend(
             #[inline(always)]
             |room| {
@@ -109,7 +109,7 @@ let ahead = crate::p(4, AHEAD);let again=ahead>0;
                     let Some(postings) = window(words, whole as usize / Tag::RUNS) else {
                         return outcome = Err(Damaged);
                     };
-                    visit(vectors, (postings, u16::MAX), (query, whole as usize % Tag::RUNS), room);
+                    visit(vectors, (postings, &[u8::MAX; 2]), (query, whole as usize % Tag::RUNS), room);
                 }
             },
         );
@@ -123,12 +123,12 @@ let ahead = crate::p(4, AHEAD);let again=ahead>0;
 #[inline(always)]
 fn visit(
     vectors: impl Vectors,
-    (postings, set): (&Words, u16),
+    (postings, set): (&Words, &[u8; 2]),
     (query, run): (&QueryRuns, usize),
     room: &mut Room<'_>,
 ) {
     let postings = vectors.load(postings) + query.shifts[run];
-    let kept = postings.signed_below(query.limits[run]) & set;
+    let kept = postings.signed_below_among(query.limits[run], set);
     room.push_tagged(postings, vectors.splat(query.tags[run]), kept);
 }
 

@@ -6,12 +6,12 @@
 
 use bytemuck::Zeroable;
 
-use super::lists::{room_for, vector_at};
+use super::lists::{room_for, vector_at, window_mut};
 use super::pairs::{AT_ONCE, Tag};
 use super::prefetch_queue::{Mark, PrefetchQueue};
 use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
-use super::vectors::{PLACES, VECTOR, Vectors, Words, first, parts_of};
+use super::vectors::{PLACES, VECTOR, Vector, Vectors, Words, first, parts_of};
 use crate::prefetch::{self, LINE};
 use crate::sheet::axis::LONG_LISTS;
 use crate::sheet::dense::DENSE_IONS;
@@ -52,8 +52,8 @@ struct Tables {
 pub(super) struct Tails {
     /// The place among the sheet's words of a vector that holds the tail.
     pub starts: [u32; Tag::RUNS],
-    /// The set of those words that belong to it.
-    pub sets: [u32; Tag::RUNS],
+    /// The set of those words that belong to it, in the low half of a word.
+    pub sets: [[[u8; 2]; 2]; Tag::RUNS],
 }
 
 impl Default for Plan {
@@ -64,10 +64,10 @@ impl Default for Plan {
 
 impl Plan {
     /// Each is its place among the sheet's words times [`Tag::RUNS`], plus its run. The last few may have
-    /// the run after the query's last.
+    /// the run after the query's last, and so have those that make up for the `skipped`, which are 16 at most.
     #[inline(always)]
-    pub fn wholes(&self) -> &[[u32; AT_ONCE]] {
-        self.wholes[..self.whole_count.next_multiple_of(AT_ONCE)].as_chunks().0
+    pub fn wholes(&self, skipped: usize) -> &[[u32; AT_ONCE]] {
+        self.wholes[skipped..][..self.whole_count.next_multiple_of(AT_ONCE)].as_chunks().0
     }
 
     #[inline(always)]
@@ -169,7 +169,7 @@ impl Plan {
         prefetch_queue.ask::<12>();
         look_up(sheet, query, &mut self.tables);
         let Tables { entries: [starts, ends], tails, .. } = &mut *self.tables;
-        let (steps, one) = (vectors.load(&PLACES) << (VECTOR * Tag::RUNS).ilog2(), vectors.splat(1));
+        let one = vectors.splat(1);
         let mut count = 0;
         for part in 0..query.vectors() {
             prefetch_queue.ask::<8>();
@@ -182,36 +182,29 @@ impl Plan {
             // Its vector must not reach into a line that is not needed.
             let read = tail.min(last & !15);
             tails.starts.as_chunks_mut().0[part] = read.words();
-            tails.sets.as_chunks_mut().0[part] =
-                (((one << (lengths - (wholes << 4))) - 1) << ((tail - read) & 15)).words();
+            tails.sets.as_chunks_mut::<VECTOR>().0[part] =
+                bytemuck::cast((((one << (lengths - (wholes << 4))) - 1) << (tail - read)).words());
 
-            let firsts = start << Tag::RUNS.ilog2() | (vectors.load(&PLACES) + (VECTOR * part) as u32);
-            let (firsts, wholes) = (firsts.words(), wholes.words());
-            let total = count + wholes.iter().sum::<u32>() as usize;
-            if total > MAX_WHOLES {
-                return false;
-            }
             let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), VECTOR, VECTOR);
             pages.push(start >> 4, !lengths.equal(0));
             pages.push(last >> 4, (start >> 10).signed_below(last >> 10));
             queue.push(tail >> 4, !lengths.equal(0));
             queue.push(last >> 4, (tail >> 4).signed_below(last >> 4));
-            // Each run gets a whole vector of the list, and the next overwrites the surplus.
-            let list = room_for(&mut self.wholes, total + VECTOR);
-            for (&first, &wholes) in std::hint::black_box(&firsts).iter().zip(std::hint::black_box(&wholes)) {
-                let (mut some, mut left) = (steps + first, wholes as usize);
-                *vector_at(list, count) = some.words();
-                while left > VECTOR {
-                    std::hint::cold_path();
-                    (count, left) = (count + VECTOR, left - VECTOR);
-                    some = some + (VECTOR * VECTOR * Tag::RUNS) as u32;
-                    *vector_at(list, count) = some.words();
+            let runs = vectors.load(&PLACES) + (VECTOR * part) as u32;
+            let (mut firsts, mut left) = (start << Tag::RUNS.ilog2() | runs, wholes);
+            loop {
+                let some = left.min(VECTOR as u32);
+                count = list_wholes(vectors, (firsts, some), &mut self.wholes, count);
+                (firsts, left) = (firsts + (VECTOR * VECTOR * Tag::RUNS) as u32, left - some);
+                if count > MAX_WHOLES {
+                    return false;
+                } else if left.equal(0) == u16::MAX {
+                    break;
                 }
-                count += left;
             }
         }
-        let list = room_for(&mut self.wholes, count + VECTOR);
-        *vector_at(list, count) = vectors.splat(query.runs as u32).words();
+        let list = room_for(&mut self.wholes, count + 2 * VECTOR);
+        *window_mut(list, count) = [query.runs as u32; 2 * VECTOR];
         let mut queue = prefetch_queue.back(sheet.bytes(), count);
         for some in parts_of(&list[..count.next_multiple_of(VECTOR)]) {
             queue.push_first(vectors.load(some) >> (VECTOR * Tag::RUNS).ilog2(), VECTOR);
@@ -249,6 +242,28 @@ impl Plan {
             self.dense_ions |= u64::from(reached) << (VECTOR * part);
         }
     }
+}
+
+/// Appends up to 16 wholes for each of 16 runs to the first `count` of `list`, and counts them all.
+#[inline(always)]
+fn list_wholes<V: Vectors>(
+    vectors: V,
+    (firsts, counts): (Vector<V>, Vector<V>),
+    list: &mut Vec<u32>,
+    count: usize,
+) -> usize {
+    const ROOM: usize = 2 * VECTOR * VECTOR;
+    let (room, mut added) = (window_mut::<_, ROOM>(room_for(list, count + ROOM), count), 0);
+    let steps = vectors.load(&PLACES) << (VECTOR * Tag::RUNS).ilog2();
+    // Words come from memory more cheaply than from a vector.
+    let both = [firsts.words(), counts.words()];
+    let [firsts, counts] = std::hint::black_box(&both);
+    for run in 0..VECTOR {
+        // The next run overwrites the surplus.
+        *vector_at(room, added) = (steps + firsts[run]).words();
+        added += counts[run] as usize % (2 * VECTOR);
+    }
+    count + added
 }
 
 /// Replaces each run's two entries with what they say, and its tail's start with its list's base. It is kept

@@ -70,18 +70,7 @@ impl Shortlist {
             (chosen, count) = self.reaching(vectors, range, bounds, cut);
         }
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
-        self.list_groups(vectors, range, &chosen, count as usize);
-
-        let mut lines_before = vectors.splat(u32::MAX);
-        let padded = &self.groups[..self.group_count.next_multiple_of(VECTOR)];
-        let mut queue = prefetch_queue.back(range.sheet.heads(), self.group_count);
-        for (part, groups) in parts_of(padded).iter().enumerate() {
-            let lines = vectors.load(groups) >> (LINE / size_of::<GroupHeader>()).ilog2();
-            let new = !lines.equal(lines.after(lines_before));
-            let left = self.group_count - VECTOR * part;
-            queue.push(lines, new & first(left));
-            lines_before = lines;
-        }
+        self.list_groups(range, (&chosen, count as usize), prefetch_queue);
         chosen
     }
 
@@ -89,19 +78,25 @@ impl Shortlist {
     #[inline(always)]
     fn list_groups(
         &mut self,
-        vectors: impl Vectors,
         range: &SheetRange<'_>,
-        chosen: &BitSet,
-        count: usize,
+        (chosen, count): (&BitSet, usize),
+        prefetch_queue: &mut PrefetchQueue,
     ) {
-        let (groups, mut listed) = (room_for(&mut self.groups, count + VECTOR), 0);
-        let mut numbers = vectors.load(&PLACES) + (range.tiles().start * TILE) as u32;
+        let (mut sets, mut firsts, mut filled) = (BitSet::default(), [0; TILES], 0);
         for tile in range.tiles() {
-            self.remaining[tile % TILES] &= !chosen[tile % TILES];
-            for some in bytemuck::cast::<u64, [u16; TILE / VECTOR]>(chosen[tile % TILES]) {
-                listed += numbers.compress(some, vector_at(groups, listed));
-                numbers = numbers + VECTOR as u32;
-            }
+            let set = chosen[tile % TILES];
+            self.remaining[tile % TILES] &= !set;
+            (sets[filled % TILES], firsts[filled % TILES]) = (set, (tile * TILE) as u32);
+            filled += usize::from(set != 0);
+        }
+        let mut queue = prefetch_queue.back(range.sheet.heads(), count);
+        let (mut next, mut set) = (0, sets[0]);
+        // A loop for each tile would end on a branch that cannot be foreseen.
+        for group in room_for(&mut self.groups, count) {
+            *group = firsts[next] + set.trailing_zeros();
+            queue.push_one(*group / (LINE / size_of::<GroupHeader>()) as u32, true);
+            let (rest, later) = (set & set.wrapping_sub(1), (next + 1) % TILES);
+            (next, set) = select_unpredictable(rest == 0, (later, sets[later]), (next, rest));
         }
         self.group_count = count;
     }

@@ -148,8 +148,11 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: Registers, other: Registers) -> u16 {
-        self.signs(each_register!(one, other => _mm256_cmpgt_epi32(other, one)))
+    fn signed_below(self, one: Registers, other: Registers, among: &[u8; 2]) -> u16 {
+        let [low, high] = each_register!(one, other, among => {
+            _mm256_movemask_ps(cast(_mm256_cmpgt_epi32(other, one))) as u16 & u16::from(among)
+        });
+        low | high << HALF
     }
 
     #[inline(always)]

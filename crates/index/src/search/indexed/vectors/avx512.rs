@@ -100,8 +100,8 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn signed_below(self, one: __m512i, other: __m512i) -> u16 {
-        unsafe { _mm512_cmplt_epi32_mask(one, other) }
+    fn signed_below(self, one: __m512i, other: __m512i, among: &[u8; 2]) -> u16 {
+        unsafe { _mm512_mask_cmplt_epi32_mask(u16::from_le_bytes(*among), one, other) }
     }
 
     #[inline(always)]

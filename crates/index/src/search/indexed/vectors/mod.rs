@@ -58,7 +58,7 @@ pub(super) trait Vectors: Copy {
     fn if_negative(self, words: Self::Raw, then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn at_most(self, one: Self::Raw, other: Self::Raw) -> u16;
     fn equal(self, one: Self::Raw, other: Self::Raw) -> u16;
-    fn signed_below(self, one: Self::Raw, other: Self::Raw) -> u16;
+    fn signed_below(self, one: Self::Raw, other: Self::Raw, among: &[u8; 2]) -> u16;
     fn in_set(self, words: Self::Raw, set: &BitSet) -> u16;
     fn compress(self, words: Self::Raw, kept: u16, out: &mut Words) -> usize;
 
@@ -197,7 +197,13 @@ impl<V: Vectors> Vector<V> {
     /// The words that lie below `limit`, if all have signs.
     #[inline(always)]
     pub fn signed_below(self, limit: impl Operand<V>) -> u16 {
-        self.0.signed_below(self.1, limit.raw(self.0))
+        self.signed_below_among(limit, &[u8::MAX; 2])
+    }
+
+    /// The same, but only those of a set.
+    #[inline(always)]
+    pub fn signed_below_among(self, limit: impl Operand<V>, set: &[u8; 2]) -> u16 {
+        self.0.signed_below(self.1, limit.raw(self.0), set)
     }
 
     /// The words that are in `set`, modulo its size.
