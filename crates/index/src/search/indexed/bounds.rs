@@ -54,8 +54,11 @@ impl GroupBounds {
 pub(super) struct Sums {
     /// The low bits of a posting are its place: the classes have the even rows, and the columns the
     /// second. The rest is never touched, but with so many any 16 bits are a place.
-    sums: [GroupBounds; (1 << 16) / SLOTS],
-    terms: [[Term; VECTOR]; 2],
+    ///
+    /// A sum is the high half of a word to which whole terms are added, for some processors store a half
+    /// slowly. What their places carry into it only raises a bound.
+    sums: [[[[Words; 2]; TILE_VECTORS]; TILES]; (1 << 16) / SLOTS],
+    terms: [Words; 2],
 }
 
 /// A factor times a share, and the place of the sum that it belongs to.
@@ -138,23 +141,24 @@ impl Sums {
     pub fn add(
         &mut self,
         vectors: impl Vectors,
-        (range, pairs): (&SheetRange<'_>, &Pairs),
+        (range, plan, pairs): (&SheetRange<'_>, &Plan, &Pairs),
         prefetch_queue: &mut PrefetchQueue,
     ) {
         for tile in range.tiles() {
             for row in [0, 1, 2, 4, 6] {
-                self.sums[row].0[tile % TILES] = Zeroable::zeroed();
+                self.sums[row][tile % TILES] = Zeroable::zeroed();
             }
         }
         let (postings, tags) = pairs.padded();
-        let sums: &mut [u16; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
-        let mut queue = prefetch_queue.front::<1>();
+        let sums: &mut [u32; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
+        let (mut queue, mut rows) = prefetch_queue.front_and_again::<1>(if crate::p(6,1)==1 {plan.rows} else {[plan.rows[0];2]});
         // Terms are added a turn after they were worked out, so neither half of a turn waits for the other.
         self.terms = Zeroable::zeroed();
         let terms = std::hint::black_box(&mut self.terms);
         for (nth, (postings, tags)) in postings.iter().zip(tags).enumerate() {
             queue.ask();
-            terms[!nth % 2] = bytemuck::cast(terms_of(vectors.load(postings), vectors.load(tags)).words());
+            rows.ask();
+            terms[!nth % 2] = terms_of(vectors.load(postings), vectors.load(tags)).words();
             add_terms(&terms[nth % 2], sums);
         }
         add_terms(&terms[postings.len() % 2], sums);
@@ -187,23 +191,26 @@ impl Sums {
                 low = low.add_halves(row.raise_halves().scale_halves(factor));
             }
             for (part, total) in [high, low].into_iter().enumerate() {
-                let mut singles = vectors.splat(0);
-                for class in 0..CLASSES {
-                    singles = singles.max_halves(vectors.load(&self.sums[2 * class].0[tile % TILES][part]));
+                let mut posted = [vectors.splat(0); 2];
+                for (half, posted) in posted.iter_mut().enumerate() {
+                    let sums_of = |row: usize| &self.sums[row][tile % TILES][part][half];
+                    for class in 0..CLASSES {
+                        *posted = posted.max(vectors.load(sums_of(2 * class)));
+                    }
+                    *posted = posted.add_halves(vectors.load(sums_of(1)));
                 }
-                let columns = vectors.load(&self.sums[1].0[tile % TILES][part]);
                 let dense = total.scale_halves(both_halves(u16::MAX / ROW_UNITS + 1));
-                bounds.0[tile % TILES][part] = dense.add_halves(columns).add_halves(singles).words();
+                bounds.0[tile % TILES][part] = dense.add_halves(posted[0].high_halves(posted[1])).words();
             }
         }
     }
 }
 
 #[inline(always)]
-fn add_terms(terms: &[Term; VECTOR], sums: &mut [u16; 1 << 16]) {
-    for term in terms {
-        let sum = &mut sums[usize::from(term.place)];
-        *sum = sum.wrapping_add(term.product);
+fn add_terms(terms: &Words, sums: &mut [u32; 1 << 16]) {
+    for &term in terms {
+        let sum = &mut sums[usize::from(term as u16)];
+        *sum = sum.wrapping_add(term);
     }
 }
 

@@ -9,6 +9,7 @@ use super::lists::{room_for, window};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
+use super::shortlist::Shortlist;
 use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
 use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
@@ -90,16 +91,18 @@ let far=crate::p(5,5);
         &self,
         vectors: impl Vectors,
         (range, plan): (&SheetRange<'_>, &Plan),
-        (groups, least): (&[u32], u16),
+        (shortlist, least): (&Shortlist, u16),
         candidates: &mut Candidates,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
+        let groups = shortlist.groups();
         let (found, mut count) = (candidates.room(groups.len()), 0);
-        let mut queue = prefetch_queue.front::<3>();
+        let (mut queue, mut fronts) = prefetch_queue.front_and_again::<3>(if crate::p(7,1)==1 {shortlist.fronts} else {[shortlist.fronts[0];2]});
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
         for (nth, &group) in groups.iter().enumerate() {
             queue.ask();
+            fronts.ask();
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
             for ion in ones(head.dense_ions & ions) {

@@ -51,7 +51,7 @@ use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// With fewer, pages are touched in smaller batches. With more, the lines that they have asked for
 /// crowd each other out of the cache.
-const MAX_UNDER_WAY: usize = 12;
+const MAX_UNDER_WAY: usize = 7;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
 

@@ -17,6 +17,8 @@ const LINES_PER_PAGE: u32 = 64;
 const FEWEST_UNTOUCHED: usize = 150;
 /// and no more than this many are left to ask for.
 const FEWEST_TOUCHED: usize = 64;
+/// A Zen 3 drops all but about 26 lines of those that are asked for in a row.
+const BURST: usize = 24;
 
 /// A queue of lines, each as its signed distance from an origin. One that is over 128 GB away is
 /// not asked for, which only costs time.
@@ -57,7 +59,7 @@ impl PrefetchQueue {
     /// Prepares for a step that reads the lines from the last such mark to this one.
     #[inline(always)]
     pub fn prepare(&mut self, Mark(end): Mark) {
-        let lead = crate::p(0, 160);
+        let lead = crate::p(0, 96);
         let start = self.read.end;
         self.read = start..end;
         self.asked = self.asked.max(start - self.forgotten);
@@ -67,20 +69,21 @@ impl PrefetchQueue {
         {
             self.touch_pages();
         }
-        let end = (start + lead).saturating_sub(self.forgotten).min(self.touched);
+        let end = (start + lead).saturating_sub(self.forgotten).min(self.touched).min(self.asked + crate::p(9,BURST));
         if self.asked < end {
             self.ask_for_all(self.asked..end);
             self.asked = end;
         }
     }
 
-    /// Asks once more for some of the present step's lines.
+    /// Asks once more for the first few between two marks of the present step, and leaves the rest there.
     #[inline(always)]
-    pub fn ask_again(&self, [Mark(start), Mark(end)]: [Mark; 2]) {
-        self.ask_for_all(start - self.forgotten..end - self.forgotten);
+    pub fn ask_again(&self, [Mark(start), Mark(end)]: &mut [Mark; 2]) {
+        let first = *start - self.forgotten;
+        *start = (*start + crate::p(10,BURST)).min(*end);
+        self.ask_for_all(first..*start - self.forgotten);
     }
 
-pub fn ask_own(&self) {self.ask_again([Mark(self.read.start),Mark(self.read.end.min(self.read.start+64))])}
     #[inline(never)]
     fn ask_for_all(&self, places: Range<usize>) {
         // The list is longer than the queue, and a few more lines cost less than another loop.
@@ -92,9 +95,23 @@ pub fn ask_own(&self) {self.ask_again([Mark(self.read.start),Mark(self.read.end.
 
     #[inline(always)]
     pub fn front<const LINES: usize>(&mut self) -> Front<'_, LINES> {
-        let (lines, rest) = self.lines[self.asked..self.touched].as_chunks();
-        let end = self.touched - rest.len();
-        Front { origin: self.origin, lines: lines.iter(), end, asked: &mut self.asked }
+        self.front_and_again([Mark(self.forgotten); 2]).0
+    }
+
+    /// The same, and the lines between two marks of the present step, to ask for them once more.
+    #[inline(always)]
+    pub fn front_and_again<const LINES: usize>(
+        &mut self,
+        [Mark(start), Mark(end)]: [Mark; 2],
+    ) -> (Front<'_, LINES>, Lines<'_, LINES>) {
+        let (origin, (front, rest)) = (self.origin, self.lines[self.asked..self.touched].as_chunks());
+        // As in `ask_for_all`.
+        let again = &self.lines[start - self.forgotten..end - self.forgotten + LINES - 1];
+        let lines = Lines { origin, left: front.iter() };
+        (
+            Front { lines, end: self.touched - rest.len(), asked: &mut self.asked },
+            Lines { origin, left: again.as_chunks().0.iter() },
+        )
     }
 
     #[inline(always)]
@@ -155,29 +172,41 @@ pub fn ask_own(&self) {self.ask_again([Mark(self.read.start),Mark(self.read.end.
     }
 }
 
+/// Lines that a loop asks for, `LINES` in each turn.
+pub(super) struct Lines<'a, const LINES: usize> {
+    origin: usize,
+    left: std::slice::Iter<'a, [u32; LINES]>,
+}
+
+impl<const LINES: usize> Lines<'_, LINES> {
+    #[inline(always)]
+    pub fn ask(&mut self) {
+        if let Some(lines) = self.left.next() {
+            lines.iter().for_each(|&line| ask_for(self.origin, line));
+        }
+    }
+}
+
 /// The front of the queue, held in registers for the length of a loop.
 pub(super) struct Front<'a, const LINES: usize> {
-    origin: usize,
-    lines: std::slice::Iter<'a, [u32; LINES]>,
+    lines: Lines<'a, LINES>,
     end: usize,
     asked: &'a mut usize,
 }
 
 impl<const LINES: usize> Front<'_, LINES> {
-    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
-    /// then never idle and never waited for.
+    /// The kernel asks in proportion to its work, for a line in about 60 instructions. Memory is then
+    /// seldom idle, and seldom drops a request.
     #[inline(always)]
     pub fn ask(&mut self) {
-        if let Some(lines) = self.lines.next() {
-            lines.iter().for_each(|&line| ask_for(self.origin, line));
-        }
+        self.lines.ask();
     }
 }
 
 impl<const LINES: usize> Drop for Front<'_, LINES> {
     #[inline(always)]
     fn drop(&mut self) {
-        *self.asked = self.end - LINES * self.lines.len();
+        *self.asked = self.end - LINES * self.lines.left.len();
     }
 }
 

@@ -82,7 +82,6 @@ impl<'a, 'call> QueryState<'a, 'call> {
         };
         let Buffers { query, plan, shortlist, chosen, candidates, .. } = buffers;
         let (scratch, prefetch_queue) = (&mut *search.scratch, &mut *search.prefetch_queue);
-        if crate::p(9,0)>>(*step as usize)&1==1 {prefetch_queue.ask_own();}
         match step {
             Step::Plan => {
                 search.cancel_check.spend(RANGE_WORK)?;
@@ -97,8 +96,8 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 let Scratch { sums, walked: Walked { pairs, bounds }, .. } = scratch;
                 with!(vectors, walk(vectors, range, (query, plan), pairs, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
-if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
-                with!(vectors, sums.add(vectors, (range, pairs), prefetch_queue));
+prefetch_queue.ask_again(&mut plan.rows);
+                with!(vectors, sums.add(vectors, (range, plan, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
                 shortlist.start(range, search.options);
                 self.next_round(vectors, search, true);
@@ -115,8 +114,8 @@ if crate::p(6,1)==1 {prefetch_queue.ask_again(plan.rows);}
             }
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
-                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
-if crate::p(7,1)==1 {prefetch_queue.ask_again(shortlist.fronts);}
+prefetch_queue.ask_again(&mut shortlist.fronts);
+                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (&*shortlist, least));
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(
                     vectors,

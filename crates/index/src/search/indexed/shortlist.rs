@@ -11,12 +11,12 @@ use spectra::{Distinct, SearchOptions};
 
 use super::bounds::GroupBounds;
 use super::chosen_pairs::BySlot;
-use super::lists::{room_for, vector_at};
+use super::lists::room_for;
 use super::plan::Plan;
 use super::prefetch_queue::{Mark, PrefetchQueue};
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{BitSet, PLACES, VECTOR, Vectors, first, parts_of};
+use super::vectors::{BitSet, PLACES, VECTOR, Vectors};
 use crate::prefetch::LINE;
 use crate::sheet::{GroupHeader, LANES, TILE};
 
@@ -168,7 +168,7 @@ impl Shortlist {
         prefetch_queue.ask::<16>();
         let before = prefetch_queue.mark();
         let (mut queue, mut pages) =
-            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), 2 * groups.len());
+            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
         for place in 0..groups.len() {
             let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
@@ -181,9 +181,7 @@ impl Shortlist {
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
             let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
             queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
-            let far_line = last_line + head.lanes() as u32;
-            pages.push_one(first_line, is_inside == 1);
-            pages.push_one(far_line, (is_inside == 1) & (far_line ^ first_line >= 64));
+            pages.push_one(last_line, is_inside == 1);
         }
         drop((queue, pages));
         (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);

@@ -83,7 +83,7 @@ impl Vectors for Avx2 {
         add: _mm256_add_epi32, sub: _mm256_sub_epi32, and: _mm256_and_si256, or: _mm256_or_si256,
         shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, times: _mm256_madd_epi16,
         min: _mm256_min_epu32, max: _mm256_max_epu32, add_halves: _mm256_adds_epu16,
-        max_halves: _mm256_max_epu16, scale_halves: _mm256_mulhi_epu16
+        scale_halves: _mm256_mulhi_epu16
     }
 
     #[inline(always)]
@@ -114,6 +114,15 @@ impl Vectors for Avx2 {
             let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(low, high));
             _mm256_movemask_epi8(bytes) as u32
         }
+    }
+
+    #[inline(always)]
+    fn high_halves(self, one: Registers, other: Registers) -> Registers {
+        let (low, high) = ([one[0], other[0]], [one[1], other[1]]);
+        each_register!(low, high => {
+            let (low, high) = (_mm256_srli_epi32::<16>(low), _mm256_srli_epi32::<16>(high));
+            _mm256_permute4x64_epi64::<0xd8>(_mm256_packus_epi32(low, high))
+        })
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::avx2::Avx2;
-use super::{BitSet, ShortVectors, Vectors, Words};
+use super::{BitSet, PLACES, ShortVectors, Vectors, Words};
 
 #[derive(Clone, Copy)]
 pub(in crate::search::indexed) struct Avx512(Avx2);
@@ -51,7 +51,7 @@ impl Vectors for Avx512 {
         add: _mm512_add_epi32, sub: _mm512_sub_epi32, and: _mm512_and_si512, or: _mm512_or_si512,
         shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, times: _mm512_madd_epi16,
         min: _mm512_min_epu32, max: _mm512_max_epu32, add_halves: _mm512_adds_epu16,
-        max_halves: _mm512_max_epu16, scale_halves: _mm512_mulhi_epu16
+        scale_halves: _mm512_mulhi_epu16
     }
 
     #[inline(always)]
@@ -72,6 +72,12 @@ impl Vectors for Avx512 {
     #[inline(always)]
     fn halves_at_least(self, words: __m512i, least: __m512i) -> u32 {
         unsafe { _mm512_cmpge_epu16_mask(words, least) }
+    }
+
+    #[inline(always)]
+    fn high_halves(self, one: __m512i, other: __m512i) -> __m512i {
+        let odd_places = self.load(&PLACES) << 2 | self.load(&PLACES) << 18 | 0x3_0001;
+        unsafe { _mm512_permutex2var_epi16(one, cast(odd_places.words()), other) }
     }
 
     #[inline(always)]

@@ -49,10 +49,10 @@ pub(super) trait Vectors: Copy {
     fn shr(self, words: Self::Raw, bits: Self::Raw) -> Self::Raw;
     fn times(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn add_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
-    fn max_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn scale_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn raise_halves(self, words: Self::Raw) -> Self::Raw;
     fn halves_at_least(self, words: Self::Raw, least: Self::Raw) -> u32;
+    fn high_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn after(self, words: Self::Raw, before: Self::Raw) -> Self::Raw;
     fn if_at_most(self, compared: [Self::Raw; 2], then: Self::Raw, or: Self::Raw) -> Self::Raw;
     fn if_negative(self, words: Self::Raw, then: Self::Raw, or: Self::Raw) -> Self::Raw;
@@ -139,11 +139,6 @@ impl<V: Vectors> Vector<V> {
         Vector(self.0, self.0.add_halves(self.1, other.1))
     }
 
-    #[inline(always)]
-    pub fn max_halves(self, other: Self) -> Self {
-        Vector(self.0, self.0.max_halves(self.1, other.1))
-    }
-
     /// Times `factors` over 2^16, rounded down.
     #[inline(always)]
     pub fn scale_halves(self, factors: impl Operand<V>) -> Self {
@@ -159,6 +154,12 @@ impl<V: Vectors> Vector<V> {
     #[inline(always)]
     pub fn halves_at_least(self, least: u16) -> u32 {
         self.0.halves_at_least(self.1, self.0.raw_splat(both_halves(least)))
+    }
+
+    /// Its own, and then those of `next`.
+    #[inline(always)]
+    pub fn high_halves(self, next: Self) -> Self {
+        Vector(self.0, self.0.high_halves(self.1, next.1))
     }
 
     /// The word before each, which for the first is the last of `before`.

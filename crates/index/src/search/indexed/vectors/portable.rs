@@ -45,7 +45,7 @@ impl Vectors for Portable {
         min: u32::min, max: u32::max
     }
 
-    half_by_half! { add_halves: u16::saturating_add, max_halves: u16::max, scale_halves: scaled }
+    half_by_half! { add_halves: u16::saturating_add, scale_halves: scaled }
 
     #[inline(always)]
     fn raise_halves(self, words: Words) -> Words {
@@ -57,6 +57,11 @@ impl Vectors for Portable {
         let [words, least]: [[Shorts; 2]; 2] = cast([words, least]);
         let part = |nth: usize| u32::from(PortableShorts.at_least(words[nth], least[nth]));
         part(0) | part(1) << VECTOR
+    }
+
+    #[inline(always)]
+    fn high_halves(self, one: Words, other: Words) -> Words {
+        cast([one, other].map(|words| each(|place| (words[place] >> 16) as u16)))
     }
 
     #[inline(always)]
