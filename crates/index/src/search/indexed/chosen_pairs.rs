@@ -90,6 +90,13 @@ impl ChosenPairs {
         &self.column_starts
     }
 
+    /// How many of every group's first columns are asked for unseen. That pays if most groups are of
+    /// the query's own peptide, whose pairs would ask for each of those lines several times.
+    #[inline(always)]
+    pub fn likely_columns(&self, groups: usize) -> u32 {
+        if self.pairs.len() > crate::p(11,12) * groups { crate::p(12,40) as u32 } else { 0 }
+    }
+
     /// Those of the round's `nth` group.
     #[inline(always)]
     pub fn chains(&self, nth: usize) -> Chains {
@@ -117,7 +124,7 @@ impl ChosenPairs {
     pub fn find_columns(
         &mut self,
         vectors: impl Vectors,
-        (range, groups): (&SheetRange<'_>, &[u32]),
+        (range, groups, likely_columns): (&SheetRange<'_>, &[u32], u32),
         by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
@@ -141,8 +148,9 @@ impl ChosenPairs {
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
             let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
-            queue.push(lines, is_column.signed_below(0));
-            queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
+            let is_wanted = is_column & (vectors.splat(likely_columns) - 1 - numbers);
+            queue.push(lines, is_wanted.signed_below(0));
+            queue.push(last_lines, (is_wanted & (lines - last_lines)).signed_below(0));
         }
     }
 }

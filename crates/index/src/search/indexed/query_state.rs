@@ -104,11 +104,12 @@ prefetch_queue.ask_again(&mut plan.rows);
             }
             Step::ReadHeads => {
                 let by_slot = &mut *scratch.by_slot;
+ let likely = chosen.likely_columns(shortlist.groups().len());
                 with!(
                     vectors,
-                    shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
+                    shortlist.read_heads(vectors, (range, plan, likely), by_slot, prefetch_queue)
                 );
-                let round = (&*range, shortlist.groups());
+                let round = (&*range, shortlist.groups(), likely);
                 with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
