@@ -53,6 +53,7 @@ impl LaneSums {
     ) {
         let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
         let mut queue = prefetch_queue.front::<6>();
+        for starts in chosen.column_starts().iter().take(crate::p(13,0).min(chosen.pairs.padded().0.len())) {starts.iter().for_each(|&start| prefetch::line(prefetch::address_of(sheet.bytes()) + start as usize));}
         for &group in groups {
             // That is all that rounding down can lose.
             let columns = [peaks as u16; LANES];
