@@ -49,7 +49,6 @@ fn count(kind: &str, slice: u32, case: &str) {
     let flat: &[Flat] = match env("SPECTRA", 0) { _ if case != "build" => &[], 0 => lab(kind, slice), n => generate(kind, slice, 1..81, n / 80).leak() };
     let snapshot = now::fill(kind, flat);
     if case == "build" { return }
-    for n in 0..16 { new::P[n].store(env(&format!("p{n}"), usize::MAX), std::sync::atomic::Ordering::Relaxed) } //P
     let (queries, mut packed) = (queries(env("QUERIES", 48_000), slice), Vec::new());
     queries.iter().for_each(|(_, query)| query.pack(&mut packed));
     let mut rest = &packed[..];
@@ -71,7 +70,6 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
-        for n in 0..16 { new::P[n].store(get(&format!("p{n}")).map_or(usize::MAX, |v| v as usize), std::sync::atomic::Ordering::Relaxed) } //P
         let twice = words.contains(&"twice");
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();

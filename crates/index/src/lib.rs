@@ -47,7 +47,3 @@ pub use tuning::Tuning;
 
 #[cfg(target_endian = "big")]
 compile_error!("segments are little-endian, and are read in place");
-
-pub static P: [std::sync::atomic::AtomicUsize; 16] = [const { std::sync::atomic::AtomicUsize::new(usize::MAX) }; 16];
-#[inline(always)]
-pub fn p(n: usize, or: usize) -> usize { match P[n].load(std::sync::atomic::Ordering::Relaxed) { usize::MAX => or, v => v } }

@@ -24,7 +24,7 @@ pub(super) const PADDING: usize = super::record::MAX_READ;
 pub(super) const MAX_GROUPS: usize = 8192;
 /// The postings in one cache line.
 pub(crate) const LINE_POSTINGS: usize = 16;
-/// A search has 16 bits for a line's number.
+/// A sheet's entry has 16 bits for their count.
 pub(super) const MAX_LINES: usize = u16::MAX as usize;
 pub(crate) const LISTS_PER_BASE: usize = 32;
 pub(super) const BASES: usize = (LISTS as usize / LISTS_PER_BASE).next_power_of_two();
@@ -240,10 +240,10 @@ impl<'a> Sheet<'a> {
         self.section(0, self.shape.sections.heads as usize)
     }
 
-    /// The whole sheet.
+    /// The sheet from its start to the end of its postings.
     #[inline(always)]
     pub fn words(self) -> &'a [u32] {
-        self.section(0, self.bytes.len() / size_of::<u32>())
+        self.section(0, self.shape.sections.records as usize / size_of::<u32>())
     }
 
     /// Its place among the [words](Self::words).

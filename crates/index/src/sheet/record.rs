@@ -141,8 +141,11 @@ impl<'a> Record<'a> {
     pub fn dense_column(&self, ion: usize) -> Column<'a> {
         let nth = (self.head.dense_ions & !(u64::MAX << ion)).count_ones() as usize;
         let lanes = self.head.lanes();
-        let all: &[u8; DENSE_BYTES] = self.front[LANES - lanes..].first_chunk().expect("the scales follow");
-        let weights = all[DENSE_IONS * LANES - nth * lanes..].first_chunk().expect("there is room for one more");
+        let all: &[u8; DENSE_BYTES] =
+            self.front[LANES - lanes..].first_chunk().expect("the scales follow");
+        let weights = all[DENSE_IONS * LANES - nth * lanes..]
+            .first_chunk()
+            .expect("there is room for one more");
         Column { weights, nth: nth as u8 }
     }
 

@@ -61,14 +61,6 @@ pub(super) struct Sums {
     terms: [Words; 2],
 }
 
-/// A factor times a share, and the place of the sum that it belongs to.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(4))]
-pub(super) struct Term {
-    pub place: u16,
-    pub product: u16,
-}
-
 /// Replaces `pairs` with those of the range. A few belong to groups just outside it.
 #[inline(always)]
 pub(super) fn walk(
@@ -112,7 +104,12 @@ pub(super) fn walk(
                     let Some(postings) = window(words, whole as usize / Tag::RUNS) else {
                         return outcome = Err(Damaged);
                     };
-                    visit(vectors, (postings, &[u8::MAX; 2]), (query, whole as usize % Tag::RUNS), room);
+                    visit(
+                        vectors,
+                        (postings, &[u8::MAX; 2]),
+                        (query, whole as usize % Tag::RUNS),
+                        room,
+                    );
                 }
             },
         );
@@ -151,7 +148,7 @@ impl Sums {
         }
         let (postings, tags) = pairs.padded();
         let sums: &mut [u32; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
-        let (mut queue, mut rows) = prefetch_queue.front_and_again::<1>(if crate::p(6,1)==1 {plan.rows} else {[plan.rows[0];2]});
+        let (mut queue, mut rows) = prefetch_queue.front_and_again::<1>(plan.rows);
         // Terms are added a turn after they were worked out, so neither half of a turn waits for the other.
         self.terms = Zeroable::zeroed();
         let terms = std::hint::black_box(&mut self.terms);
@@ -200,7 +197,8 @@ impl Sums {
                     *posted = posted.add_halves(vectors.load(sums_of(1)));
                 }
                 let dense = total.scale_halves(both_halves(u16::MAX / ROW_UNITS + 1));
-                bounds.0[tile % TILES][part] = dense.add_halves(posted[0].high_halves(posted[1])).words();
+                bounds.0[tile % TILES][part] =
+                    dense.add_halves(posted[0].high_halves(posted[1])).words();
             }
         }
     }
@@ -214,6 +212,7 @@ fn add_terms(terms: &Words, sums: &mut [u32; 1 << 16]) {
     }
 }
 
+/// A *term* has a factor times a share in its high half, and the place of its sum in the low one.
 #[inline(always)]
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
     const COLUMN_PLACE: u32 = Posting::IS_COLUMN | Posting::SLOT;

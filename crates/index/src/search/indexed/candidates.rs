@@ -168,11 +168,15 @@ impl Candidates {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
-        let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), 2 * VECTOR * self.contest_count, self.contest_count);
+        let (mut queue, mut pages) = prefetch_queue.back_and_pages(
+            sheet.bytes(),
+            2 * VECTOR * self.contest_count,
+            self.contest_count,
+        );
         for contest in &self.contests[..self.contest_count.min(most)] {
             let favourite = &self.all[contest.favourite()];
             let record = sheet.record(&heads[usize::from(favourite.group)]);
-            let lanes = favourite.reaching(vectors, favourite.highest - favourite.highest / crate::p(8,8) as u16);
+            let lanes = favourite.reaching(vectors, favourite.highest - favourite.highest / 16);
             let (label, places) = (usual_label(&record), vectors.load(&PLACES));
             let [first, last] = [lanes.trailing_zeros(), u16::BITS - lanes.leading_zeros()]
                 .map(|lane| (record.offsets_of(lane as usize) / 8 / LINE) as u32);

@@ -66,7 +66,8 @@ impl ChosenPairs {
     ) {
         let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front::<2>());
         let (mut writer, mut kept) = (self.pairs.writer(all.len()), 0);
-        let ((postings, last_postings), (tags, last_tags)) = (postings.as_chunks::<2>(), tags.as_chunks::<2>());
+        let ((postings, last_postings), (tags, last_tags)) =
+            (postings.as_chunks::<2>(), tags.as_chunks::<2>());
         for (postings, tags) in postings.iter().zip(tags) {
             queue.ask();
             writer.extend(
@@ -90,13 +91,6 @@ impl ChosenPairs {
         &self.column_starts
     }
 
-    /// How many of every group's first columns are asked for unseen. That pays if most groups are of
-    /// the query's own peptide, whose pairs would ask for each of those lines several times.
-    #[inline(always)]
-    pub fn likely_columns(&self, groups: usize) -> u32 {
-        if self.pairs.len() > crate::p(11,12) * groups { crate::p(12,40) as u32 } else { 0 }
-    }
-
     /// Those of the round's `nth` group.
     #[inline(always)]
     pub fn chains(&self, nth: usize) -> Chains {
@@ -112,7 +106,8 @@ impl ChosenPairs {
         std::iter::from_fn(
             #[inline(always)]
             move || {
-                let pair = (Posting(*postings.get(place as usize)?), Tag::of(&tags[place as usize]));
+                let pair =
+                    (Posting(*postings.get(place as usize)?), Tag::of(&tags[place as usize]));
                 place = links[place as usize];
                 Some(pair)
             },
@@ -124,7 +119,7 @@ impl ChosenPairs {
     pub fn find_columns(
         &mut self,
         vectors: impl Vectors,
-        (range, groups, likely_columns): (&SheetRange<'_>, &[u32], u32),
+        (range, groups): (&SheetRange<'_>, &[u32]),
         by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
@@ -148,9 +143,8 @@ impl ChosenPairs {
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
             let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
-            let is_wanted = is_column & (vectors.splat(likely_columns) - 1 - numbers);
-            queue.push(lines, is_wanted.signed_below(0));
-            queue.push(last_lines, (is_wanted & (lines - last_lines)).signed_below(0));
+            queue.push(lines, is_column.signed_below(0));
+            queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
         }
     }
 }

@@ -54,7 +54,7 @@ impl Lane<'_> {
             std::hint::cold_path();
             let mut matched = matched;
             for peak in ones(query.overlapping) {
- matched -= heaviest[peak].min(1);
+                matched -= heaviest[peak].min(1);
                 dot -= u32::from(heaviest[peak]) * query.weights[peak];
             }
             let (more_dot, more_matched) = vectors.enable(
@@ -95,7 +95,8 @@ impl Lane<'_> {
             visit(peaks.peak(column_of(posting), query.position_of(posting, tag)), tag);
         }
         for (posting, tag) in chosen.follow(chains.singles) {
-            let value = std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);
+            let value =
+                std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);
             visit((query.position_of(posting, tag), length.weight(value)), tag);
         }
     }

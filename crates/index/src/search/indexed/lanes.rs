@@ -2,19 +2,19 @@
 
 use bytemuck::{Pod, Zeroable, must_cast_mut, must_cast_ref};
 
-use super::bounds::Term;
 use super::candidates::{Candidate, Candidates};
 use super::chosen_pairs::ChosenPairs;
 use super::lists::{room_for, window};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
-use super::shortlist::Shortlist;
 use super::vectors::{ShortVectors, Shorts, VECTOR, Vector, Vectors, Words};
 use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, ones};
 
+/// A column is asked for again this many vectors of pairs before it is read.
+const AHEAD: usize = 5;
 /// The 16 numbers from its place `LANES - n` on keep the first `n` lanes.
 static KEPT_LANES: [Shorts; 2] = [[u16::MAX; LANES], [0; LANES]];
 
@@ -26,6 +26,14 @@ struct GroupSums {
     singles: Shorts,
     /// Factors times weights, over 255. The lane's scale brings them to the unit of bounds.
     columns: Shorts,
+}
+
+/// What to scale a pair's column by, and the place of the sums that it belongs to.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(4))]
+struct Term {
+    place: u16,
+    product: u16,
 }
 
 pub(super) struct LaneSums {
@@ -53,7 +61,6 @@ impl LaneSums {
     ) {
         let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
         let mut queue = prefetch_queue.front::<6>();
-        for starts in chosen.column_starts().iter().take(crate::p(13,0).min(chosen.pairs.padded().0.len())) {starts.iter().for_each(|&start| prefetch::line(prefetch::address_of(sheet.bytes()) + start as usize));}
         for &group in groups {
             // That is all that rounding down can lose.
             let columns = [peaks as u16; LANES];
@@ -66,20 +73,21 @@ impl LaneSums {
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
-let far=crate::p(5,5);
         let all_starts = &chosen.column_starts()[..terms.len()];
         for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
             queue.ask();
-            let ahead = &all_starts[(part + far).min(all_starts.len() - 1)];
+            let ahead = &all_starts[(part + AHEAD).min(all_starts.len() - 1)];
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
-            // As in the walk.
-            if far>0 {ahead.iter().for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));}
+            ahead
+                .iter()
+                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));
             for (terms, starts) in terms.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0) {
                 for nth in 0..8 {
                     // Only damage puts one outside the sheet.
                     let Some(weights) = window(bytes, starts[nth] as usize) else { return };
                     let products = shorts.spread(weights).scaled(shorts.splat(terms[nth].product));
-                    let sums = all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
+                    let sums =
+                        all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
                     *sums = (shorts.load(sums) + products).shorts();
                 }
             }
@@ -92,18 +100,16 @@ let far=crate::p(5,5);
         &self,
         vectors: impl Vectors,
         (range, plan): (&SheetRange<'_>, &Plan),
-        (shortlist, least): (&Shortlist, u16),
+        (groups, least): (&[u32], u16),
         candidates: &mut Candidates,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (shorts, sheet, heads) = (vectors.shorts(), range.sheet, range.sheet.heads());
-        let groups = shortlist.groups();
         let (found, mut count) = (candidates.room(groups.len()), 0);
-        let (mut queue, mut fronts) = prefetch_queue.front_and_again::<3>(if crate::p(7,1)==1 {shortlist.fronts} else {[shortlist.fronts[0];2]});
+        let mut queue = prefetch_queue.front::<3>();
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
         for (nth, &group) in groups.iter().enumerate() {
             queue.ask();
-            fronts.ask();
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
             for ion in ones(head.dense_ions & ions) {
@@ -119,7 +125,7 @@ let far=crate::p(5,5);
                 bounds,
                 highest,
                 group: group as u16,
- nth: nth as u16,
+                nth: nth as u16,
                 first_group: record.first_group(),
             };
             count += usize::from(highest >= least);
@@ -128,8 +134,7 @@ let far=crate::p(5,5);
     }
 }
 
-/// What to scale each pair's column by, and where to add it. A single's column is the unit, so it is
-/// scaled by the single's whole product.
+/// A single's column is the unit, so it is scaled by the single's whole product.
 #[inline(always)]
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
     // In the high half, the value times 2^16 over 1,020, which is a whole share, is a little over 64.25

@@ -49,7 +49,10 @@ mod tests {
         let all: Vec<u8> = (0..10).collect();
         for list in (0..=all.len()).map(|length| &all[..length]) {
             for start in (0..12).chain(usize::MAX - 5..=usize::MAX) {
-                assert_eq!(window::<_, 4>(list, start), list.get(start..).and_then(<[u8]>::first_chunk));
+                assert_eq!(
+                    window::<_, 4>(list, start),
+                    list.get(start..).and_then(<[u8]>::first_chunk)
+                );
             }
         }
     }

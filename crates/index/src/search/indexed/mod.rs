@@ -4,9 +4,10 @@
 //!
 //! 1. [`locate`] finds the groups that its window covers, and [`query_runs`] the bins that it
 //!    reaches.
-//! 2. [`plan`] reads the directory, and lists the dense rows and the lines of postings to read.
+//! 2. [`plan`] reads the directory, and lists the dense rows and the postings to read.
 //! 3. [`bounds`] reads them, and bounds every group.
-//! 4. [`shortlist`] chooses the groups that pass, and [`lanes`] bounds each of their spectra.
+//! 4. [`shortlist`] chooses the groups that pass, [`chosen_pairs`] finds their postings again, and
+//!    [`lanes`] bounds each of their spectra.
 //! 5. [`candidates`] orders the spectra that still pass, and [`rank`] has them scored by [`exact`], the highest bound first.
 //!
 //! Each step waits for memory that the one before has named. So several queries are under way
@@ -51,7 +52,7 @@ use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// With fewer, pages are touched in smaller batches. With more, the lines that they have asked for
 /// crowd each other out of the cache.
-const MAX_UNDER_WAY: usize = 7;
+const MAX_UNDER_WAY: usize = 8;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
 
@@ -81,7 +82,7 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let under_way = index_queries.len().min(crate::p(3, MAX_UNDER_WAY));
+        let under_way = index_queries.len().min(MAX_UNDER_WAY);
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());

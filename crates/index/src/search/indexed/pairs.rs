@@ -78,7 +78,6 @@ impl Room<'_> {
         *vector_at(self.tags, self.count) = tag.words();
         self.count += postings.compress(kept, vector_at(self.postings, self.count));
     }
-
 }
 
 impl Pairs {
@@ -107,7 +106,8 @@ impl Writer<'_> {
     /// Room for [`AT_ONCE`] vectors, which `fill` writes without any more checks.
     #[inline(always)]
     pub fn extend(&mut self, fill: impl FnOnce(&mut Room<'_>)) {
-        let (postings, tags) = (window_mut(self.postings, self.count), window_mut(self.tags, self.count));
+        let (postings, tags) =
+            (window_mut(self.postings, self.count), window_mut(self.tags, self.count));
         let mut room = Room { postings, tags, count: 0 };
         fill(&mut room);
         self.count += room.count;
@@ -126,4 +126,3 @@ impl Writer<'_> {
         *self.len = self.count;
     }
 }
-

@@ -22,6 +22,8 @@ use crate::sheet::{LISTS_PER_BASE, Sheet, ones};
 const MAX_WHOLES: usize = 8192;
 /// The unit, and the bases of fragments up to 1,700 m/z.
 const USUAL_FIRST_LINES: usize = 7;
+/// Those of fragments up to 1,500 m/z.
+const USUAL_SHORT_LISTS: u32 = 1700;
 
 pub(super) struct Plan {
     tables: Box<Tables>,
@@ -58,7 +60,13 @@ pub(super) struct Tails {
 
 impl Default for Plan {
     fn default() -> Plan {
-        Plan { tables: bytemuck::zeroed_box(), dense_ions: 0, wholes: Vec::new(), whole_count: 0, rows: Default::default() }
+        Plan {
+            tables: bytemuck::zeroed_box(),
+            dense_ions: 0,
+            wholes: Vec::new(),
+            whole_count: 0,
+            rows: Default::default(),
+        }
     }
 }
 
@@ -101,9 +109,11 @@ impl Plan {
         for (side, row) in entry.rows_around(&range.groups).into_iter().enumerate() {
             let mut lines_before = vectors.splat(u32::MAX);
             prefetch_queue.ask::<8>();
-            for start in [row.fine, row.coarse + LONG_LISTS] {
+            for (start, lists) in
+                [(row.fine, LONG_LISTS), (row.coarse + LONG_LISTS, USUAL_SHORT_LISTS)]
+            {
                 let rest = directory.get(start as usize..).unwrap_or_default();
-                prefetch_queue.touch(vectors, &rest[..rest.len().min(if start == row.fine {1024} else {1700})]);
+                prefetch_queue.touch(vectors, &rest[..rest.len().min(lists as usize)]);
             }
             let mut queue = prefetch_queue.back(directory, query.runs);
             for part in 0..query.vectors() {
@@ -173,10 +183,12 @@ impl Plan {
         let mut count = 0;
         for part in 0..query.vectors() {
             prefetch_queue.ask::<8>();
-            let (bases, start) = (&parts_of(&tails.starts)[part], vectors.load(&parts_of(starts)[part]));
+            let (bases, start) =
+                (&parts_of(&tails.starts)[part], vectors.load(&parts_of(starts)[part]));
             let lengths = (vectors.load(&parts_of(ends)[part]) - start) & 0xffff;
             // An empty tail lies in the sheet's first line, which is read anyway.
-            let start = lengths.if_at_most(0, 0, vectors.load(bases) + start + sheet.first_posting());
+            let start =
+                lengths.if_at_most(0, 0, vectors.load(bases) + start + sheet.first_posting());
             let (last, wholes) = (start + lengths.max(1) - 1, (lengths.max(1) - 1) >> 4);
             let tail = start + (wholes << 4);
             // Its vector must not reach into a line that is not needed.
@@ -185,7 +197,9 @@ impl Plan {
             tails.sets.as_chunks_mut::<VECTOR>().0[part] =
                 bytemuck::cast((((one << (lengths - (wholes << 4))) - 1) << (tail - read)).words());
 
-            let (mut queue, mut pages) = prefetch_queue.back_and_pages(sheet.bytes(), VECTOR, VECTOR);
+            // A line has 2^4 words, and a page 2^10.
+            let (mut queue, mut pages) =
+                prefetch_queue.back_and_pages(sheet.bytes(), VECTOR, VECTOR);
             pages.push(start >> 4, !lengths.equal(0));
             pages.push(last >> 4, (start >> 10).signed_below(last >> 10));
             queue.push(tail >> 4, !lengths.equal(0));

@@ -1,9 +1,9 @@
 //! Cache lines to ask for a few at a time, in the midst of other work.
 //!
-//! A core has room for only a few dozen requests. Asked for hundreds in a row, it waits or drops
-//! some. But a request for a page that the core must first look up stops all work until it has, and
-//! a virtual machine's host may use small pages. So the pages of many lines are *touched* together,
-//! which lets their look-ups overlap, before any of the lines is asked for.
+//! A core has room for only a few dozen requests, and drops any more. And a request for a page that
+//! the core must first look up stops all work until it has, and a virtual machine's host may use small
+//! pages. So the pages of many lines are *touched* together, which lets their look-ups overlap, before
+//! any of the lines is asked for.
 
 use std::ops::Range;
 
@@ -12,11 +12,9 @@ use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
 
 const LINES_PER_PAGE: u32 = 64;
-/// A touch stops the core for about 0.3 µs however few its pages. So it comes before it must only
-/// if this many lines wait for it,
-const FEWEST_UNTOUCHED: usize = 150;
-/// and no more than this many are left to ask for.
-const FEWEST_TOUCHED: usize = 64;
+/// When a step begins, this many lines should have been asked for, from its own first on. A step with more asks
+/// for the rest as it works.
+const LEAD: usize = 96;
 /// A Zen 3 drops all but about 26 lines of those that are asked for in a row.
 const BURST: usize = 24;
 
@@ -59,17 +57,13 @@ impl PrefetchQueue {
     /// Prepares for a step that reads the lines from the last such mark to this one.
     #[inline(always)]
     pub fn prepare(&mut self, Mark(end): Mark) {
-        let lead = crate::p(0, 96);
         let start = self.read.end;
         self.read = start..end;
         self.asked = self.asked.max(start - self.forgotten);
-        let is_running_out = self.asked + crate::p(2, FEWEST_TOUCHED) >= self.touched;
-        if (end + lead).min(self.forgotten + self.queued) > self.forgotten + self.touched
-            || is_running_out && self.queued >= self.touched + crate::p(1, FEWEST_UNTOUCHED)
-        {
+        if (end + LEAD - self.forgotten).min(self.queued) > self.touched {
             self.touch_pages();
         }
-        let end = (start + lead).saturating_sub(self.forgotten).min(self.touched).min(self.asked + crate::p(9,BURST));
+        let end = (start + LEAD - self.forgotten).min(self.touched).min(self.asked + BURST);
         if self.asked < end {
             self.ask_for_all(self.asked..end);
             self.asked = end;
@@ -80,7 +74,7 @@ impl PrefetchQueue {
     #[inline(always)]
     pub fn ask_again(&self, [Mark(start), Mark(end)]: &mut [Mark; 2]) {
         let first = *start - self.forgotten;
-        *start = (*start + crate::p(10,BURST)).min(*end);
+        *start = (*start + BURST).min(*end);
         self.ask_for_all(first..*start - self.forgotten);
     }
 
@@ -104,7 +98,8 @@ impl PrefetchQueue {
         &mut self,
         [Mark(start), Mark(end)]: [Mark; 2],
     ) -> (Front<'_, LINES>, Lines<'_, LINES>) {
-        let (origin, (front, rest)) = (self.origin, self.lines[self.asked..self.touched].as_chunks());
+        let (origin, (front, rest)) =
+            (self.origin, self.lines[self.asked..self.touched].as_chunks());
         // As in `ask_for_all`.
         let again = &self.lines[start - self.forgotten..end - self.forgotten + LINES - 1];
         let lines = Lines { origin, left: front.iter() };
@@ -130,7 +125,10 @@ impl PrefetchQueue {
         let (first, last) = (self.distance_of(value), self.distance_of(&value[value.len()..]));
         let count = (last | (LINES_PER_PAGE - 1)).wrapping_sub(first) / LINES_PER_PAGE;
         let mut pages = Back::new(first, (&mut self.pages, &mut self.page_count), 1);
-        pages.push_first(vectors.load(&PLACES) << LINES_PER_PAGE.ilog2(), VECTOR.min(count as usize));
+        pages.push_first(
+            vectors.load(&PLACES) << LINES_PER_PAGE.ilog2(),
+            VECTOR.min(count as usize),
+        );
         pages.push_one(last.wrapping_sub(first), true);
     }
 
@@ -148,6 +146,7 @@ impl PrefetchQueue {
         (self.forgotten, self.asked) = (self.read.start, self.asked - over);
         self.queued -= over;
         self.touched = self.queued;
+        room_for(&mut self.lines, self.touched + VECTOR);
     }
 
     /// For at most so many lines of `value`, which starts on one.
@@ -156,8 +155,14 @@ impl PrefetchQueue {
         Back::new(self.distance_of(value), (&mut self.lines, &mut self.queued), most)
     }
 
+    /// The same, and room for a line of each page that should be touched before they are asked for.
     #[inline(always)]
-    pub fn back_and_pages<T>(&mut self, value: &[T], lines: usize, pages: usize) -> (Back<'_>, Back<'_>) {
+    pub fn back_and_pages<T>(
+        &mut self,
+        value: &[T],
+        lines: usize,
+        pages: usize,
+    ) -> (Back<'_>, Back<'_>) {
         let distance = self.distance_of(value);
         (
             Back::new(distance, (&mut self.lines, &mut self.queued), lines),

@@ -59,11 +59,17 @@ pub(super) struct QueryRuns {
 
 impl QueryRuns {
     #[inline(always)]
-    pub fn load(&mut self, vectors: impl Vectors, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
+    pub fn load(
+        &mut self,
+        vectors: impl Vectors,
+        query: PackedQuery<'_>,
+        tolerance: FragmentTolerance,
+    ) {
         self.set_peaks(vectors, query, tolerance);
         let length = (self.squared_norm.max(1) as f32).sqrt();
         let multiple = (LONGEST / length) as u32;
-        self.bound_per_millionth = (length * multiple as f32 * (SAFETY_FACTOR / 1e6 * (1u64 << 32) as f32)) as u32;
+        self.bound_per_millionth =
+            (length * multiple as f32 * (SAFETY_FACTOR / 1e6 * (1u64 << 32) as f32)) as u32;
         let (mut own_firsts, mut own_lasts) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
         for peak in 0..PADDED_PEAKS {
             own_firsts[peak] = self.lowest[peak].saturating_sub(ABOVE);
@@ -73,7 +79,8 @@ impl QueryRuns {
         let (mut last_lists, peaks) = ([0; PADDED_PEAKS], self.peak_count as u32);
         for peak in 0..PADDED_PEAKS {
             let (first, last) = (own_firsts[peak], own_lasts[peak]);
-            let or_nowhere = |value| if (first <= last) & ((peak as u32) < peaks) { value } else { NOWHERE };
+            let or_nowhere =
+                |value| if (first <= last) & ((peak as u32) < peaks) { value } else { NOWHERE };
             self.firsts[peak] = or_nowhere(first);
             self.widths[peak] = last.saturating_sub(first);
             self.lists[peak] = or_nowhere(list_of(first));
@@ -178,7 +185,7 @@ impl QueryRuns {
         let last_of = |peak: usize| self.lowest[peak] + self.spans[peak] + BELOW;
         self.overlaps = [0; _];
         for peak in ones(overlapping) {
- self.overlaps[peak - 1..=peak].fill(u32::MAX);
+            self.overlaps[peak - 1..=peak].fill(u32::MAX);
             let first = self.lowest[peak].saturating_sub(ABOVE);
             for earlier in (0..peak).rev().take_while(|&earlier| last_of(earlier) >= first) {
                 if self.weights[earlier] >= self.weights[peak] {

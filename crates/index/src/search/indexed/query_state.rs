@@ -44,7 +44,13 @@ pub(super) struct QueryState<'a, 'call> {
 
 impl<'a, 'call> QueryState<'a, 'call> {
     pub fn new(buffers: &'call mut Buffers) -> Self {
-        QueryState { remaining: Vec::new(), current: None, packed: None, best: TopHits::default(), buffers }
+        QueryState {
+            remaining: Vec::new(),
+            current: None,
+            packed: None,
+            best: TopHits::default(),
+            buffers,
+        }
     }
 
     pub fn hits(&mut self) -> &mut Ranking<'a> {
@@ -77,7 +83,10 @@ impl<'a, 'call> QueryState<'a, 'call> {
         vectors: impl Vectors,
         search: &mut Search<'_, '_>,
     ) -> Result<(), Stopped> {
-        let QueryState { current: Some((range, step)), packed: Some(packed), best, buffers, .. } = self else {
+        let QueryState {
+            current: Some((range, step)), packed: Some(packed), best, buffers, ..
+        } = self
+        else {
             return Ok(());
         };
         let Buffers { query, plan, shortlist, chosen, candidates, .. } = buffers;
@@ -96,7 +105,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 let Scratch { sums, walked: Walked { pairs, bounds }, .. } = scratch;
                 with!(vectors, walk(vectors, range, (query, plan), pairs, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
-prefetch_queue.ask_again(&mut plan.rows);
+                prefetch_queue.ask_again(&mut plan.rows);
                 with!(vectors, sums.add(vectors, (range, plan, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
                 shortlist.start(range, search.options);
@@ -104,19 +113,19 @@ prefetch_queue.ask_again(&mut plan.rows);
             }
             Step::ReadHeads => {
                 let by_slot = &mut *scratch.by_slot;
- let likely = chosen.likely_columns(shortlist.groups().len());
                 with!(
                     vectors,
-                    shortlist.read_heads(vectors, (range, plan, likely), by_slot, prefetch_queue)
+                    shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
                 );
-                let round = (&*range, shortlist.groups(), likely);
+                let round = (&*range, shortlist.groups());
                 with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
-prefetch_queue.ask_again(&mut shortlist.fronts);
-                let (round, wanted) = ((&*range, shortlist.groups(), &*chosen), (&*shortlist, least));
+                prefetch_queue.ask_again(&mut shortlist.fronts);
+                let (round, wanted) =
+                    ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
                 with!(
                     vectors,
@@ -156,7 +165,7 @@ prefetch_queue.ask_again(&mut shortlist.fronts);
         with!(vectors, {
             candidates.form_contests(search.options);
             search.prefetch_queue.ask::<8>();
-let most = usize::from(search.options.k) * 5 / 4 + 2;
+            let most = usize::from(search.options.k) * 5 / 4 + 2;
             candidates.prefetch(vectors, range, most, search.prefetch_queue);
         });
     }

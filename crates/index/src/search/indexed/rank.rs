@@ -11,10 +11,10 @@ use super::query_runs::QueryRuns;
 use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
+use crate::Stopped;
 use crate::search::ranking::Ranking;
 use crate::sheet::record::Record;
 use crate::sheet::{BLOCK, Block, Damaged, Prepared};
-use crate::Stopped;
 
 /// A query's hits so far.
 #[derive(Default)]
@@ -54,7 +54,11 @@ impl<'a> TopHits<'a> {
                 let others = others.get_or_insert_with(|| contest.places(candidates));
                 let Some(next) = others.find(|&it| candidates[it].highest >= least) else { break };
                 place = next;
-                prefetch_now(&range.sheet, &heads[usize::from(candidates[place].group)], candidates[place].best_lane(vectors));
+                prefetch_now(
+                    &range.sheet,
+                    &heads[usize::from(candidates[place].group)],
+                    candidates[place].best_lane(vectors),
+                );
             }
         }
         Ok(())
@@ -85,7 +89,7 @@ impl<'a> TopHits<'a> {
             scored += 1;
             search.prefetch_queue.ask::<16>();
             let chains = chosen.chains(candidate.nth.into());
- let lane = Lane { round, chains, sheet, record, number, squared_norm };
+            let lane = Lane { round, chains, sheet, record, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || lane.score(vectors, rivals),

@@ -158,7 +158,7 @@ impl Shortlist {
     pub fn read_heads(
         &mut self,
         vectors: impl Vectors,
-        (range, plan, likely_columns): (&SheetRange<'_>, &Plan, u32),
+        (range, plan): (&SheetRange<'_>, &Plan),
         by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
@@ -178,9 +178,12 @@ impl Shortlist {
             count += is_inside as usize;
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
-            let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1 + (likely_columns + likely_columns.min(1)) * head.lanes() as u32) / LINE as u32;
-            let lines = VECTOR.min(last_line.wrapping_sub(first_line) as usize + 1);
-            queue.push_first(vectors.load(&PLACES) + first_line, select_unpredictable(is_inside == 1, lines, 0));
+            let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
+            let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
+            queue.push_first(
+                vectors.load(&PLACES) + first_line,
+                select_unpredictable(is_inside == 1, lines, 0),
+            );
             pages.push_one(last_line, is_inside == 1);
         }
         drop((queue, pages));

@@ -108,8 +108,7 @@ impl Vectors for Avx2 {
 
     #[inline(always)]
     fn halves_at_least(self, words: Registers, least: Registers) -> u32 {
-        let [low, high] =
-            each_register!(words, least => _mm256_cmpeq_epi16(_mm256_min_epu16(words, least), least));
+        let [low, high] = each_register!(words, least => _mm256_cmpeq_epi16(_mm256_min_epu16(words, least), least));
         unsafe {
             let bytes = _mm256_permute4x64_epi64::<0xd8>(_mm256_packs_epi16(low, high));
             _mm256_movemask_epi8(bytes) as u32

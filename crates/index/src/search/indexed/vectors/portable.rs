@@ -101,7 +101,8 @@ impl Vectors for Portable {
 
     #[inline(always)]
     fn signed_below(self, one: Words, other: Words, among: &[u8; 2]) -> u16 {
-        u16::from_le_bytes(*among) & select(|place| one[place].cast_signed() < other[place].cast_signed())
+        u16::from_le_bytes(*among)
+            & select(|place| one[place].cast_signed() < other[place].cast_signed())
     }
 
     #[inline(always)]

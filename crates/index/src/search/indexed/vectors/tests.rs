@@ -45,7 +45,8 @@ fn outcomes(vectors: impl Vectors, seed: u64) -> (Vec<Words>, Vec<u32>) {
         shorts.splat(left.highest()),
     ];
     let numbers = sets.into_iter().chain(all.into_iter().flat_map(|some| some.shorts()));
-    let numbers = numbers.map(u32::from).chain([left.at_least(least).into(), one.halves_at_least(least)]);
+    let numbers =
+        numbers.map(u32::from).chain([left.at_least(least).into(), one.halves_at_least(least)]);
     (words.map(Vector::words).into(), numbers.collect())
 }
 
