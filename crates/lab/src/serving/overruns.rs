@@ -54,6 +54,11 @@ impl Overruns {
         all.entry(researcher.to_owned()).or_insert_with(Instant::now);
     }
 
+    /// Nearly always there is nobody, which spares a look for each request.
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub fn is_recent(&self, researcher: &str) -> bool {
         self.0.lock().get(researcher).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
     }

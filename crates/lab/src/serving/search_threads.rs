@@ -127,7 +127,9 @@ impl SearchThreads {
 
     /// Replaces an ordinary job that has a request of someone who has overrun lately.
     fn moves_overrunners(&self, job: &SearchJob) -> bool {
-        let has_any = !job.is_costly() && job.researchers().any(|it| self.overruns.is_recent(it));
+        let has_any = !job.is_costly()
+            && !self.overruns.is_empty()
+            && job.researchers().any(|it| self.overruns.is_recent(it));
         if has_any {
             self.replace(job, false);
         }
