@@ -46,10 +46,14 @@ impl Ticks {
         Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
     }
 
-    /// Lengthens the ticks by the time for which frames wait at the labs anyway. Short ones gain a
-    /// third of it, since they are for large labs, where most of that wait is the search itself.
+    /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
+    /// are for large labs, where most of that wait is the search itself.
     pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration) {
-        self.stretch = (usual_wait / if self.are_long() { 1 } else { 3 }).min(LONGEST_STRETCH);
+        self.stretch = match self.are_long() {
+            true => usual_wait * 3 / 2,
+            false => usual_wait / 3,
+        }
+        .min(LONGEST_STRETCH);
         self.usual_trip = usual_trip;
     }
 
@@ -151,6 +155,16 @@ mod tests {
     fn an_urgent_request_cuts_a_long_tick_short_and_takes_the_others_along() {
         assert_eq!(frames(96, 24, &[(0, false), (2, false), (95, false)]), [0, 96]);
         assert_eq!(frames(96, 24, &[(0, false), (2, false), (3, true), (30, false)]), [0, 24, 120]);
+    }
+
+    #[test]
+    fn long_ticks_follow_the_wait_at_the_labs() {
+        let lengths = [(40, 30), (60, 0), (60, 30), (60, 300)].map(|(length, wait)| {
+            let mut ticks = Ticks::new(ms(length));
+            ticks.adapt(ms(wait), ms(24));
+            ticks.length(false).as_millis()
+        });
+        assert_eq!(lengths, [50, 60, 105, 120]);
     }
 
     #[test]

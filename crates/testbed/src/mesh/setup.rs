@@ -215,7 +215,8 @@ impl<'a> Setup<'a> {
         let (usual, crowding) = (Tuning::default(), self.plan.options.crowding());
         let up_to = |least: u64, most: u64| least + ((most - least) as f64 * crowding) as u64;
         Tuning {
-            tick_ms: up_to(usual.tick_ms, 100),
+            // Long ticks grow by themselves when the cores run short.
+            tick_ms: up_to(usual.tick_ms, 100).min(60),
             wake_interval_ms: up_to(usual.wake_interval_ms, 4),
             hedge_after_ms: up_to(usual.hedge_after_ms, 200),
             stalled_ms: up_to(usual.stalled_ms, 450),
