@@ -456,6 +456,7 @@ None of these is checked yet.
 | `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Not yet checked |
 | `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Not yet checked |
 | `coverage`, `exact` and `owed` in `check/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Not yet checked |
+| `free_ports` in `check/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Not yet checked |
 | `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Not yet checked |
 
 ## Records and frames

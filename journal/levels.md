@@ -55,7 +55,25 @@ The leaf now changes its plan before it asks. It prefers a newer node of the sam
 
 The copy has the version `+next`. With the same version, Cargo would give its crates the same hashes as the real ones, and overwrite them.
 
-The first run, with debug builds on three cores, broke no promise, and 7,593 of 7,633 batches were good. It found [F1150](bugs/F1150-starting-gateway-refuses.md).
+Building it takes nine minutes of CPU, since it compiles only our own crates, and those lightly. CI does that while it compiles the tests.
+It was compiled against four states of the main branch in half an hour, while others rewrote frames, waves and check-ins, and no edit had to change.
+
+## The runs
+
+`python3 check --upgrade` restarts a node about 45 times in 85 s, under about 100 batches a second, the side load and 60 operations of curators. With its start and its verdict it takes about 170 s.
+The old end was always a debug build. No run broke a promise, and each compared about 350,000 spectra with the oracle.
+
+| Seed | Setting | Good batches | The others |
+|---|---|---|---|
+| 1 | The mesh on 3 cores of its own | 7,593 of 7,633 (99.5%) | 13 met a starting gateway ([F1150](bugs/F1150-starting-gateway-refuses.md)). 23 got 429 while no node restarted. 4 lacked one lab at their deadline, as the check began to copy and hash folders; we did not find out why |
+| 2 | With that fix, on 4 cores | 6,345 of 6,345 | |
+| 4 | Five replicas, on shared cores at a load of 110 to 300 | 7,550 of 7,597 (99.4%) | All 47 were complete, and fell in one second without a restart. They kept their deadlines, but the starved client had sent them late |
+
+About 1% of the batches also lack a lab of one node that is restarting. That lab is not healthy, so they count as good. Another 1% to 2% find a gateway's port closed, and go to the other.
+
+We expected aggregators to need a polite stop, since they exit at once. They cost no batch: a closed link makes the parent ask the twin at once, outside the budget for hedges. It was starting, and not stopping, that cost batches.
+
+The check can fail. With the gates for options taken out of the gateway and the leaf, it reported 554 wrong answers, and 236 options that were taken too early.
 
 ## Sample bytes
 
