@@ -10,6 +10,7 @@ mod identification;
 mod lookup;
 mod mesh_file;
 mod openapi;
+mod peak_lists;
 mod peaks;
 mod policy;
 mod problem;
