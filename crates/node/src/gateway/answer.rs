@@ -1,12 +1,12 @@
 //! An answer as the JSON of [`api::SearchAnswer`], written from borrowed parts: with 2,000 labs and
 //! 2,000 hits in each, building that type first would cost more than the rest of the gateway.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{DeclineCause, Declined, DepositContexts, OmittedList, Status};
 use search::{Answer, Decline, EraId, Member, Reason};
 use serde::{Serialize, Serializer};
+use spectra::HitRef;
 
 use super::contexts::deposits;
 use super::retired::RetiredLists;
@@ -17,17 +17,6 @@ pub struct ViewFacts {
     /// The list of members was not fresh.
     pub is_stale: bool,
     pub era: EraId,
-}
-
-#[derive(Serialize)]
-struct SearchAnswer<'a, Coverage, Results> {
-    status: Status,
-    coverage: Coverage,
-    results: Results,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    contacts: BTreeMap<&'a str, &'a str>,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    deposits: DepositContexts,
 }
 
 #[derive(Serialize)]
@@ -57,58 +46,52 @@ struct Coverage<'a, Covered> {
     era: String,
 }
 
-#[derive(Serialize)]
-struct SpectrumResult<'a, Hits> {
-    id: &'a str,
-    hits: Hits,
-}
-
-#[derive(Serialize)]
-struct Hit<'a> {
-    score: f64,
-    peptide: Cow<'a, str>,
-    charge: u8,
-    precursor_mz: f64,
-    matched_peaks: u8,
-    lab: &'a str,
-    deposit: u32,
-    index: u32,
-    #[serde(skip_serializing_if = "str::is_empty")]
-    usi: Cow<'a, str>,
-}
-
-impl<'a> Hit<'a> {
-    fn of(hit: &spectra::HitRef<'a>, answer: &'a Answer) -> Hit<'a> {
-        Hit {
-            score: f64::from(hit.score) / 1e6,
-            peptide: String::from_utf8_lossy(hit.peptide),
-            charge: hit.charge,
-            precursor_mz: hit.precursor_mz,
-            matched_peaks: hit.matched_peaks,
-            lab: &answer.roster[usize::from(hit.lab)].name,
-            deposit: hit.deposit,
-            index: hit.index,
-            usi: String::from_utf8_lossy(hit.usi),
-        }
+fn api_hit(hit: HitRef, answer: &Answer) -> api::Hit {
+    api::Hit {
+        score: f64::from(hit.score) / 1e6,
+        peptide: String::from_utf8_lossy(hit.peptide).into(),
+        charge: hit.charge,
+        precursor_mz: hit.precursor_mz,
+        matched_peaks: hit.matched_peaks.into(),
+        lab: answer.roster[usize::from(hit.lab)].name.to_string(),
+        deposit: hit.deposit,
+        index: hit.index,
+        usi: (!hit.usi.is_empty()).then(|| String::from_utf8_lossy(hit.usi).into()),
     }
 }
 
-impl From<Hit<'_>> for api::Hit {
-    fn from(hit: Hit<'_>) -> api::Hit {
-        let Hit { score, peptide, charge, precursor_mz, matched_peaks, lab, deposit, index, usi } =
-            hit;
-        let usi = (!usi.is_empty()).then(|| usi.into());
-        let (peptide, matched_peaks, lab) = (peptide.into(), matched_peaks.into(), lab.into());
-        api::Hit { score, peptide, charge, precursor_mz, matched_peaks, lab, deposit, index, usi }
+/// The same as JSON. Two thirds of it are the names of its fields, which need no escaping.
+fn write_hit(json: &mut Vec<u8>, hit: HitRef, answer: &Answer) {
+    write(json, r#"{"score":"#, &(f64::from(hit.score) / 1e6));
+    write_text(json, r#","peptide":"#, hit.peptide);
+    write(json, r#","charge":"#, &hit.charge);
+    write(json, r#","precursor_mz":"#, &hit.precursor_mz);
+    write(json, r#","matched_peaks":"#, &hit.matched_peaks);
+    write_text(json, r#","lab":"#, answer.roster[usize::from(hit.lab)].name.as_bytes());
+    write(json, r#","deposit":"#, &hit.deposit);
+    write(json, r#","index":"#, &hit.index);
+    if !hit.usi.is_empty() {
+        write_text(json, r#","usi":"#, hit.usi);
     }
+    json.push(b'}');
 }
 
-struct Array<Items>(Items);
+#[inline]
+fn write(json: &mut Vec<u8>, before: &str, value: &impl Serialize) {
+    json.extend_from_slice(before.as_bytes());
+    serde_json::to_writer(json, value).expect("an answer has only string keys");
+}
 
-impl<Items: Iterator<Item: Serialize> + Clone> Serialize for Array<Items> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.clone())
+#[inline]
+fn write_text(json: &mut Vec<u8>, before: &str, text: &[u8]) {
+    let is_plain = |&byte| (b' '..=b'~').contains(&byte) & (byte != b'"') & (byte != b'\\');
+    if !text.iter().all(is_plain) {
+        return write(json, before, &String::from_utf8_lossy(text));
     }
+    json.extend_from_slice(before.as_bytes());
+    json.push(b'"');
+    json.extend_from_slice(text);
+    json.push(b'"');
 }
 
 struct Counts<Members>(Members);
@@ -189,29 +172,35 @@ pub fn lookup_to_json(answer: &Answer, findings: impl Serialize, view: ViewFacts
 }
 
 pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {
-    let hits: Vec<_> = answer.hits.iter().collect();
-    let results = ids.iter().enumerate().map(|(number, id)| {
-        let before = |number| hits.partition_point(|(probe, _)| usize::from(*probe) < number);
-        let hits =
-            hits[before(number)..before(number + 1)].iter().map(|(_, hit)| Hit::of(hit, answer));
-        SpectrumResult { id, hits: Array(hits) }
-    });
-
-    let contacts = contacts(answer, hits.iter().map(|(_, hit)| hit.lab));
-    let (status, coverage) = (status(answer, view), coverage(answer, view));
-
-    let mut json = Vec::with_capacity(64 * ids.len() + 200 * hits.len() + 20 * answer.roster.len());
-    serde_json::to_writer(
-        &mut json,
-        &SearchAnswer {
-            status,
-            coverage,
-            results: Array(results),
-            contacts,
-            deposits: deposits(answer),
-        },
-    )
-    .expect("an answer has only string keys");
+    let room = 64 * ids.len() + 200 * answer.hits.len() + 20 * answer.roster.len();
+    let (mut json, mut hits) = (Vec::with_capacity(room), answer.hits.iter().peekable());
+    let end_list = |json: &mut Vec<u8>| {
+        json.pop_if(|last| *last == b',');
+        json.push(b']');
+    };
+    write(&mut json, r#"{"status":"#, &status(answer, view));
+    write(&mut json, r#","coverage":"#, &coverage(answer, view));
+    json.extend(br#","results":["#);
+    for (place, id) in ids.iter().enumerate() {
+        write_text(&mut json, r#"{"id":"#, id.as_bytes());
+        json.extend(br#","hits":["#);
+        while let Some((_, hit)) = hits.next_if(|&(number, _)| usize::from(number) == place) {
+            write_hit(&mut json, hit, answer);
+            json.push(b',');
+        }
+        end_list(&mut json);
+        json.extend(b"},");
+    }
+    end_list(&mut json);
+    let contacts = contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab));
+    if !contacts.is_empty() {
+        write(&mut json, r#","contacts":"#, &contacts);
+    }
+    let deposits = deposits(answer);
+    if !deposits.is_empty() {
+        write(&mut json, r#","deposits":"#, &deposits);
+    }
+    json.push(b'}');
     json
 }
 
@@ -221,7 +210,7 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
         Vec::from_iter(ids.into_iter().map(|id| api::SpectrumResult { id, hits: Vec::new() }));
     for (number, hit) in answer.hits.iter() {
         if let Some(result) = results.get_mut(usize::from(number)) {
-            result.hits.push(Hit::of(&hit, answer).into());
+            result.hits.push(api_hit(hit, answer));
         }
     }
     let Coverage {
