@@ -220,6 +220,13 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. Its first form ignored every field that no old row had, such as `restore`, and was looser. As the checker advised, it now ignores only `revision` and `earlier_revision` |
 | `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Checked by reading: stricter. The old assertion is kept, and the advice must have `--replace=NUMBER` with no number filled in |
 
+## What a hit costs
+
+| Old | New | Why | Checked |
+|---|---|---|---|
+| `a_part_that_passes_its_time_limit_is_as_if_not_begun` and the function `search_plainly`, in `lab/serving/search_job/tests` | The same | `SearchJob::search` now takes its caller's stopwatch, so they pass a new one. Nothing else changed | Not yet checked |
+| "a duplicated hedge" in `scripts/plant-bugs` | The same | The comparison that it switches off is spelt anew | Not yet checked |
+
 ## Dialects of tables
 
 | Old | New | Why | Verdict |

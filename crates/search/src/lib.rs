@@ -52,7 +52,7 @@ pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::count::{Count, Forms, MAX_SEQUENCES};
 pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
-pub use protocol::hits::Hits;
+pub use protocol::hits::{Hits, MixedHits};
 pub use protocol::message::{
     BatchParams, Decline, Down, GuardedSearches, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
     Route, ShedCounts, Target, Up, Work,

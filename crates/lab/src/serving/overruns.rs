@@ -2,6 +2,7 @@
 //!
 //! Only processor time counts, so a lab that is merely starved takes no search for one of these.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
@@ -26,14 +27,20 @@ pub fn allowance(queries: f64, lab_spectra: u64) -> Duration {
 pub struct CpuStopwatch {
     started: Instant,
     cpu_before: Duration,
+    stopped_at: OnceCell<Duration>,
 }
 
 impl CpuStopwatch {
     pub fn start(now: Instant) -> CpuStopwatch {
-        CpuStopwatch { started: now, cpu_before: thread_cpu_time() }
+        CpuStopwatch { started: now, cpu_before: thread_cpu_time(), stopped_at: OnceCell::new() }
     }
 
-    pub fn used(&self) -> Duration {
+    /// The time that had been used when this was first called.
+    pub fn stop(&self) -> Duration {
+        *self.stopped_at.get_or_init(|| self.used())
+    }
+
+    fn used(&self) -> Duration {
         thread_cpu_time() - self.cpu_before
     }
 

@@ -9,12 +9,12 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use index::Searcher;
 use parking_lot::Mutex;
 
-use super::overruns::Overruns;
+use super::overruns::{CpuStopwatch, Overruns};
 use super::search_job::{SearchJob, Unfinished};
 use super::worker_pool::{SearchCost, WorkerPool};
 use crate::niceness::thread_cpu_time;
@@ -110,10 +110,10 @@ impl SearchThreads {
         if self.moves_overrunners(job) {
             return Some(Unfinished::Overran);
         }
-        let started = thread_cpu_time();
-        let unfinished = job.search(searcher, part, time_limit).err();
+        let cpu = CpuStopwatch::start(Instant::now());
+        let unfinished = job.search(searcher, part, time_limit, &cpu).err();
         if !job.is_costly() {
-            self.ordinary.charge(job, thread_cpu_time() - started);
+            self.ordinary.charge(job, cpu.stop());
         }
         if unfinished == Some(Unfinished::Overran) && !job.is_cancelled() {
             // Among several researchers, the one to blame shows once each request is searched alone.

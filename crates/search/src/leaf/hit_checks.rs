@@ -40,6 +40,10 @@ impl HitChecks {
         packed: &PackedBatch,
         options: &SearchOptions,
     ) -> bool {
+        // Here the waits for memory overlap. Below, each would hold up the walk.
+        if 8 * hits.len() > self.limits.len() {
+            std::hint::black_box(self.limits.iter().step_by(4).fold(0, |all, it| all | it.peaks));
+        }
         let mut counts = [0u16; MAX_QUERY_ENTRIES];
         hits.iter().all(|(number, hit)| {
             let place = usize::from(number);
@@ -110,7 +114,32 @@ impl Limits {
 
 /// Canonical ProForma begins with a residue or a modification, and has no control character.
 fn looks_like_a_peptide(text: &[u8]) -> bool {
-    // A pass with no early exit takes many bytes at a time.
-    let has_control = text.iter().fold(false, |found, byte| found | byte.is_ascii_control());
-    matches!(text, [b'A'..=b'Z' | b'[', ..]) && !has_control
+    matches!(text, [b'A'..=b'Z' | b'[', ..]) && !has_control(text)
+}
+
+fn has_control(text: &[u8]) -> bool {
+    let any_in = |text: &[u8]| text.iter().fold(false, |any, byte| any | byte.is_ascii_control());
+    if !(8..=32).contains(&text.len()) {
+        return any_in(text);
+    }
+    // Four words that overlap cover it. The end of a loop over its length could not be foreseen.
+    let word = |nth: usize| text[(8 * nth).min(text.len() - 8)..].as_chunks::<8>().0[0];
+    any_in(std::array::from_fn::<_, 4, _>(word).as_flattened())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_control_character_is_found_at_any_place_in_a_text_of_any_length() {
+        for length in 1..50 {
+            assert!(!has_control(&vec![b'K'; length]));
+            for (place, control) in (0..length).zip([0, b'\n', 0x1f, 0x7f].into_iter().cycle()) {
+                let mut text = vec![b'K'; length];
+                text[place] = control;
+                assert!(has_control(&text), "{text:?}");
+            }
+        }
+    }
 }

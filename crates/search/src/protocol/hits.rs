@@ -3,11 +3,14 @@
 //! Most hits are beaten on the way, and decoding each at every tier once took a third of all the
 //! mesh's time. So tiers read them in place, and copy only the winners.
 
+mod mixed;
+
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use spectra::{Distinct, HitRef, SearchOptions};
 
+pub use self::mixed::MixedHits;
 use crate::MAX_QUERY_ENTRIES;
 
 /// A record is these little-endian fields, and then the peptide, the USI and the context of
@@ -20,6 +23,7 @@ use crate::MAX_QUERY_ENTRIES;
 const HEAD_BYTES: usize = 29;
 const LENGTH_BITS: usize = 11;
 const CACHE_LINE: usize = 64;
+const MARKS: usize = 1024;
 
 /// A spectrum's lab, deposit and index, which order the hits of one score.
 type Identity = u128;
@@ -49,7 +53,7 @@ impl<'a> Record<'a> {
 
     #[inline]
     fn field<const BYTES: usize>(self, at: usize) -> [u8; BYTES] {
-        std::array::from_fn(|byte| self.head[at + byte])
+        *self.head[at..].first_chunk().expect("a field lies within the head")
     }
 
     #[inline]
@@ -73,6 +77,16 @@ impl<'a> Record<'a> {
     fn text_lengths(self) -> [usize; 3] {
         let all = u32::from_le_bytes(self.field(25)) as usize;
         [0, 1, 2].map(|text| all >> (text * LENGTH_BITS) & ((1 << LENGTH_BITS) - 1))
+    }
+
+    /// Two numbers under [`MARKS`]. Hits of one spectrum share the first, and of one peptide the second.
+    #[inline]
+    fn marks(self) -> [usize; 2] {
+        let peptide = self.hit().peptide;
+        let [first, last] = [peptide.first_chunk(), peptide.last_chunk()]
+            .map(|letters| u64::from(letters.map_or(0, |&it| u32::from_le_bytes(it))));
+        [u64::from_le_bytes(self.field(8)), first << 32 | last]
+            .map(|word| (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - MARKS.ilog2())) as usize)
     }
 
     fn context(self) -> &'a [u8] {
@@ -262,30 +276,33 @@ impl Hits {
         let record_of = |key: &u64| records[*key as u32 as usize];
 
         let (mut merged, mut start) = (Hits::with_capacity(kept_at_most), 0);
-        let mut kept: Vec<(Identity, &[u8])> = Vec::with_capacity(k);
-        for end in ends {
+        let mut kept = Vec::with_capacity(k);
+        // For each mark, the latest query entry of which a kept hit has it.
+        let mut marked_by = [u8::MAX; MARKS];
+        for (&end, entry) in ends.iter().zip(0..=u8::MAX) {
             let keys = &mut keys[std::mem::replace(&mut start, end)..end];
             keys.sort_unstable();
-            let ranked = keys.chunk_by_mut(|one, next| one >> 32 == next >> 32).flat_map(|ties| {
-                ties.sort_by_key(|key| record_of(key).identity());
-                ties.iter().map(record_of)
-            });
+            if keys.windows(2).any(|pair| pair[0] >> 32 == pair[1] >> 32) {
+                keys.sort_by_key(|key| (key >> 32, record_of(key).identity()));
+            }
             kept.clear();
-            for record in ranked {
-                // Without the score: a lying lab could give one spectrum two of them.
-                let (identity, peptide) = (record.identity(), record.hit().peptide);
-                let is_twin = |&(kept_identity, kept_peptide): &(Identity, &[u8])| {
-                    kept_identity == identity
-                        || options.distinct == Distinct::Peptide && is_same(kept_peptide, peptide)
-                };
-                if !kept.iter().any(is_twin) {
-                    merged.bytes.extend_from_slice(record.whole);
-                    merged.count += 1;
-                    kept.push((identity, peptide));
-                    if kept.len() == k {
-                        break;
-                    }
+            for record in keys.iter().map(record_of) {
+                let [of_spectrum, of_peptide] = record.marks();
+                let may_be_twin =
+                    (marked_by[of_spectrum] == entry) | (marked_by[of_peptide] == entry);
+                if may_be_twin && kept.iter().any(|&kept| are_twins(kept, record, options)) {
+                    continue;
                 }
+                (marked_by[of_spectrum], marked_by[of_peptide]) = (entry, entry);
+                merged.bytes.extend_from_slice(record.whole);
+                kept.push(record);
+                if kept.len() == k {
+                    break;
+                }
+            }
+            merged.count += kept.len();
+            if end == total {
+                break;
             }
         }
         merged
@@ -304,6 +321,13 @@ impl Hits {
     }
 }
 
+/// Whether only the better of the two counts. Scores play no part: a lying lab could give one spectrum two.
+#[inline]
+fn are_twins(one: Record, other: Record, options: &SearchOptions) -> bool {
+    one.identity() == other.identity()
+        || options.distinct == Distinct::Peptide && is_same(one.hit().peptide, other.hit().peptide)
+}
+
 /// Peptides of one mass are often of one length, and seldom start alike.
 #[inline]
 fn is_same(one: &[u8], other: &[u8]) -> bool {
@@ -318,13 +342,14 @@ impl Serialize for Hits {
 
 impl<'de> Deserialize<'de> for Hits {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Hits, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        let mut rest = bytes;
+        // Each step of the walk waits for the one before, and the copy is in the nearest cache.
+        let bytes = <&[u8]>::deserialize(deserializer)?.to_vec();
+        let mut rest = &bytes[..];
         let count = std::iter::from_fn(|| Record::split(&mut rest)).count();
         if !rest.is_empty() {
             return Err(serde::de::Error::custom("a hit is cut off"));
         }
-        Ok(Hits { bytes: bytes.to_vec(), count })
+        Ok(Hits { bytes, count })
     }
 }
 

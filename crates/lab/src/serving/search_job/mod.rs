@@ -3,6 +3,7 @@
 mod giving_way;
 mod lookup;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +12,9 @@ use std::time::{Duration, Instant};
 use context::ContextTable;
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
-use search::{Hits, InboundLimit, Reason, Reply, Request, Retirements, Up, relative_cost, wire};
+use search::{
+    Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, relative_cost, wire,
+};
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;
@@ -42,9 +45,8 @@ pub struct JobContext {
 /// The query entries of a part, with the default options. Fewer would starve the index's kernel,
 /// which keeps many in flight.
 const PART_ENTRIES: f64 = 512.0;
-/// Room is made for so many hits of each query entry, without thresholds and with them.
-const FIRST_WAVE_HITS: usize = 8;
-const USUAL_HITS: usize = 2;
+/// Room is made for so many hits of each query entry.
+const USUAL_HITS: usize = 4;
 /// No ordinary reply with texts of a usual length is longer.
 const ORDINARY_REPLY_BYTES: usize = 1 << 20;
 
@@ -82,10 +84,13 @@ struct JobQuery {
     place: u8,
 }
 
+#[derive(Default)]
 struct Progress {
     entries_done: usize,
-    /// For each request: its hits so far, or why it will not be finished.
-    results: Vec<Result<Hits, Reason>>,
+    /// The hits of each finished part.
+    found: Vec<MixedHits>,
+    /// The requests of which an entry was not searched in time.
+    too_late: BTreeSet<u32>,
 }
 
 impl SearchJob {
@@ -114,14 +119,13 @@ impl SearchJob {
             entries.sort_by_cached_key(|entry| entry.precursor(&requests));
         }
         let expiry = |request: &Request| arrival + Duration::from_millis(request.budget_ms.into());
-        let results = vec![Ok(Hits::default()); requests.len()];
         SearchJob {
             expiries: requests.iter().map(expiry).collect(),
             requests,
             entries,
             context,
             arrival,
-            progress: Mutex::new(Progress { entries_done: 0, results }),
+            progress: Mutex::default(),
             cancelled,
             is_replaced: AtomicBool::new(false),
             gives_way: AtomicBool::new(false),
@@ -194,12 +198,13 @@ impl SearchJob {
     }
 
     /// Searches some of the query entries, and sends the replies if they were the last. The
-    /// `time_limit` is one of processor time.
+    /// `time_limit` is one of processor time, by `cpu`.
     pub fn search(
         &self,
         searcher: &mut Searcher,
         part: Range<usize>,
         time_limit: Option<Duration>,
+        cpu: &CpuStopwatch,
     ) -> Result<(), Unfinished> {
         let started = Instant::now();
         let (mut owners, mut entries) =
@@ -208,14 +213,14 @@ impl SearchJob {
         for &JobQuery { owner, place } in &self.entries[part.clone()] {
             let expiry = self.expiries[owner as usize];
             if started < expiry {
-                let entry = self.requests[owner as usize].entries.pack().entry(place.into());
+                let request = &self.requests[owner as usize];
+                let entry = request.entries.pack().entry(place.into());
                 last_expiry = last_expiry.max(expiry);
-                owners.push((owner as usize, entry.number));
+                owners.push((owner, request.targets[0].ordinal, entry.number));
                 entries.push(IndexQuery { query: entry.query, threshold: entry.threshold });
             }
         }
 
-        let cpu = CpuStopwatch::start(started);
         let is_out_of_time = |now| time_limit.is_some_and(|limit| cpu.has_passed(limit, now));
         let may_go_on = |now| now < last_expiry && !self.is_cancelled() && !is_out_of_time(now);
         let pin = self.requests[0].targets[0].pin;
@@ -236,7 +241,7 @@ impl SearchJob {
             }
             return Ok(());
         }
-        let mut found = vec![Hits::default(); self.requests.len()];
+        let mut found = MixedHits::with_capacity(USUAL_HITS * entries.len().next_power_of_two());
         let queries = entries.len() as f64 * relative_cost(self.options());
         let allowed = allowance(queries, self.context.snapshot.spectra());
         let mut has_overrun = false;
@@ -251,15 +256,10 @@ impl SearchJob {
                 !has_overrun && may_go_on(now)
             },
             |entry, hit| {
-                let (owner, number) = owners[entry];
-                let (request, hits) = (&self.requests[owner], &mut found[owner]);
-                if hits.is_empty() {
-                    let each = if request.is_first_wave { FIRST_WAVE_HITS } else { USUAL_HITS };
-                    *hits = Hits::with_capacity(each * request.entries.len().min(part.len()));
-                }
+                let (owner, lab, number) = owners[entry];
                 let context = filter.as_ref().map_or("", |_| contexts.get(hit.deposit).for_a_hit());
-                let hit = HitRef { lab: request.targets[0].ordinal, ..hit };
-                hits.push_with_context(number, hit, context.as_bytes());
+                let hits = found.of(owner as usize);
+                hits.push_with_context(number, HitRef { lab, ..hit }, context.as_bytes());
             },
         );
         if has_overrun || self.is_replaced.load(Relaxed) {
@@ -269,33 +269,33 @@ impl SearchJob {
             return Err(Unfinished::OutOfTime);
         }
         if outcome.is_ok() && !self.is_costly() {
-            self.context.effort.add(entries.len(), cpu.used());
+            self.context.effort.add(entries.len(), cpu.stop());
         }
 
         let mut progress = self.progress.lock();
         for &JobQuery { owner, .. } in &self.entries[part.clone()] {
             if outcome.is_err() || self.expiries[owner as usize] <= started {
-                progress.results[owner as usize] = Err(Reason::Deadline);
+                progress.too_late.insert(owner);
             }
         }
-        for (result, found) in progress.results.iter_mut().zip(found) {
-            if let Ok(hits) = result {
-                hits.append(found);
-            }
-        }
+        progress.found.push(found);
         progress.entries_done += part.len();
         if progress.entries_done == self.entries.len() {
-            self.reply(std::mem::take(&mut progress.results));
+            let hits =
+                MixedHits::sort_out(&std::mem::take(&mut progress.found), self.requests.len());
+            self.reply(hits.into_iter().zip(0..).map(|(hits, owner)| {
+                if progress.too_late.contains(&owner) { Err(Reason::Deadline) } else { Ok(hits) }
+            }));
         }
         Ok(())
     }
 
     pub fn refuse(&self, reason: Reason) {
-        self.reply(vec![Err(reason); self.requests.len()]);
+        self.reply(std::iter::repeat(Err(reason)));
     }
 
-    fn reply(&self, results: Vec<Result<Hits, Reason>>) {
-        let (mut short, now) = (Vec::with_capacity(results.len()), Instant::now());
+    fn reply(&self, results: impl Iterator<Item = Result<Hits, Reason>>) {
+        let (mut short, now) = (Vec::with_capacity(self.requests.len()), Instant::now());
         for ((request, &expires), result) in self.requests.iter().zip(&self.expiries).zip(results) {
             let reply = match result {
                 Ok(hits) if InboundLimit::could_take(&hits, now) => {

@@ -65,8 +65,12 @@ fn request(id: u64) -> Request {
     }
 }
 
+fn stopwatch() -> CpuStopwatch {
+    CpuStopwatch::start(Instant::now())
+}
+
 fn search_plainly(searcher: &mut Searcher, job: &SearchJob, part: Range<usize>) {
-    job.search(searcher, part, None).unwrap();
+    job.search(searcher, part, None, &stopwatch()).unwrap();
 }
 
 fn job(context: &JobContext, requests: impl IntoIterator<Item = Request>) -> SearchJob {
@@ -122,9 +126,9 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
 fn a_part_that_passes_its_time_limit_is_as_if_not_begun() {
     let (context, replies) = lab(Index::in_memory());
     let (job, mut searcher) = (job(&context, [request(1)]), Searcher::default());
-    let outcome = job.search(&mut searcher, 0..200, Some(Duration::from_micros(1)));
+    let outcome = job.search(&mut searcher, 0..200, Some(Duration::from_micros(1)), &stopwatch());
     assert_eq!(outcome, Err(Unfinished::OutOfTime));
-    job.search(&mut searcher, 0..200, Some(Duration::from_secs(60))).unwrap();
+    job.search(&mut searcher, 0..200, Some(Duration::from_secs(60)), &stopwatch()).unwrap();
     assert_exact(&context, &replies.try_recv().unwrap()[0]);
 }
 
