@@ -135,6 +135,8 @@ impl<'a> Setup<'a> {
         let listen = self.listen_address(node).unwrap_or_default();
         let (http_listen, status_listen) = (self.http_address(node), Some(self.http_address(node)));
         let regionals = plan.nodes.iter().filter(|other| other.duty == Duty::Regional);
+        let has_many_gateways =
+            || plan.local_nodes().filter(|it| it.duty == Duty::Gateway).count() > 4;
         let (identity, role) = match node.duty {
             Duty::Directory { slot } => (
                 Identity::node(Role::Directory, &node.name),
@@ -152,8 +154,8 @@ impl<'a> Setup<'a> {
                     allowed_aggregators: options.regionals_per_gateway.map(|_| Vec::new()),
                     example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
                     generated_data: options.spectra_per_lab > 0,
-                    // With no core to spare, more threads only wake each other.
-                    threads: (options.crowding() > 0.0).then_some(1),
+                    // With no core to spare, or many gateways, more threads only wake each other.
+                    threads: (options.crowding() > 0.0 || has_many_gateways()).then_some(1),
                     ..Default::default()
                 }),
             ),
