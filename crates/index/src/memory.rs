@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::AsRawFd;
 
 use memmap2::MmapMut;
 
@@ -39,14 +40,30 @@ impl Memory {
 
     /// The bytes of a file that lies in memory itself, without a second copy.
     pub fn shared_with(file: &File) -> io::Result<Memory> {
-        // SAFETY: the file is in a folder of this process alone, which never changes a finished one.
+        // Left to itself, the system would not start the file on a huge page.
+        let mut memory = Memory::zeroed(file.metadata()?.len() as usize)?;
+        let (start, length) = (memory.as_mut_ptr().cast(), memory.len());
+        let (access, kind) =
+            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_FIXED);
+        // SAFETY: this replaces only pages that `memory` owns and will unmap. The file is in a folder
+        // of this process alone, which never changes a finished one.
         #[allow(unsafe_code)]
-        let map = unsafe { memmap2::MmapOptions::new().map_copy(file)? };
+        if unsafe { libc::mmap(start, length, access, kind, file.as_raw_fd(), 0) } != start {
+            // The failure may have left a gap, which another thread's memory could fill.
+            std::mem::forget(memory.map);
+            return Err(io::Error::last_os_error());
+        }
+        // A `tmpfs` gives huge pages only if it was mounted for that, and `/dev/shm` seldom is. Since
+        // Linux 6.1 a program may ask for them afterwards, and they then stay with the file.
         #[cfg(target_os = "linux")]
-        allow_huge_pages(map.len());
-        let mut claim = Claim::default();
-        claim.set(map.len(), map.len());
-        Ok(Memory { bytes: 0..map.len(), map, claim })
+        {
+            /// The `libc` crate lacks it for musl.
+            const MADV_COLLAPSE: libc::c_int = 25;
+            // SAFETY: this changes no byte. It is only a hint, and may fail.
+            #[allow(unsafe_code)]
+            let _ = unsafe { libc::madvise(start, length / HUGE_PAGE * HUGE_PAGE, MADV_COLLAPSE) };
+        }
+        Ok(memory)
     }
 
     /// Says how much the spectra of the segment that this holds may come to take.

@@ -78,8 +78,9 @@ pub struct LabConfig {
     #[serde(default)]
     pub index_in_memory: bool,
     /// With `index_in_memory`: a folder on a `tmpfs`, in which the index outlasts the process.
-    // A restart then needs no rebuild. It is off because searches are slow unless the `tmpfs` is
-    // mounted with huge pages. Turn it on with `index_in_memory`. See journal/restarts.md.
+    // A restart then needs no rebuild. It is off because the index keeps its memory after the node
+    // has stopped, and a container's `/dev/shm` is tiny. Turn it on with `index_in_memory`. See
+    // journal/restarts.md.
     pub shared_memory_dir: Option<PathBuf>,
 }
 
