@@ -7,6 +7,8 @@ use spectra::{HitRef, PackedQuery, SearchOptions, score};
 
 use crate::{Hits, MAX_QUERY_ENTRIES, PackedBatch};
 
+const WHOLE_NORM: u64 = u16::MAX as u64;
+
 /// What has been worked out about one request's query entries, once for all the leaf's labs.
 pub(super) struct HitChecks {
     limits: Vec<Limits>,
@@ -22,6 +24,8 @@ struct Limits {
     /// The query's, or 0 if unknown.
     charge: u8,
     peaks: u8,
+    /// The strongest peak's part of the squared norm, in [`WHOLE_NORM`]ths and rounded down.
+    top_share: u16,
     /// Where its sums start in `strongest`.
     sums: Option<u16>,
 }
@@ -62,7 +66,10 @@ impl Limits {
         let charge = query.charge();
         let window = (charge > 0).then(|| options.windows(query.key(), charge).next()).flatten();
         let window = window.map_or([1, 0], |keys| [*keys.start(), *keys.end()]);
-        Limits { window, charge, peaks: query.peak_count() as u8, sums: None }
+        let squares = query.weights().iter().map(|&weight| u32::from(u16::from(weight).pow(2)));
+        let top = u64::from(query.weights().iter().copied().fold(0, u8::max)).pow(2);
+        let top_share = (top * WHOLE_NORM / u64::from(squares.sum::<u32>().max(1))) as u16;
+        Limits { window, charge, peaks: query.peak_count() as u8, top_share, sums: None }
     }
 
     fn is_candidate<'a>(
@@ -95,8 +102,9 @@ impl Limits {
         // The score was rounded, perhaps upward.
         let square = u64::from(hit.score.saturating_sub(1)).pow(2);
         let is_within = |part, whole| square * whole <= part * u64::from(score::PERFECT).pow(2);
-        // The strongest peaks have at least their even share, which settles most hits.
-        if is_within(matched as u64, peaks as u64) {
+        // The next strongest have at least their even share of the rest, which settles most hits.
+        let (top, more, others) = (u64::from(self.top_share), matched as u64 - 1, peaks as u64 - 1);
+        if is_within(top * others + (WHOLE_NORM - top) * more, WHOLE_NORM * others) {
             return true;
         }
         let start = *self.sums.get_or_insert_with(|| {
@@ -129,7 +137,32 @@ fn has_control(text: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use spectra::Query;
+
     use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_score_passes_just_if_the_strongest_peaks_could_give_it(
+            mut weights in proptest::collection::vec(proptest::prop_oneof![26..=255u8, 26..27u8], 1..=50),
+            matched in 0..50usize,
+        ) {
+            let peaks = (200_000..).zip(weights.iter().copied()).collect();
+            let packed = PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }]);
+            let (options, matched) = (SearchOptions::default(), 1 + matched % weights.len());
+            weights.sort_unstable_by(|one, other| other.cmp(one));
+            let norm = |weights: &[u8]| weights.iter().map(|&it| f64::from(it).powi(2)).sum::<f64>();
+            let highest = ((norm(&weights[..matched]) / norm(&weights)).sqrt() * 1e6).round() as u32;
+            for score in [highest / 2, highest, score::PERFECT.min(highest + 2)] {
+                let mut hits = Hits::default();
+                let (lab, deposit, index, usi) = Default::default();
+                let (peptide, charge, precursor_mz, matched_peaks) = (b"PEPK", 2, 500.0, matched as u8);
+                hits.push(0, HitRef { score, lab, deposit, index, peptide, charge, precursor_mz, matched_peaks, usi });
+                let passes = HitChecks::of(&packed, &options).could_be_found(&hits, &packed, &options);
+                assert_eq!(passes, score <= highest);
+            }
+        }
+    }
 
     #[test]
     fn a_control_character_is_found_at_any_place_in_a_text_of_any_length() {
