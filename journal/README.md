@@ -79,6 +79,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [tier-costs.md](tier-costs.md) | What a batch costs the tiers, pins that a link knows, and why gateways refuse beside idle cores |
+| [query-costs.md](query-costs.md) | What a query and a hit cost outside the kernel, idle cores among dense labs, and link-time optimisation |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
