@@ -61,13 +61,14 @@ It was compiled against four states of the main branch in half an hour, while ot
 ## The runs
 
 `python3 check --upgrade` restarts a node about 45 times in 85 s, under about 100 batches a second, the side load and 60 operations of curators. With its start and its verdict it takes about 170 s.
-The old end was always a debug build. No run broke a promise, and each compared about 350,000 spectra with the oracle.
+The old end was always a debug build. No run broke a promise, and each compared at least 330,000 spectra with the oracle.
 
 | Seed | Setting | Good batches | The others |
 |---|---|---|---|
 | 1 | The mesh on 3 cores of its own | 7,593 of 7,633 (99.5%) | 13 met a starting gateway ([F1150](bugs/F1150-starting-gateway-refuses.md)). 23 got 429 while no node restarted. 4 lacked one lab at their deadline, as the check began to copy and hash folders; we did not find out why |
 | 2 | With that fix, on 4 cores | 6,345 of 6,345 | |
 | 4 | Five replicas, on shared cores at a load of 110 to 300 | 7,550 of 7,597 (99.4%) | All 47 were complete, and fell in one second without a restart. They kept their deadlines, but the starved client had sent them late |
+| 5 | `--wan global`, 245 s and 80 faults, on shared cores | 22,017 of 22,022 (99.98%) | 5 had every lab but were marked `stale_members`, within half a second of a replica's stop. That is not mended |
 
 About 1% of the batches also lack a lab of one node that is restarting. That lab is not healthy, so they count as good. Another 1% to 2% find a gateway's port closed, and go to the other.
 
