@@ -146,19 +146,21 @@ impl Sums {
                 self.sums[row][tile % TILES] = Zeroable::zeroed();
             }
         }
-        let (postings, tags) = pairs.padded();
         let sums: &mut [u32; 1 << 16] = bytemuck::must_cast_mut(&mut self.sums);
-        let (mut queue, mut rows) = prefetch_queue.front_and_again::<1>(plan.rows);
-        // Terms are added a turn after they were worked out, so neither half of a turn waits for the other.
+        let (mut queue, mut rows) = prefetch_queue.front_and_again::<2>(plan.rows);
+        // Terms are added one vector late, so that nothing waits. They come from memory more cheaply than
+        // from a vector.
         self.terms = Zeroable::zeroed();
-        let terms = std::hint::black_box(&mut self.terms);
-        for (nth, (postings, tags)) in postings.iter().zip(tags).enumerate() {
+        let terms = &mut self.terms;
+        for (postings, tags) in pairs.in_twos() {
             queue.ask();
+            terms[1] = terms_of(vectors.load(&postings[0]), vectors.load(&tags[0])).words();
+            add_terms(std::hint::black_box(&terms[0]), sums);
             rows.ask();
-            terms[!nth % 2] = terms_of(vectors.load(postings), vectors.load(tags)).words();
-            add_terms(&terms[nth % 2], sums);
+            terms[0] = terms_of(vectors.load(&postings[1]), vectors.load(&tags[1])).words();
+            add_terms(std::hint::black_box(&terms[1]), sums);
         }
-        add_terms(&terms[postings.len() % 2], sums);
+        add_terms(&terms[0], sums);
     }
 
     /// Makes the bounds from the dense rows and the sums.

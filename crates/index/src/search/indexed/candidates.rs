@@ -123,9 +123,11 @@ impl Candidates {
         range: &SheetRange<'_>,
         least: u16,
         admission: &mut Admission<'_>,
+        prefetch_queue: &mut PrefetchQueue,
     ) -> Result<(), Damaged> {
-        let mut count = 0;
+        let (mut count, mut queue) = (0, prefetch_queue.front::<3>());
         for place in 0..self.count {
+            queue.ask();
             let (candidate, mut bounds, mut highest) = (self.all[place], Shorts::default(), 0);
             let label = range.sheet.label(candidate.group.into())?;
             for lane in ones(candidate.reaching(vectors, least).into()) {

@@ -3,7 +3,7 @@
 use bytemuck::Zeroable;
 
 use super::lists::room_for;
-use super::pairs::{Pairs, Room, Tag};
+use super::pairs::{Pairs, Tag};
 use super::prefetch_queue::PrefetchQueue;
 use super::sheet_range::SheetRange;
 use super::vectors::{BitSet, VECTOR, Vectors, Words};
@@ -64,24 +64,23 @@ impl ChosenPairs {
         all: &Pairs,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let ((postings, tags), mut queue) = (all.padded(), prefetch_queue.front::<2>());
-        let (mut writer, mut kept) = (self.pairs.writer(all.len()), 0);
-        let ((postings, last_postings), (tags, last_tags)) =
-            (postings.as_chunks::<2>(), tags.as_chunks::<2>());
-        for (postings, tags) in postings.iter().zip(tags) {
+        let mut queue = prefetch_queue.front::<2>();
+        let (mut writer, mut kept) = (self.pairs.writer(all.len()), [0; 2]);
+        for (postings, tags) in all.in_twos() {
             queue.ask();
             writer.extend(
                 #[inline(always)]
-                |room| kept = take(vectors, &chosen, (postings, tags), room),
+                |room| {
+                    for nth in 0..2 {
+                        let postings = vectors.load(&postings[nth]);
+                        kept[nth] = postings.in_set(&chosen);
+                        room.push(postings, vectors.load(&tags[nth]), kept[nth]);
+                    }
+                },
             );
         }
-        if let ([postings], [tags]) = (last_postings, last_tags) {
-            writer.extend(
-                #[inline(always)]
-                |room| kept = take(vectors, &chosen, (&[*postings], &[*tags]), room),
-            );
-        }
-        let padding = u32::from(kept) >> 1 >> (all.len().wrapping_sub(1) % VECTOR);
+        let kept = u32::from(kept[0]) | u32::from(kept[1]) << VECTOR;
+        let padding = kept >> 1 >> (all.len().wrapping_sub(1) % (2 * VECTOR));
         writer.pop(padding.count_ones() as usize);
         writer.finish();
     }
@@ -147,22 +146,6 @@ impl ChosenPairs {
             queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
         }
     }
-}
-
-/// Copies the pairs of the chosen slots, and returns the set of those in the last vector.
-#[inline(always)]
-fn take(
-    vectors: impl Vectors,
-    chosen: &BitSet,
-    (postings, tags): (&[Words], &[Words]),
-    room: &mut Room<'_>,
-) -> u16 {
-    let mut kept = 0;
-    for (postings, tags) in postings.iter().zip(tags) {
-        kept = vectors.load(postings).in_set(chosen);
-        room.push(vectors.load(postings), vectors.load(tags), kept);
-    }
-    kept
 }
 
 /// Kept apart from the vector code, where it would become gathers, which many processors do slowly.

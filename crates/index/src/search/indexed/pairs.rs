@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::lists::{room_for, vector_at, window_mut};
 use super::query_runs::PADDED_PEAKS;
-use super::vectors::{VECTOR, Vector, Vectors, Words};
+use super::vectors::{VECTOR, Vector, Vectors, Words, parts_of};
 
 /// As a word, it is `factor << 16 | peak << 9 | run`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -41,7 +41,7 @@ impl Tag {
 
 #[derive(Default)]
 pub(super) struct Pairs {
-    /// Both only grow, and have room for a vector after the last pair.
+    /// Both only grow, and have room for two vectors after the last pair.
     postings: Vec<u32>,
     tags: Vec<u32>,
     len: usize,
@@ -93,6 +93,14 @@ impl Pairs {
         (self.postings[..padded].as_chunks().0, self.tags[..padded].as_chunks().0)
     }
 
+    /// The same, two vectors at a time.
+    #[inline(always)]
+    pub fn in_twos(&self) -> impl Iterator<Item = (&[Words; 2], &[Words; 2])> {
+        let padded = self.len.next_multiple_of(2 * VECTOR);
+        let [postings, tags] = [&self.postings, &self.tags].map(|all| parts_of(&all[..padded]).as_chunks().0);
+        postings.iter().zip(tags)
+    }
+
     /// For at most so many pairs.
     #[inline(always)]
     pub fn writer(&mut self, most: usize) -> Writer<'_> {
@@ -121,8 +129,8 @@ impl Writer<'_> {
 
     #[inline(always)]
     pub fn finish(self) {
-        *vector_at(self.tags, self.count) = [0; VECTOR];
-        *vector_at(self.postings, self.count) = [0; VECTOR];
+        *window_mut(self.tags, self.count) = [0; 2 * VECTOR];
+        *window_mut(self.postings, self.count) = [0; 2 * VECTOR];
         *self.len = self.count;
     }
 }

@@ -63,7 +63,7 @@ impl PrefetchQueue {
         if (end + LEAD - self.forgotten).min(self.queued) > self.touched {
             self.touch_pages();
         }
-        let end = (start + LEAD - self.forgotten).min(self.touched).min(self.asked + BURST);
+        let end = (start + LEAD - self.forgotten).min(self.touched);
         if self.asked < end {
             self.ask_for_all(self.asked..end);
             self.asked = end;

@@ -141,7 +141,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
             Step::Admit => {
                 search.cancel_check.spend(shortlist.groups().len() as u32 / 4)?;
                 let (least, admission) = (query.bound_for(best.threshold), &mut search.admission);
-                with!(vectors, candidates.admit(vectors, range, least, admission))
+                with!(vectors, candidates.admit(vectors, range, least, admission, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
                 self.start_contests(vectors, search);
             }

@@ -90,11 +90,12 @@ impl Shortlist {
             filled += usize::from(set != 0);
         }
         let mut queue = prefetch_queue.back(range.sheet.heads(), count);
-        let (mut next, mut set) = (0, sets[0]);
+        let (mut next, mut set, mut line_before) = (0, sets[0], u32::MAX);
         // A loop for each tile would end on a branch that cannot be foreseen.
         for group in room_for(&mut self.groups, count) {
             *group = firsts[next] + set.trailing_zeros();
-            queue.push_one(*group / (LINE / size_of::<GroupHeader>()) as u32, true);
+            let line = *group / (LINE / size_of::<GroupHeader>()) as u32;
+            queue.push_one(line, line != std::mem::replace(&mut line_before, line));
             let (rest, later) = (set & set.wrapping_sub(1), (next + 1) % TILES);
             (next, set) = select_unpredictable(rest == 0, (later, sets[later]), (next, rest));
         }
