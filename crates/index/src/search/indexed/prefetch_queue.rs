@@ -78,12 +78,6 @@ impl PrefetchQueue {
         self.ask_for_all(first..*start - self.forgotten);
     }
 
-    /// The present step needs none of its lines before this mark any more.
-    #[inline(always)]
-    pub fn skip_to(&mut self, Mark(next): Mark) {
-        self.asked = self.asked.max(next - self.forgotten);
-    }
-
     #[inline(never)]
     fn ask_for_all(&self, places: Range<usize>) {
         // The list is longer than the queue, and a few more lines cost less than another loop.

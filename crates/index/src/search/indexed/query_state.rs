@@ -113,12 +113,12 @@ impl<'a, 'call> QueryState<'a, 'call> {
             }
             Step::ReadHeads => {
                 let by_slot = &mut *scratch.by_slot;
-                prefetch_queue.ask::<12>();
-                with!(vectors, shortlist.read_heads(range, by_slot));
+                with!(
+                    vectors,
+                    shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
+                );
                 let round = (&*range, shortlist.groups());
                 with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
-                let fronts = (&*range, plan.dense_ions);
-                with!(vectors, shortlist.prefetch_fronts(vectors, fronts, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
@@ -127,7 +127,6 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 let (round, wanted) =
                     ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));
-                prefetch_queue.skip_to(shortlist.fronts[0]);
                 with!(
                     vectors,
                     sums.find(vectors, (range, plan), wanted, candidates, prefetch_queue)

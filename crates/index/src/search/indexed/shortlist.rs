@@ -12,6 +12,7 @@ use spectra::{Distinct, SearchOptions};
 use super::bounds::GroupBounds;
 use super::chosen_pairs::BySlot;
 use super::lists::room_for;
+use super::plan::Plan;
 use super::prefetch_queue::{Mark, PrefetchQueue};
 use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
@@ -153,12 +154,22 @@ impl Shortlist {
         }
     }
 
-    /// Drops the groups that lie outside the window.
+    /// Drops the groups that lie outside the window, and asks for the fronts of the others' records.
     #[inline(always)]
-    pub fn read_heads(&mut self, range: &SheetRange<'_>, by_slot: &mut BySlot) {
-        let (entry, heads) = (range.sheet.entry(), range.sheet.heads());
+    pub fn read_heads(
+        &mut self,
+        vectors: impl Vectors,
+        (range, plan): (&SheetRange<'_>, &Plan),
+        by_slot: &mut BySlot,
+        prefetch_queue: &mut PrefetchQueue,
+    ) {
+        let (entry, heads, ions) = (range.sheet.entry(), range.sheet.heads(), plan.dense_ions);
         let (lowest, highest) = (entry.coarse(range.lowest_key), entry.coarse(range.highest_key));
         let (groups, mut count) = (&mut self.groups[..self.group_count], 0);
+        prefetch_queue.ask::<16>();
+        let before = prefetch_queue.mark();
+        let (mut queue, mut pages) =
+            prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * groups.len(), groups.len());
         for place in 0..groups.len() {
             let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
@@ -166,31 +177,17 @@ impl Shortlist {
             by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
             count += is_inside as usize;
-        }
-        self.group_count = count;
-    }
-
-    /// Asks for the groups' scales, and for their columns of these dense ions.
-    #[inline(always)]
-    pub fn prefetch_fronts(
-        &mut self,
-        vectors: impl Vectors,
-        (range, ions): (&SheetRange<'_>, u64),
-        prefetch_queue: &mut PrefetchQueue,
-    ) {
-        prefetch_queue.ask::<16>();
-        let (heads, count, before) = (range.sheet.heads(), self.group_count, prefetch_queue.mark());
-        let (mut queue, mut pages) = prefetch_queue.back_and_pages(range.sheet.bytes(), VECTOR * count, count);
-        for &group in self.groups() {
-            let head = heads[group as usize];
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
             let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
             let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
-            queue.push_first(vectors.load(&PLACES) + first_line, lines);
-            pages.push_one(last_line, true);
+            queue.push_first(
+                vectors.load(&PLACES) + first_line,
+                select_unpredictable(is_inside == 1, lines, 0),
+            );
+            pages.push_one(last_line, is_inside == 1);
         }
         drop((queue, pages));
-        self.fronts = [before, prefetch_queue.mark()];
+        (self.group_count, self.fronts) = (count, [before, prefetch_queue.mark()]);
     }
 }
