@@ -50,3 +50,23 @@ fn chains_of_peaks_that_compete() {
         check(seed, ions, peaks, |random| 250 * random.random_range(-6..=6));
     }
 }
+
+/// Each spectrum is a query too, and would miss its perfect score if one of its postings were not read.
+#[test]
+fn every_posting_of_lists_that_end_around_a_whole_vector() {
+    let lengths = [1, 15, 16, 17, 31, 32, 33, 255, 256, 257, 272, 273, 529];
+    let spectra: Vec<Spectrum> = (0..529)
+        .map(|nth| {
+            // These ions are too heavy to be dense.
+            let ions = (0..).zip(lengths).filter(|&(_, length)| nth < length);
+            let shared = ions.map(|(ion, _)| (600_300 + 1000 * ion, 100));
+            spectrum(shared.chain([(2_000_000 + 3000 * nth, 255)]))
+        })
+        .collect();
+    let queries: Vec<_> = spectra.iter().map(Query::prepare).collect();
+    let entry =
+        |(index, spectrum)| Entry { index, peptide: format!("PEPT{index}K"), usi: None, spectrum };
+    let deposits = [(0..).zip(spectra).map(entry).collect()];
+    let searches = usual_searches(PrecursorTolerance::Ppm(20.0));
+    assert!(assert_exact(&deposits, &queries, &searches[..1]) > 5000);
+}

@@ -97,7 +97,8 @@ impl Pairs {
     #[inline(always)]
     pub fn in_twos(&self) -> impl Iterator<Item = (&[Words; 2], &[Words; 2])> {
         let padded = self.len.next_multiple_of(2 * VECTOR);
-        let [postings, tags] = [&self.postings, &self.tags].map(|all| parts_of(&all[..padded]).as_chunks().0);
+        let [postings, tags] =
+            [&self.postings, &self.tags].map(|all| parts_of(&all[..padded]).as_chunks().0);
         postings.iter().zip(tags)
     }
 
