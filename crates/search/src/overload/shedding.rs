@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::busy::{BusyShare, BusyTime};
+use super::company::LONG_BUDGET;
 use super::controller::{Controller, Gains};
 use super::latest_delay::LatestDelay;
 use super::priority::{Priority, RecentPriorities};
@@ -54,7 +55,7 @@ const LEAST_PATIENCE: f64 = 0.25;
 /// A slow lab keeps its leaf through so much silence, as one frame can take long on its link. Its
 /// other leaf does not know that it is slow, and would make every batch wait for it.
 pub(crate) const SLOW_LAB_SILENCE: Duration = ms(2000);
-/// The share of the usual wait that is kept from one look at the labs to the next.
+/// The share of the usual wait that is kept from one look at the labs to the next, at the usual budget.
 const USUAL_WAIT_KEPT: f64 = 0.97;
 /// A lab counts among its leaf's for this long after it was last wanted.
 const ACTIVE_FOR: Duration = ms(1000);
@@ -100,6 +101,8 @@ pub(crate) struct LeafShedder {
     /// How many labs were active when the cut began.
     labs_behind_cut: usize,
     usual_wait: Duration,
+    /// That of the latest request, if it was long. Delays are then shares of it.
+    long_budget: Option<Duration>,
     busy: BusyShare,
     controller: Controller,
 }
@@ -128,6 +131,7 @@ impl Default for LeafShedder {
             slow_labs: 0,
             labs_behind_cut: 0,
             usual_wait: Duration::ZERO,
+            long_budget: None,
             busy: BusyShare::default(),
             controller: Controller::new(LEAF_GAINS),
         }
@@ -158,6 +162,7 @@ impl LeafShedder {
     /// The same for a request that is held back, and [pending](LabShedder::add_pending) only later.
     pub fn lets_through(&mut self, lab: &mut LabShedder, offer: Offer, now: Instant) -> bool {
         lab.wanted = Some(now);
+        self.long_budget = Some(offer.budget).filter(|&it| it >= LONG_BUDGET);
         !lab.turns_away(offer, now)
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now)
@@ -198,8 +203,9 @@ impl LeafShedder {
         } else if count > 2 * self.labs_behind_cut {
             self.controller.start_over();
         }
-        self.usual_wait =
-            USUAL_BUDGET.mul_f64(shared).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
+        let budget = self.long_budget.unwrap_or(USUAL_BUDGET);
+        let kept = USUAL_WAIT_KEPT.powf(USUAL_BUDGET.div_duration_f64(budget));
+        self.usual_wait = budget.mul_f64(shared).max(self.usual_wait.mul_f64(kept));
 
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);

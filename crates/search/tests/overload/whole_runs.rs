@@ -120,9 +120,8 @@ fn a_lone_run_that_has_filled_the_mesh_gets_most_of_it_back() {
     assert_uses_the_mesh_alone(EAGER, ms(930));
 }
 
-/// An open bug. Its gateway refuses nothing, and a fifth of its batches lack labs.
+/// Its labs wait for their core for over a second, and must not pass for stalled.
 #[test]
-#[should_panic(expected = "of the mesh is used")]
 fn a_lone_run_with_a_long_deadline_gets_most_of_the_mesh() {
     assert_uses_the_mesh_alone(EAGER, ms(4900));
 }
