@@ -81,3 +81,34 @@ With 400 labs of 10,000, `--seed 77 --mean-batch 30 --kill-region 0` and four co
 
 A mesh folder of 0.2.0 resumed. Draining onto leaves that listen on 0.0.0.0 cost no coverage, even for searches of 4 s. A region passed for an allowed leaf's name (F1010).
 For about 10 s after a lab has moved, its first `policy block` exits with 3 and names the leaves that it has left. The blocked researcher was `declined` in every answer after the command, unless the lab then stopped (F1012).
+
+## Two regions for a stranded lab
+
+[Among 2,000 labs](results-0.3.md#a-lost-region-among-2000-labs), a lost region left everybody waiting 140 ms longer, and 3% of the batches lacked one of its labs.
+We had asked whether the nearest region is chosen. The labs were spread by lot over the nearest three, at 120 to 135 ms, and that was the trouble. Every batch needs all of them, so it waited for the *worst* of three detours.
+The nearest region alone is little better, since it lies on the far side for some gateways.
+
+These are the round trips from a gateway to the farthest lab of South Asia, in ms, by the table of the `global` network.
+
+| The labs are | The mean of seven gateways | The worst |
+|---|---|---|
+| At home | 171 | 250 |
+| Spread over the nearest three regions | 342 | 385 |
+| All in the nearest | 251 | 370 |
+| **Each in both of the nearest two, and a gateway takes the shorter way** | 197 | 305 |
+
+A lab still has two links, and each of the two regions gets about half of its work. Its routes say that it is *abroad*, so relays compare round trips for it and for no other lab.
+That also keeps it out of first waves, in which it had passed for near.
+
+One lab with the wrong pair would again make everybody wait, and one lost packet can spoil a handshake. So the quickest of three counts. That takes about a second more.
+A lab abroad has no second leaf in either region, so a cut of one of its links costs the batches under way on it.
+
+`bench mesh --labs 800 --spectra-per-lab 2000 --peaks prepared --batches-per-s 50 --mean-batch 10 --warm-up 3 --seconds 45 --kill-at 8 --kill-region 5` ran once for each row, on five cores that were 90% busy.
+No checked answer was wrong, and every batch covered all other labs. We did not measure the choice of way and the first waves apart.
+
+| | Unreachable for | The median wait before, and after 15 s | Batches with all the region's labs after 15 s |
+|---|---|---|---|
+| By lot | 4.6 s | 619 and 679 ms | 99.56% |
+| In two regions | 5.7 s | 615 and 609 ms | 99.82% |
+
+Those are five batches and two, which proves nothing about the 3%.

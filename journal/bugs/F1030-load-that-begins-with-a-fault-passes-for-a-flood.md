@@ -1,6 +1,6 @@
 # F1030: A heavy load that begins with a fault gets 429 for long after it
 
-Reported by the quota's author, and staged by somebody who did not write it. It is open, and a regression. No answer is wrong.
+Reported by the quota's author, and staged by somebody who did not write it. It was a regression, and is fixed. No answer is wrong.
 
 ## How it shows
 
@@ -25,8 +25,12 @@ The commit "Try ending a flood's quota once the labs outdo their limit" has all 
 | Nothing is a flood | 3.9 s | At least three of `tests/quota.rs` |
 | It was no flood if the labs are still saturated after 3.2 s, whatever they serve | Over 5 s, in the one scene that was run | All four of `whole_runs.rs`, with as little as 55% good |
 
-Not tried: a gateway could remember for hours, and not for 5 s, what the mesh has borne. Or labs could report their idle time, which would show room without a trial.
+## Fix
+
+Leaves measure for what share of the time their labs owe a reply. When that is as low as usual, a flood's quota *surges*, and is put back if trouble follows. [The journal](../surging-quota.md) has the designs and their figures.
+
+A surge ends once the labs are 20 points busier than usual. A load beyond that gets the rest at the old pace, a fifth more each second.
 
 ## Tests
 
-`a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it`, in `search/tests/overload/recovery.rs`, is an expected failure. Its neighbour demands that the load is whole after 20 s. It was not staged on real processes.
+These failed before the fix: `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` and `..._with_a_want_of_cpu_...` in the simulation, and `probes/load_that_began_with_a_fault_is_refused_after_it.py` on real processes.

@@ -1,6 +1,6 @@
 # F784: a large look-up with the default deadline is refused while labs are stalled
 
-Found by [measuring look-ups among 2,000 labs](../cost-of-fixes.md). It is open.
+Found by [measuring look-ups among 2,000 labs](../cost-of-fixes.md). It is fixed, but was not measured again among 2,000 labs.
 
 ## How it shows
 
@@ -12,8 +12,9 @@ By reading only: the gateway waits for labs until its usual cut-off, and then ha
 
 ## Fix
 
-None has been tried. The cut-off could grow with the forms that have come in.
+The cut-off comes 160 ns sooner for each byte of forms that has come in, but leaves the labs half of their time. That is about 200 ms for an answer of 5 MB.
+Of those, 100 ns are what the gateway allows for sending the four bytes of JSON, and the rest is our estimate for writing them. Labs that are later are `deadline`.
 
 ## Tests
 
-It has none.
+`the_more_forms_have_come_the_sooner_a_late_lab_is_given_up`, in `search/tests/large_lookups.rs`.

@@ -9,17 +9,13 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
-| F1030 | [A heavy load that begins with a fault gets 429 for long after it](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) |
-| F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
 | F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
-| F942 | [A lab with nodes in two regions can miss a deadline when one node stops](F942-stopped-node-in-one-region-costs-a-deadline.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
-| F784 | [A large look-up with the default deadline is refused while labs are stalled](F784-large-look-up-is-refused.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
 ## Shown to have no fix
@@ -384,6 +380,10 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |
+| F1030 | [A heavy load that begins with a fault gets 429 for long after it](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) |
+| F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
+| F942 | [A lab with nodes in two regions can miss a deadline when one node stops](F942-stopped-node-in-one-region-costs-a-deadline.md) |
+| F784 | [A large look-up with the default deadline is refused while labs are stalled](F784-large-look-up-is-refused.md) |
 | F636 | [A lab on a thin link can stay shed after its leaves pause](F636-thin-lab-stays-shed-after-its-leaves-pause.md) |
 | F596 | [On a busy host, a lab on a thin link can still stay shed after a stop](F596-thin-lab-stays-shed-on-shared-cores.md) |
 | F396 | [An election in the directory can cost a few answers a far lab that has just withdrawn a deposit](F396-election-costs-labs-that-withdraw.md) |
