@@ -265,6 +265,35 @@ fn a_long_avoidance_ends_soon_once_the_other_leaf_lags_too() {
     assert_eq!([0, 1].map(|leaf| regional.owed_by(leaf)), [LABS.into(), 0]);
 }
 
+/// Each leaf lags by about so many milliseconds, for so many tenths of a second.
+fn lag_for(regional: &mut Node, tenths: u64, lags: [u64; 2]) {
+    for step in 0..tenths {
+        regional.sent.iter_mut().for_each(VecDeque::clear);
+        regional.ask(request(LABS, 1));
+        regional.run_for(ms(100), &lags.map(|lag| Some(ms(lag * (1 + step % 3)))));
+    }
+}
+
+#[test]
+fn a_leaf_that_lags_now_is_worse_than_one_that_has_lagged() {
+    let mut regional = Node::regional();
+    for (tenths, lags) in [(10, [0, 0]), (10, [0, 100]), (5, [0, 0]), (10, [100, 0])] {
+        lag_for(&mut regional, tenths, lags);
+    }
+    assert_eq!(regional.owed_by(0), 0);
+}
+
+#[test]
+fn a_regional_whose_leaves_all_lag_is_dearer_than_its_twin_for_a_while() {
+    let mut regional = Node::regional();
+    let phases = [(10, [0, 0]), (10, [100, 0]), (10, [100, 100]), (60, [0, 0])];
+    let costs = phases.map(|(tenths, lags)| {
+        lag_for(&mut regional, tenths, lags);
+        regional.aggregator.routes()[0].cost
+    });
+    assert_eq!(costs, [0, 0, 1, 0]);
+}
+
 #[test]
 fn work_that_congests_either_leaf_moves_once_and_comes_back() {
     let (mut regional, mut in_use) = (Node::regional(), Vec::new());

@@ -74,6 +74,10 @@ impl Line {
         !self.controller.is_open()
     }
 
+    pub fn has_queue(&self, now: Instant) -> bool {
+        self.queue(now) > USUAL_BUDGET.mul_f64(AIM)
+    }
+
     pub fn note_ping(&mut self, now: Instant) {
         if self.unanswered.len() < MOST_UNANSWERED {
             self.unanswered.push_back(now);

@@ -51,6 +51,8 @@ pub(crate) struct Child<Link> {
     pub health: Health,
     /// It answers, but so slowly that any other path is better.
     pub is_avoided: bool,
+    /// It is avoided, and has a queue even now. That is worse than having had one.
+    pub is_still_late: bool,
     /// It is avoided for its links to its labs, and so is no place for what its twin sheds either.
     pub has_slow_links: bool,
     /// It is avoided for these labs alone, since its paths to them have failed.
@@ -92,6 +94,7 @@ impl<Link> Child<Link> {
             link,
             health: Health::Live,
             is_avoided: false,
+            is_still_late: false,
             has_slow_links: false,
             shunned_until: FxHashMap::default(),
             extra_patience: Duration::ZERO,

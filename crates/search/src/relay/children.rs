@@ -113,6 +113,10 @@ impl<Link> Children<Link> {
         self.by_id.get(&id).map(Child::round_trip)
     }
 
+    pub fn are_all_avoided(&self) -> bool {
+        self.by_id.values().all(|child| child.is_avoided)
+    }
+
     pub fn avoided(&self) -> Vec<ChildId> {
         self.by_id.iter().filter(|(_, child)| child.is_avoided).map(|(&id, _)| id).collect()
     }
@@ -197,7 +201,7 @@ impl<Link> Children<Link> {
             let is_avoided = child.is_avoided || child.shunned_until.contains_key(&lab);
             let cost = match child.health {
                 Health::Live if is_avoided && cost < SUSPECT_COST => {
-                    (cost + AVOIDED_COST).min(SUSPECT_COST - 1)
+                    (cost + (AVOIDED_COST << u8::from(child.is_still_late))).min(SUSPECT_COST - 1)
                 }
                 Health::Live => cost,
                 Health::Suspect => cost.max(SUSPECT_COST),
@@ -302,8 +306,11 @@ impl<Link> Children<Link> {
 
     /// What this node offers its own parents.
     pub fn routes(&self) -> impl Iterator<Item = Route> {
-        self.guards.iter().filter_map(|(&lab, &guard)| {
+        // If all children lag, the fault may be this node's own, and its twin should have the work.
+        let surcharge = u8::from(self.are_all_avoided());
+        self.guards.iter().filter_map(move |(&lab, &guard)| {
             let (cost, is_abroad, node) = self.offer(lab)?;
+            let cost = cost.max(cost.saturating_add(surcharge).min(SUSPECT_COST - 1));
             Some(Route { lab, cost, guard, node, is_abroad })
         })
     }

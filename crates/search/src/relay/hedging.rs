@@ -103,8 +103,11 @@ impl<T: Tier> Relay<T> {
 
     /// Lets the tier look at the load, and hedges what a child owes once the tier avoids it.
     pub(super) fn review_load(&mut self, now: Instant) {
-        let before = self.children.avoided();
+        let (before, were_all) = (self.children.avoided(), self.children.are_all_avoided());
         self.backlog = self.tier.review_load(&mut self.children, now);
+        if self.children.are_all_avoided() != were_all {
+            self.outputs.push(RelayOutput::RoutesChanged);
+        }
         for id in self.children.avoided().into_iter().filter(|id| !before.contains(id)) {
             self.hedge(id, ALL, now);
         }

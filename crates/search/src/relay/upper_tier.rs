@@ -160,9 +160,14 @@ impl Tier for UpperTier {
             // A congested one still gets what its twin has no room for.
             let is_lagging = child.link.review(usual, now) || child.link.line.is_congested();
             child.is_avoided = is_lagging || child.has_slow_links;
+            child.is_still_late = child.is_avoided && child.link.line.has_queue(now);
         }
-        if children.by_id.values().all(|child| child.is_avoided) {
-            children.by_id.values_mut().for_each(|child| child.link.shorten_avoidance(now));
+        if children.are_all_avoided() {
+            for child in children.by_id.values_mut() {
+                child.link.shorten_avoidance(now);
+                // This node may get no work meanwhile, and must still wake to see the end of that.
+                child.keep_in_touch(now);
+            }
         }
         // One lab of several is never enough, although each of its regionals reports it.
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
