@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The scene of whole_runs_shut_out_single_spectra.py with shorter runs, played to its end. Every run must end complete, and so must 99% of the single spectra."""
+"""The scene of whole_runs_shut_out_single_spectra.py with shorter runs, played to its end.
+Every run must end complete, and so must 99% of the single spectra."""
 import os
 import subprocess
 import time
