@@ -85,8 +85,13 @@ impl Quota {
             began: now,
             last_late: now,
             last_refusal: now,
-            is_flood: has_just_ended || self.offered > 2.0 * self.borne + LEAST_RATE,
+            is_flood: has_just_ended || self.is_unheard_of(),
         });
+    }
+
+    /// Whether far more is offered than the mesh has lately borne.
+    fn is_unheard_of(&self) -> bool {
+        self.offered > 2.0 * self.borne + LEAST_RATE
     }
 
     /// So many heavy `researchers` share it. They must give way before the delay is at `highest_aim`.
@@ -105,6 +110,7 @@ impl Quota {
         let doublings = (self.peak / researchers.max(1) as f64 / LEAST_RATE).max(1.0).log2();
         let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
         let lasting = delay.min(self.mean_delay);
+        let is_unheard_of = self.is_unheard_of();
         let is_over = |it: &mut Limit| {
             now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL)
         };
@@ -129,13 +135,13 @@ impl Quota {
             _ => (aim - delay).max(-FASTEST),
         };
         limit.level *= (growth * seconds).exp();
-        if limit.is_flood {
-            self.surge.note_labs(backlog.busy(), lasting > aim + RIPPLE / 4.0, elapsed, now);
-            let time = if limit.level < AMPLE * self.offered { elapsed } else { Duration::ZERO };
-            // One that fails leaves what the labs have served meanwhile.
-            let served = limit.level.min(self.heavy_served);
-            limit.level = served.max(limit.level * self.surge.step(time, now));
-        }
+        // A fault's quota ends by itself, and that is trial enough for a load that has grown meanwhile.
+        let is_risky = lasting > aim + RIPPLE / 4.0 || !limit.is_flood && is_unheard_of;
+        self.surge.note_labs(backlog.busy(), is_risky, elapsed, now);
+        let time = if limit.level < AMPLE * self.offered { elapsed } else { Duration::ZERO };
+        // One that fails leaves what the labs have served meanwhile.
+        let served = limit.level.min(self.heavy_served);
+        limit.level = served.max(limit.level * self.surge.step(time, now));
         if lasting > SATURATED {
             // Labs that go on serving next to nothing are not merely flooded.
             limit.is_flood &= now - limit.began < SPELL || self.served > LEAST_RATE / 10.0;

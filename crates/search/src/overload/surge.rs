@@ -1,4 +1,4 @@
-//! How a flood's [quota](super::quota) finds out that the labs were only slow for a while.
+//! How a [quota](super::quota) finds out that the labs were only slow for a while.
 //!
 //! A load that begins together with a fault looks like a flood. Afterwards its labs are hardly
 //! [busy](super::busy), but so are labs that take turns on one machine which is half full. Only more
@@ -60,10 +60,10 @@ impl Surge {
         self.usual = busy + (self.usual - busy) * decay(elapsed.min(QUIET_FOR), USUAL_OVER);
     }
 
-    /// There is a flood's quota.
-    pub fn note_labs(&mut self, busy: f64, are_late: bool, elapsed: Duration, now: Instant) {
+    /// There is a quota.
+    pub fn note_labs(&mut self, busy: f64, is_risky: bool, elapsed: Duration, now: Instant) {
         self.busy = busy.max(self.busy * decay(elapsed, QUIET_FOR / 2));
-        if are_late || busy > self.usual + FAILS_AT {
+        if is_risky || busy > self.usual + FAILS_AT {
             self.troubled = Some(now);
         }
     }
