@@ -135,13 +135,10 @@ impl Tier for UpperTier {
 
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
         let loads = children.by_id.values().map(|child| &child.link);
-        // One whose work has gone to a twin that keeps up says nothing of the mesh.
-        let in_use = children.by_id.iter().filter(|&(&id, _)| !is_relieved(children, id));
-        let in_use = in_use.map(|(_, child)| &child.link);
-        let parts = in_use.clone().filter_map(|load| load.backlog(now)).collect();
+        let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
         // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
         let lagging = match self {
-            UpperTier::Gateway => in_use.filter_map(|it| it.lagging_backlog(now)).collect(),
+            UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),
             _ => Vec::new(),
         };
         let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
@@ -192,14 +189,6 @@ impl Tier for UpperTier {
         let with_lag = Backlog::of_all(lagging, idle, one_in(LAGGING_FULL_AT));
         if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }
-}
-
-/// Whether an aggregator is avoided, and has a twin that is not.
-fn is_relieved(children: &Children<AggregatorLoad>, id: ChildId) -> bool {
-    let child = &children.by_id[&id];
-    let twin = |route: &Route| children.best(route.lab, |other| !children.by_id[&other].is_avoided);
-    let first_up = || child.routes.iter().find(|route| route.cost < Route::DOWN);
-    child.is_avoided && first_up().and_then(twin).is_some_and(|(_, is_up)| is_up)
 }
 
 /// The labs that are up behind an aggregator, and that nobody has asked lately.
