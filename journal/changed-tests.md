@@ -502,6 +502,6 @@ None of these is checked yet.
 |---|---|---|
 | `a_load_that_began_during_a_fault_is_let_in_soon_after_it` | The same, with three more cases | It was judged looser, since its labs served nothing in the fault. They now also serve 2, 10 and 30% of the load, and afterwards could serve twenty times all of it. The times and limits are the same |
 | The stand-in for labs in `overload/tests/quota.rs` | The same | It says how busy they are, and reports the batches that they had no time for |
-| `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it`, `a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` | The same | They are no longer expected to fail |
+| `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` | The same | It is no longer expected to fail |
 | `the_second_leaf_is_first_while_the_first_is_gone` | The same | It shows again that the link is told of each change |
 | `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `probes/member_wire.py` | The same | A backlog and a route each have one more field |

@@ -39,3 +39,17 @@ The probe, once each on four cores of its own:
 In the first of those runs, 2% of the batches still waited for their deadline, since they met a queue that had just formed.
 
 `a_standing_queue_is_not_taken_for_a_slip` failed at first. Its 20 spectra a second were cut, the delay stayed, and the relay took it for a longer route. A cut now spares so small a trickle.
+
+## Avoided after all
+
+[F1040](bugs/F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) showed that a line with a cut should get only what its twin has no room for, and that a cut should spare an empty line.
+This is the share of batches that covered the region on seed 1, with its regionals' lines thin, and with its leaves'.
+
+| The lines carry | 15% | 45% | 90% |
+|---|---|---|---|
+| As above | 6.3, 6.4% | 42, 42% | 84, 93% |
+| A line is spared after 150 ms of prompt pongs | 6.3, 5.3% | 40, 35% | 90, 85% |
+| ... after 500 ms | 4.3, 6.1% | 40, 42% | 85, 92% |
+| **... and is avoided while it has a cut** | 5.0, 6.4% | 42, 40% | 92, 89% |
+
+We had hoped that sparing an empty line would also fill the thinnest one ([F1032](bugs/F1032-thinnest-line-is-mostly-idle.md)). It does not.

@@ -47,7 +47,7 @@ A gateway cannot hold a batch back from one lab alone, and what is on a thin lin
 
 ## Not done
 
-- **One estimate for each path.** A line's cut could replace the avoidance of a lagging aggregator, since both read the same pongs and both move work to the twin. That was not tried.
+- **One estimate for each path.** A line's cut could replace the avoidance of a lagging aggregator, since both read the same pongs and both move work to the twin. We tried it later, on seed 1: without the avoidance, three of the 26 tests of slow nodes and lines failed. A cut begins at a lag of 175 ms, and the avoidance at 60, so both stay.
 - **Gateways that swing, and refuse while cores are idle.** The cut for a crowd of light researchers is unchanged. By calculation its gain is near the limit of stability: 2.7 a second, against about 3 for a delay that is heard of after 0.5 s.
   The quota holds a flood steadily because it is an amount, so an amount for the crowd is what we would try next.
 
@@ -62,3 +62,15 @@ A gateway cannot hold a batch back from one lab alone, and what is on a thin lin
 | 130 | 2 | 64% | 100 and 95.1% | 574 and 659 ms |
 
 Both nodes of a lab dialled the same first leaf, which is starved with the first of them.
+
+Later runs took turns on nine cores of a Zen 5, for 15 s each, while other work loaded the machine's other cores. No checked answer was wrong. Undisturbed, 0.2.0 was 51% busy at 120 batches a second, and 60% at 130.
+
+| Version | Batches a second | Nodes a lab | Busy, starved | Good | Median wait |
+|---|---|---|---|---|---|
+| 0.2.0 | 130 | 1 | 62% | 60.2% | 779 ms |
+| 0.3, before the new kernel and waves | 130 | 1 | 65% | 58.1% | 716 ms |
+| 0.2.0, seeds 7 and 8 | 120 | 1 | 54, 55% | 91.7, 90.8% | 697, 716 ms |
+| 0.3, before the new kernel and waves | 120 | 1 | 58, 65% | 87.7, 77.4% | 600, 657 ms |
+| The same | 120 | 2 | 70% | 77.7%, with 6% refused | 611 ms |
+
+A machine that runs for 55% of the time cannot be over 55% busy, so the share follows the CPU that a batch costs. A second node on the same nine cores cost 1.2 of them, and bought nothing.

@@ -47,4 +47,23 @@ What the traces showed:
 
 - A surge ends 20 points above the usual share. A heavier load gets the rest at the old pace.
 - It adds rules, and replaces none. We had hoped to drop the blame on a flood, but a quota must still end on a host whose labs are always busy.
-- It does nothing for [F205](bugs/F205-heavy-researcher-refused-after-a-fault.md), whose labs are stopped for most of the time and so look busy, or for [F1033](bugs/F1033-runs-that-begin-together-shut-people-out.md). Both concern the cut for light researchers.
+- It does nothing for [F205](bugs/F205-heavy-researcher-refused-after-a-fault.md), whose labs are stopped for most of the time and so look busy, or for [F1033](bugs/F1033-runs-that-begin-together-shut-people-out.md). Both concern the cut for light researchers. The scene of F1033 got worse, from 97.4 to 90.8%.
+
+## The swings of a full mesh
+
+We also tried other gains for that cut, on 48 dense labs and four cores. They served 60 batches a second at 84% busy, with 98% good. Each figure is one run of 16 s.
+
+| Proportional and integral gain | Good batches a second, of 90 | Of 75 |
+|---|---|---|
+| 1.6 and 0.8, as they are | 48, 56 | 33 |
+| 0.8 and 0.4 | 57, 24 | 44 |
+| 1.6 and 0.4 | 49 | |
+| 0.8 and 0.8 | 41 | |
+| 0.5 and 0.3 | 51 | |
+| An aim of 0.32 for 0.24, with the first and the second gains | 48, 44 | |
+
+The first pair made us think that half the gains were better. The second showed that the machine's noise is greater than any difference. Half the gains also fail the simulation at ten times the limit, with 0.81 P. So nothing was changed.
+
+## Twenty runs to their end
+
+`probes/whole_runs_end_complete_beside_a_person.py` ran once, on two cores. All twenty runs ended complete, after 107 s, and 1,961 of 1,962 single spectra were good.

@@ -1,6 +1,6 @@
 # F1031: A lone program with many batches in flight and a long deadline wastes half of the mesh
 
-Found in simulation, by asking whether a lone run gets its speed back after it has filled the mesh. It is fixed. 0.2.0 has it too. Each answer names the labs that it lacks.
+Found in simulation, by asking whether a lone run gets its speed back after it has filled the mesh. Most of it is mended, but the goal is still missed. 0.2.0 has it too. Each answer names the labs that it lacks.
 
 ## How it shows
 
@@ -23,8 +23,9 @@ With 1 s, the first quota is not blamed on the load, and ends after 4 s. The mes
 
 ## Fix
 
-The usual wait is now taken from the time that the requests really have, which gave 71%. It is also remembered for longer in the same proportion, since such labs reply only about once a second. That gave 81, 80 and 80% on seeds 1 to 3.
+The usual wait is now taken from the time that the requests really have, which gave 71%. It is also remembered for longer in the same proportion, since such labs reply only about once a second. That gave 81, 80 and 80% on seeds 1 to 3, and 79% on seed 1 once the waves had changed.
+We suspect that the rest is the first wave, which is given up after 250 ms whatever the deadline, so that labs search without thresholds.
 
 ## Tests
 
-`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh`, in `search/tests/overload/whole_runs.rs`, was an expected failure. It demands 80%, which seed 2 just misses.
+`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh`, in `search/tests/overload/whole_runs.rs`, demands 80%, and is still an expected failure. `labs_that_wait_long_for_their_core_seldom_pass_for_stalled` holds the part that is mended.

@@ -4,7 +4,8 @@ Found by checking a settling time that was eased. It is open, and is what is lef
 
 ## How it shows
 
-A hundred runs begin within 2 s on a small simulated mesh. From 8 to 10 s later, half of the single spectra are still refused. Over the 40 s from second 8, 97.4% are good, and the goal is 99%.
+A hundred runs begin within 2 s on a small simulated mesh. From 8 to 10 s later, half of the single spectra are still refused. Over the 40 s from second 8, 97.4% were good, and the goal is 99%.
+Since quotas [surge](../surging-quota.md) it is 90.8%, because the mesh fills once more from 11 to 14 s. We take that for a surge that meets the trial of the gateways' cut.
 
 ## Cause
 

@@ -17,10 +17,28 @@ So the seed is hard for every build. It slows a leaf's link to 0.04 Mbit/s, and 
 - One gateway refused 11 batches with 429 in one run, and about 60 in the other. The earlier build refused 1 in the run that we read. This looks like F1030.
 - Labs are `overloaded` within 2 ms, seconds after the last slow link has healed. In the first run that was at 24.9 s, and 14 batches from 26 to 29 s lacked healthy labs so. The earlier build lost none there.
 
-## Cause
+## Causes that are mended
 
-We suspect the cut of a line, in `search/overload/line.rs`. It falls slowly, and sheds even while its queue is empty. If the twin is then paused, as here, the batch has no other way. We did not prove this, and have tried no fix. We would first spare a line whose queue is empty, and run the tests of thin lines.
+- A line's cut shed for 3 s after its queue had gone. It now spares a line whose pongs have been prompt for 0.5 s.
+- An aggregator with a cut was no longer avoided, and got work that its twin could carry.
+- Two avoided twins counted as equal, although one had long recovered.
+- A regional with a slow link cut the lines to both its leaves, and answered `overloaded` so quickly that gateways took it for the least loaded. It now offers its labs at a higher cost.
+- A fault's quota stayed low until it ended. It now [surges](../surging-quota.md) too.
 
-Our first guess was the directory read beside the search. Nothing in the logs points to it, but we ran no build with that change alone.
+The first four each have a test, in `congested_lines.rs` and `extra_work.rs`.
 
-The other refusals that we read are 503, from a gateway that restarted just before the directory was restored.
+## The seed still misses its floor
+
+| Build, on cores of its own | Good | Refused | Lacked a healthy lab |
+|---|---|---|---|
+| Before these, on three | 87.3% | | |
+| With the first two, a debug build on three | 89.0% | | |
+| ... and a surge for every quota | 87.1% | 28 | 145 |
+| With the first four, on two | 87.0% | 70 | 93 |
+| With all five and the rule below, on two | 83.6%, 91.6% | 57, 0 | 160, 108 |
+
+**So we showed no gain on this seed.** Two runs of one build differ by more than the builds do, since the faults shift against each other by up to a second.
+Half of the loss is from 18 to 23 s, when a leaf at 0.04 Mbit/s, a regional at 0.35 and then the other leaf are slow, and the other regional has just been paused.
+
+One slow regional of two still passes for a full mesh, which begins a quota. We tried leaving out the delay of an aggregator whose twin has taken its work ("Try leaving a relieved aggregator out of the backlog").
+The whole simulation passed, but `the_delay_behind_leaves_that_are_all_avoided_is_still_reported` did not, so it is not kept.
