@@ -102,3 +102,14 @@ fn labs_that_are_not_asked_do_not_pass_for_labs_that_have_answered() {
     gateway.submit(Batch { guesses: vec![7, 7], ..gateway.batch() });
     assert!(gateway.next_request().is_none());
 }
+
+#[test]
+fn a_repair_is_urgent_once_time_is_short() {
+    for (time_left, is_urgent) in [(1000, false), (500, true)] {
+        let mut gateway = Gateway::new();
+        gateway.cut_off = gateway.now + Duration::from_millis(time_left);
+        let first = gateway.submit(Batch { guesses: vec![0, 7], ..gateway.batch() });
+        gateway.reply(&first, ALL, &[]);
+        assert_eq!(gateway.next_request().unwrap().is_first_wave, is_urgent);
+    }
+}

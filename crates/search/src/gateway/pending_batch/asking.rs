@@ -1,10 +1,14 @@
 //! The requests of one batch: its waves, and its repairs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{MOST_TRIES, Outbox, PendingBatch, is_hopeless};
 use crate::gateway::findings::{Round, Verdict};
 use crate::{BatchParams, QuerySubset, Request};
+
+/// A repair with less time than this is as urgent as a first wave.
+const SHORT_OF_TIME: Duration = Duration::from_millis(600);
 
 /// Whom one request asks for what.
 struct Asking {
@@ -75,8 +79,9 @@ impl PendingBatch {
         }
         self.repaired_labs += if is_too_high { exact.len() + vouching.len() } else { 0 };
         let thresholds = self.findings.lasting_thresholds(verdict, &self.labs, &self.batch.params);
+        let is_first_wave = is_too_high && self.cut_off < outbox.now + SHORT_OF_TIME;
         for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
-            self.ask(Asking { is_repair: true, ..asking }, &thresholds, outbox);
+            self.ask(Asking { is_repair: true, is_first_wave, ..asking }, &thresholds, outbox);
         }
     }
 
