@@ -33,7 +33,7 @@ These designs were judged on that record, and not built.
 |---|---|
 | A cascade of 4, 8 and 20 labs | About 2.7 hits for the wave's 3.85, so 9% of the CPU. It adds about 200 ms to a 99th percentile that is already 700 ms at 70% busy |
 | A wave of two regions | 3.4 hits, so 3% of the CPU, for 65 ms or more |
-| A third turn for regions at a middle distance | 3.2 hits, so 5%, for about 130 ms. It is the next thing to try |
+| A third turn for regions at a middle distance | 3.2 hits, so 5%, for about 130 ms |
 | Tiers raise the thresholds of work that waits | A leaf asks its labs within one tick, and has heard next to nothing by then |
 | A lab returns only its best few, and names its cut-off | Some dense lab has 5 hits at or above the tenth score for 5% of the spectra, and 7 for 0.06%. The wave already gives fewer |
 
@@ -65,6 +65,18 @@ Each run below had 12 cores of a busy Zen 5 for nodes and load, sliced labs, and
 
 "Before" counted only the guesses that were too high. The others also count a repair that left early and proved needless, which costs no wait.
 Ordinary ticks for the wave cut the frames to 200 labs from 6,500 a second to 4,600, which is the gain of the row "Never patient" there.
+
+These runs had 32 quiet cores of a Zen 3, seed 4107, and one build, in which the rule could be switched off. The mesh was 32 labs of 6 million in a slice of 0.03, at 450 batches a second for 12 s. Each ran once.
+
+| Build | Median and p99, ms | Good | Cores | Labs, µs a spectrum | Bytes from a lab for a query |
+|---|---|---|---|---|---|
+| Never patient | 581, 888 | 99.69% | 25.5 | 411 | 301 |
+| No guesses, as in 0.2.0 | 676, 908 | 99.57% | 21.5 | 337 | 218 |
+| **The rule** | 672, 912 | 99.61% | 20.6 | 317 | 205 |
+
+So patience saves 19% there, and guesses 4% beside waves alone. A 99th percentile of 912 ms leaves no time for a third turn. We did not search for the highest rate.
+At 40 batches a second, in the meshes of [results-0.3.md](results-0.3.md), dense labs waited 401 ms (p99 577) on 2.62 cores, and thin ones 406 ms (p99 648) on 3.35.
+0.2.0 had taken 2.22 cores for the dense ones in that earlier sitting, so **"no more CPU" is still missed under a light load.**
 
 **A busy dense mesh is back at the cost of 0.2.0's thresholds, and hardly below it.** An idle one still returns as many hits as before, which is what the rule chooses.
 
@@ -125,3 +137,7 @@ We traced 3,210 batches among 2,000 sliced labs of 20,000, at 60 a second on 12 
 
 A region took 218 ms beyond its round trip, with ticks of 100 ms. The verdicts took twice as long as they should ([F1121](bugs/F1121-stalled-lab-needs-two-verdicts.md)).
 With that mended, 12% of the guessed batches ran to their cut-off, on cores that were 87% busy.
+The median did not fall in that run. It did once each lab also had [its own ticks](frames.md): the researchers' median went from 630 to 504 ms, and 1% of the batches ran to their cut-off. We cannot give each change its share.
+
+On 32 quiet cores, with whole labs at 400 batches a second for 40 s, two runs had medians of 514 and 509 ms, where [it had been](results-0.3.md) 668 to 698. Of 16,000 batches each, 1 and 2 were not good, and 16 and 17 were repaired.
+The goal of 500 ms is just missed. A verdict still ends 30% of the batches, after 633 ms in the median, where the others take about 465. A mesh that `up` crowds onto one machine waits 450 ms for a silent lab, and not 380.

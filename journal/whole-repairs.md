@@ -33,6 +33,9 @@ So the unheard labs are now asked again after 420 ms, even if three quarters hav
 Our first version also did this to batches that had waited for their wave. Among busy dense labs, 15% of the batches were then searched twice.
 We also tried a repair once three fifths of the labs had answered, and had 3.5% of repairs under a light load with both. Those versions end at "Spare a batch that waited for its wave the early repair".
 
+Among 2,000 labs a repair still ended within about 60 ms of the cut-off. With under 600 ms left, it now takes the urgent ticks.
+Of 16,000 batches there, 1 was not good with that and 2 without, which shows no difference. Both are 99.99%.
+
 ## Fault tests
 
 `repair_drill_every` gives one search in so many a guess of 0.3. `chaos --seed 4105 --seconds 45 --wan global --set gateway.repair_drill_every=4` counted 525 guessed batches and 337 repaired ones, under 60 faults.
