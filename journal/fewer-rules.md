@@ -72,5 +72,10 @@ Later runs took turns on nine cores of a Zen 5, for 15 s each, while other work 
 | 0.2.0, seeds 7 and 8 | 120 | 1 | 54, 55% | 91.7, 90.8% | 697, 716 ms |
 | 0.3, before the new kernel and waves | 120 | 1 | 58, 65% | 87.7, 77.4% | 600, 657 ms |
 | The same | 120 | 2 | 70% | 77.7%, with 6% refused | 611 ms |
+| 0.2.0 | 125 | 1 | 56% | 86.3% | 715 ms |
+| **0.3 with the new kernel and waves,** seeds 7 and 8 | 125 | 1 | 52, 52% | 99.31, 98.99% | 604, 592 ms |
+| The same | 125 | 2 | 55% | 100% | 577 ms |
 
-A machine that runs for 55% of the time cannot be over 55% busy, so the share follows the CPU that a batch costs. A second node on the same nine cores cost 1.2 of them, and bought nothing.
+We took 125 for the rate at which 0.2.0 is 55% busy, since it lies between the two that we measured. The goal of 99% is met on one seed, and missed by one batch on the other.
+
+A machine that runs for 55% of the time cannot be over 55% busy, so the share follows the CPU that a batch costs. A second node on the same nine cores bought nothing at 70% busy, and the last 1% at 55%.
