@@ -49,9 +49,9 @@ impl Settings {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Issued {
-    identity: Identity,
-    hosts: Vec<String>,
+pub(crate) struct Issued {
+    pub identity: Identity,
+    pub hosts: Vec<String>,
 }
 
 pub struct AdminFolder {
@@ -67,15 +67,21 @@ impl AdminFolder {
             [3, 5].contains(&settings.directory.len()),
             "give --directory the addresses of 3 or 5 directory replicas"
         );
-        let folder = AdminFolder::at(path, settings);
+        let (folder, mark) = (AdminFolder::at(path, settings), path.join("unfinished"));
+        // No command opens a folder without the settings, so nobody has used that authority.
+        let was_cut_short = is_present(&mark)? && !is_present(&path.join(Settings::FILE))?;
         ensure!(
-            !is_present(&folder.authority_dir())?,
+            was_cut_short || !is_present(&folder.authority_dir())?,
             "{} already holds a mesh; give --mesh a new folder",
             path.display()
         );
-        Authority::generate()?.save(&folder.authority_dir())?;
-        folder.certify(&Identity::node(Role::Admin, "admin"), &[], &path.join("admin"))?;
+        net::replace_file(&mark, "", 0o600)?;
+        let (authority, own) = (Authority::generate()?, Identity::node(Role::Admin, "admin"));
+        authority.save(&folder.authority_dir())?;
+        authority.issue(&own, &[])?.save(&path.join("admin"))?;
+        folder.note_issued(&own, &[])?;
         folder.settings.save(path)?;
+        fs::remove_file(mark)?;
         Ok(folder)
     }
 
@@ -194,8 +200,11 @@ impl AdminFolder {
     }
 
     fn issued(&self) -> anyhow::Result<Vec<Identity>> {
-        let files = files_in(&self.path.join("issued"))?;
-        files.iter().map(|file| Ok(read_toml::<Issued>(file)?.identity)).collect()
+        Ok(self.issued_with_hosts()?.into_iter().map(|it| it.identity).collect())
+    }
+
+    pub(crate) fn issued_with_hosts(&self) -> anyhow::Result<Vec<Issued>> {
+        files_in(&self.path.join("issued"))?.iter().map(|file| read_toml(file)).collect()
     }
 
     pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> anyhow::Result<()> {
@@ -264,6 +273,13 @@ mod tests {
             Settings { directory, registrar: None, registrar_listen: None, leaves: Vec::new() };
         let folder = AdminFolder::found(dir.path(), settings).unwrap();
         (dir, folder)
+    }
+
+    #[test]
+    fn an_authority_is_not_replaced_though_its_settings_are_lost() {
+        let (dir, folder) = new_folder();
+        fs::remove_file(dir.path().join(Settings::FILE)).unwrap();
+        assert!(AdminFolder::found(dir.path(), folder.settings).is_err());
     }
 
     #[test]

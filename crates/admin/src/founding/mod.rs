@@ -1,7 +1,7 @@
 //! From one description of the machines to a folder for each of their nodes.
 //!
 //! It can be repeated, after a crash or with more machines. A node's key is recorded only once it
-//! has been written, and no node that has a recorded key gets another.
+//! has been written, and no node that has a recorded key for its host gets another.
 
 mod description;
 mod layout;
@@ -18,7 +18,7 @@ use net::{Identity, Role};
 
 use self::description::Job;
 use self::layout::Layout;
-use crate::files::{is_present, read_toml, write_node_config};
+use crate::files::{files_in, is_present, read_toml, write_node_config};
 use crate::{AdminFolder, Settings};
 
 pub struct Founding {
@@ -36,6 +36,8 @@ pub struct FoundedNode {
     pub name: String,
     pub address: String,
     pub has_new_key: bool,
+    /// The serial numbers of its unrevoked certificates that were made for other hosts.
+    former_keys: Vec<u64>,
 }
 
 /// Writes `out/HOST/NODE` for each node. Nothing is written if the description is faulty.
@@ -63,7 +65,8 @@ pub async fn found(folder: &Path, description: &Path, out: &Path) -> anyhow::Res
     (DirBuilder::new().recursive(true).mode(0o700).create(out))
         .with_context(|| format!("cannot make {}", out.display()))?;
     let nodes = write_nodes(&folder, &layout, out)?;
-    let (gateways, warnings) = (layout.gateway_urls(), layout.weak_points());
+    let (gateways, mut warnings) = (layout.gateway_urls(), layout.weak_points());
+    warnings.extend(leftovers(&nodes, out)?);
     Ok(Founding { is_new, nodes, gateways, home: layout.home, warnings })
 }
 
@@ -73,8 +76,8 @@ fn write_nodes(
     out: &Path,
 ) -> anyhow::Result<Vec<FoundedNode>> {
     let (authority, revoked) = (folder.authority()?, folder.known_revoked()?);
-    let mut certified = folder.all_certified()?;
-    certified.retain(|identity| !revoked.covers(identity));
+    let mut certified = folder.issued_with_hosts()?;
+    certified.retain(|it| !revoked.covers(&it.identity));
     let write = |node: &layout::Node| {
         let (machine, name) = (node.machine.clone(), node.name.clone());
         let role = match node.job {
@@ -84,18 +87,52 @@ fn write_nodes(
         };
         let home = out.join(&machine).join(&name);
         write_node_config(&home.join("node.toml"), &layout.config_of(node))?;
-        let has_new_key = !certified.iter().any(|it| it.name == name && it.role == role);
+        let mut hosts = vec![node.address.host.clone(), machine.clone()];
+        hosts.dedup();
+        let own =
+            certified.iter().filter(|it| it.identity.name == name && it.identity.role == role);
+        let (fitting, former): (Vec<_>, Vec<_>) =
+            own.partition(|it| hosts.iter().all(|host| it.hosts.contains(host)));
+        let has_new_key = fitting.is_empty();
         if has_new_key {
             let generation = revoked.generation_for(&name);
             let identity = Identity { generation, ..Identity::node(role, &name) };
-            let mut hosts = vec![node.address.host.clone(), machine.clone()];
-            hosts.dedup();
             authority.issue(&identity, &hosts)?.save(&home)?;
             folder.note_issued(&identity, &hosts)?;
         }
-        Ok(FoundedNode { machine, name, address: node.address.to_string(), has_new_key })
+        let former_keys = former.iter().map(|it| it.identity.serial).collect();
+        Ok(FoundedNode {
+            machine,
+            name,
+            address: node.address.to_string(),
+            has_new_key,
+            former_keys,
+        })
     };
     layout.nodes.iter().map(write).collect()
+}
+
+/// Warnings of the keys and folders that an earlier description has left behind.
+fn leftovers(nodes: &[FoundedNode], out: &Path) -> anyhow::Result<Vec<String>> {
+    let mut all = Vec::new();
+    for FoundedNode { name, former_keys, .. } in nodes {
+        all.extend(former_keys.iter().map(|serial| {
+            format!(
+                "{name} still has a key for another host; once it runs with its new key, run \
+                 `spectramesh admin revoke-certificate {serial}`"
+            )
+        }));
+    }
+    for machine in files_in(out)? {
+        // Whatever else `out` holds may not be ours to read.
+        for home in files_in(&machine).unwrap_or_default() {
+            let is_described = nodes.iter().any(|it| home == out.join(&it.machine).join(&it.name));
+            if !is_described && home.join("node.toml").exists() {
+                all.push(format!("{} is not in the description; do not copy it", home.display()));
+            }
+        }
+    }
+    Ok(all)
 }
 
 /// A replica that started in another's slot, on its own disk, would vote twice.
