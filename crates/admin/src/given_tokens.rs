@@ -25,6 +25,14 @@ impl GivenTokens<'_> {
             || is_present(&self.folder.record("researchers", name))?)
     }
 
+    /// Every name, by its form in lower case.
+    pub fn spellings(&self) -> anyhow::Result<HashMap<String, String>> {
+        let files = files_in(&self.folder.path.join("researchers"))?;
+        let singles = files.iter().filter_map(|file| file.file_stem()?.to_str());
+        let names = singles.chain(self.by_intakes.keys().map(String::as_str));
+        Ok(names.map(|name| (name.to_ascii_lowercase(), name.to_owned())).collect())
+    }
+
     pub fn hashes_of(&self, name: &str) -> anyhow::Result<Vec<[u8; 32]>> {
         let mut hashes = self.folder.own_hashes_of(name)?;
         hashes.extend(self.by_intakes.get(name).into_iter().flatten());

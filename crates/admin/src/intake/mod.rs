@@ -55,7 +55,7 @@ impl AdminFolder {
         let _alone = self.lock()?;
         let mut tokens = TokenFile::open(&intake.tokens)?;
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
-        let present = directory.researchers().await?;
+        let (present, spellings) = (directory.researchers().await?, given.spellings()?);
         let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
 
         let mut report = IntakeReport { unread_columns, ..IntakeReport::default() };
@@ -64,6 +64,11 @@ impl AdminFolder {
             let Row { name, groups, .. } = row;
             let (earlier, held) = (given.hashes_of(name)?, present.get(name));
             let (saved, is_known) = (tokens.hash_of(name), held.is_some() || given.has(name)?);
+            // Under other capitals, somebody who is revoked or blocked would pass for a newcomer.
+            if !is_known && let Some(spelling) = spellings.get(&name.to_ascii_lowercase()) {
+                let advice = "write it so, or give a new person another name";
+                faults.note(row.line, format_args!("{name} was added as {spelling}; {advice}"));
+            }
             match intake.taken_names {
                 // A restored directory may have forgotten them, so they are sent all the same.
                 _ if saved.is_some_and(|hash| earlier.contains(&hash)) => report.repeated.push(name.clone()),

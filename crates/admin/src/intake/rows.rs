@@ -7,10 +7,9 @@ use anyhow::{Context, bail, ensure};
 use directory::{ResearcherSummary, check_name};
 use formats::Person;
 use time::format_description::well_known::Iso8601;
-use time::{Date, UtcDateTime};
+use time::{Date, Duration, UtcDateTime};
 
 const MOST_FAULTS_SHOWN: usize = 20;
-const SECONDS_A_DAY: i64 = 24 * 3600;
 
 pub(super) struct Row {
     pub line: u64,
@@ -24,7 +23,7 @@ pub(super) struct Row {
 impl Row {
     fn of(person: Person, common_groups: &[String]) -> anyhow::Result<Row> {
         let Person { line, name, email, groups, expires, .. } = person;
-        ensure!(!name.is_empty(), "the name is missing");
+        ensure!(!name.is_empty(), "the name is missing, or is a word for that, like NA or nan");
         check_name(&name).with_context(|| format!("{} cannot be a name", quoted(&name)))?;
         let own = groups.split([',', ';', '\n']).map(str::trim).filter(|it| !it.is_empty());
         let groups =
@@ -53,7 +52,9 @@ fn end_of_day(cell: &str) -> anyhow::Result<u64> {
     let date = date.with_context(|| {
         format!("{} is not a date like 2031-12-31; format the column as YYYY-MM-DD", quoted(cell))
     })?;
-    Ok((date.midnight().as_utc().unix_timestamp() + SECONDS_A_DAY).try_into().unwrap_or(0))
+    // Staff lists write 9999-12-31 for "never", and no day follows that.
+    let end = date.midnight().as_utc().saturating_add(Duration::DAY);
+    Ok(end.unix_timestamp().try_into().unwrap_or(0))
 }
 
 fn quoted(cell: &str) -> String {
