@@ -49,3 +49,13 @@ tests:
           - { labels: '{alertname="ScrapeFails"}', value: 1 }
           - { labels: '{alertname="BatchesRefused",reason="mesh_busy"}', value: 1 }
           - { labels: '{alertname="AnswersLackSlowLabs",reason="overloaded"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'spectramesh_mesh_lab_searched{job="m",lab="flapping"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1x50 }
+      - { series: 'spectramesh_mesh_lab_searched{job="m",lab="repaired"}', values: 1 0x30 1x35 }
+      - { series: 'spectramesh_mesh_lab_searched{job="m",lab="blinking"}', values: 1 0 1 0 1 0 1 0 1 0 1x55 }
+    promql_expr_test:
+      - expr: count by (alertname, lab) (ALERTS{alertstate="firing"})
+        eval_time: 58m
+        exp_samples:
+          - { labels: '{alertname="LabComesAndGoes",lab="flapping"}', value: 1 }

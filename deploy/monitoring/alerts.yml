@@ -13,6 +13,15 @@ groups:
             {{- range printf "spectramesh_mesh_lab_finding{job='%s',lab='%s'}" $labels.job $labels.lab | query }} ({{ . | label "cause" }}){{ end }}.
           action: Run `spectramesh status --lab {{ $labels.lab }}`, and send what it says to the lab's contact.
 
+      - alert: LabComesAndGoes
+        # Each return starts the delay of LabMissing anew.
+        expr: avg_over_time(spectramesh_mesh_lab_searched[60m]) < 0.9 and resets(spectramesh_mesh_lab_searched[60m]) >= 5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.lab }} goes missing again and again, and was searched for {{ $value | humanizePercentage }} of the last hour."
+          action: >-
+            Draw `spectramesh_mesh_lab_finding{lab="{{ $labels.lab }}"}` in Prometheus to see the causes, and ask the lab's contact to read the node's log.
+
       - alert: LabRefusesDeposits
         expr: spectramesh_mesh_lab_finding{cause=~"disk_hangs|no_peer|no_directory"}
         for: 10m
