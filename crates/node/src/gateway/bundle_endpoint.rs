@@ -17,10 +17,8 @@ use super::{Gateway, caller, search_endpoint};
 const MAX_SEARCHES: usize = 4;
 
 /// Each search is admitted, charged and counted as if it had come alone. The earliest deadline holds for all.
-pub(super) async fn search(
-    State(gateway): State<Arc<Gateway>>,
-    request: Request,
-) -> Result<Response, Problem> {
+/// A bundle that is refused as a whole counts as one refusal, since it may not have been read.
+pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let (gateway, (head, body)) = (&gateway, request.into_parts());
     caller::serve(gateway, Request::from_parts(head.clone(), body), |mut caller, body| async move {
         let bodies = caller.read(gateway, body, split).await?;
@@ -45,6 +43,7 @@ pub(super) async fn search(
         Ok(response)
     })
     .await
+    .unwrap_or_else(|problem| gateway.batches.count(Err(problem)))
 }
 
 /// So many answers share the socket, and are packed together.
