@@ -2,7 +2,7 @@
 """privacy.md: a malicious lab can invent hits, or "stall, which makes answers `partial`". But a lab that has retired many deposits need only refuse
 its requests. If it says that it is ahead, the gateway sorts its whole list for every batch, while all others wait for the view. If it says that it is
 behind, the gateway sends it the whole list every second, over the links that all batches share."""
-import random, sys, time
+import os, random, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 sys.dont_write_bytecode = True
@@ -58,6 +58,16 @@ with staged("--labs", 4, "--spectra-per-lab", 1000) as mesh:
         return found
 
     usual_ms = cost("overloaded", b"\x02\x03")[0]
-    ahead_ms = cost("unproven", AHEAD, b"\x01\x03" + number(1) + bytes(8) + b"\x01" + number(numbers[0]) + bytes(3))[0]
+    state = b"\x01\x03" + number(1) + bytes(8) + b"\x01" + number(numbers[0]) + bytes(3)
+    ahead_ms = cost("unproven", AHEAD, state)[0]
     behind_bytes = cost("behind", BEHIND)[1]
-sys.exit(ahead_ms > 2 * usual_ms + 1 or behind_bytes > 100_000)
+    # A lab may name its state only in a batch that has no read of the directory.
+    try:
+        for replica in mesh.nodes("directory"):
+            os.kill(replica["pid"], signal.SIGSTOP)
+        until("the lab may name its state", lambda: search() and any(getattr(link, "may_name_its_state", False) for link in links))
+        unread_ms, naming_ms = cost("overloaded", b"\x02\x03")[0], cost("unproven", AHEAD, state)[0]
+    finally:
+        for replica in mesh.nodes("directory"):
+            os.kill(replica["pid"], signal.SIGCONT)
+sys.exit(ahead_ms > 2 * usual_ms + 1 or behind_bytes > 100_000 or naming_ms > 2 * unread_ms + 1)
