@@ -423,7 +423,8 @@ The new simulations were eased after they failed. Somebody who did not write the
 
 ## The page on WebAssembly
 
-These are not yet checked. All keep their names, and are in `python/tests`.
+All keep their names, and are in `python/tests`. Somebody who did not write them has read the diff: all changes are listed, and they are as strict or stricter, but for two that followed deleted code.
+Joined mzML is no longer fed in small pieces, and the zstd test's excess is now 256 MB of zeros, which are no valid peaks anyway, and not one byte past the limit.
 
 | Test | Change | Why |
 |---|---|---|
@@ -452,7 +453,10 @@ We did not keep that file, so the cause is inferred. `await_saved` now waits unt
 ## The probes' own lab
 
 `one_lab_gets_every_search_refused` and `one_lab_says_that_it_differs` failed on 3e10f370, because their stand-in for a lab (`member_wire.py`) could not read the new frames. It now reads them, and names its state as a lab does today, only in a request that allows it.
-Their scenes and limits are unchanged, and each then passed once, on busy cores. Not yet checked.
+Their scenes and limits are unchanged, and each then passed once, on busy cores.
+
+Somebody who did not write that counted what the stand-in sends. The first probe is as strict: its long peptides do reach the answers. The second had become looser, since none of the 2,005 requests of its second part allowed a state to be named.
+It now repeats that part with the directory frozen, under the same limit, and the gateway meets it. Its earlier parts are unchanged. That addition is not yet checked.
 
 ## Levels
 

@@ -48,3 +48,9 @@ and a restored directory would forget. Replicas still log each command that they
 
 We ran the units under real systemd, in Debian 12 in QEMU. The registrar, three replicas, a leaf and a gateway all listened on 443. The kernel offered only Reno and CUBIC after its boot, and 100 of 100 sockets ran BBR
 once the units had started. A gateway whose key belonged to root was in `systemctl --failed` after 131 s of emulation. That was with a limit of 25 starts in 90 s, which a slower failure would never reach, so we widened it.
+
+## Tried by somebody who did not write it
+
+Corrected typos and killed foundings found [F1200](bugs/F1200-corrected-host-has-no-key.md) and [F1205](bugs/F1205-killed-founding-cannot-be-repeated.md), and staff lists [F1201](bugs/F1201-last-day-breaks-the-list.md) and [F1202](bugs/F1202-other-capitals-revive-a-researcher.md).
+Of 53 ways of saving or typing a sheet, each added its people or was refused with its cause. Three intakes were killed and repeated, among 6,000 researchers, and all 151 tokens that we tried worked. The log held no token and no proxy's password.
+A user called `nan` cannot come from a sheet, whose reader takes that for an empty cell. The message now says so.

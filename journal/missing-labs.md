@@ -51,3 +51,14 @@ and the directory keeps no time for a level.
 The probe stages 19 labs of one mesh at once, and then a lab with two nodes. Its slow link found [F1172](bugs/F1172-no-refill-over-a-thin-link.md).
 A lab below the mesh's level was staged once by hand, in a mesh of a build that speaks level 16: both commands said `outdated` until it was upgraded.
 `disk_hangs`, `policy_unsaved`, `overloaded`, `invalid`, `no_path`, `left` and a certificate that has really ended were not staged on processes for these commands.
+
+## Tried by somebody who did not write it
+
+Both corrected expectations of the two-node scene are right. Each finding names its node, so a stopped one must be listed, and the scene demands the exact set of causes. The guide of 0.2.0 already said that the complaint goes "when the first file arrives".
+With 40 files the scene still demands `behind`. It does not cover a first file that takes long, for all of which the lab reads `stuck`.
+
+A lab that comes and goes found [F1203](bugs/F1203-flapping-lab-fires-no-alert.md), and comparing a client's counts with the gateway's [F1204](bugs/F1204-refused-bundle-is-not-counted.md). Partial answers agreed exactly in three runs.
+In an overload, 1 of 900 searches counted as answered and reached its client as a 503, since an answer can still expire after it is ready. Every series of 0.2.0 is still there, apart from the one that the changelog renames.
+Just after 3 of 10 restarts of a replica, `status` blamed well nodes once, since their reports had gone with it. We left that: it is far shorter than any alert's delay, and a second look would slow the command whenever a machine is down.
+
+The dashboard type-checks against the definitions in `@grafana/schema` 11.1, and no two panels overlap. It has still not been drawn.

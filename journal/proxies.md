@@ -66,3 +66,9 @@ Tinyproxy answers a wrong password with 401, which we had called "could not conn
 | It is killed and started again | 247 | 0 |
 | One leaf is frozen for 15 s, and wakes | 522 | 0 |
 | No directory for 90 s, with only six searches in the last 50. Idle links were replaced seven times | 988 | 0 |
+
+## Tried by somebody who did not write it
+
+Labs, `join`, `admin`, `status`, `lab doctor`, `search`, `lookup` and `identify` went through Squid, with `@` and `/` in the password. No link was given up while it was idle for 110 s, or while its lab ran for only a twentieth of each second.
+When a firewall dropped the far side of the leaves' tunnels, the lab was covered again after 7 s. Tinyproxy with an idle limit of 20 s cut links, which were back within about 0.1 s.
+Every complete answer had the same hits. The Python package was tried only in a build from before this change.

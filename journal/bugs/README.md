@@ -379,6 +379,12 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1171 | [Prometheus could not say which lab was missing, or how long researchers waited](F1171-prometheus-sees-no-lab.md) |
 | F1150 | [A gateway that had just started refused its first batches](F1150-starting-gateway-refuses.md) |
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
+| F1200 | [A machine whose name was corrected got no key](F1200-corrected-host-has-no-key.md) |
+| F1201 | [One date of 9999-12-31 broke the list of researchers](F1201-last-day-breaks-the-list.md) |
+| F1202 | [A sheet with other capitals let a revoked researcher back in](F1202-other-capitals-revive-a-researcher.md) |
+| F1203 | [A lab that came and went fired no alert](F1203-flapping-lab-fires-no-alert.md) |
+| F1204 | [A gateway did not count the bundles that it refused](F1204-refused-bundle-is-not-counted.md) |
+| F1205 | [A founding that was cut short could not be repeated](F1205-killed-founding-cannot-be-repeated.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |
 | F1030 | [A heavy load that begins with a fault gets 429 for long after it](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md) |
