@@ -71,4 +71,4 @@ Tinyproxy answers a wrong password with 401, which we had called "could not conn
 
 Labs, `join`, `admin`, `status`, `lab doctor`, `search`, `lookup` and `identify` went through Squid, with `@` and `/` in the password. No link was given up while it was idle for 110 s, or while its lab ran for only a twentieth of each second.
 When a firewall dropped the far side of the leaves' tunnels, the lab was covered again after 7 s. Tinyproxy with an idle limit of 20 s cut links, which were back within about 0.1 s.
-Every complete answer had the same hits. The Python package was tried only in a build from before this change.
+Every complete answer had the same hits. The Python package went through Squid too, obeyed `NO_PROXY`, and named a wrong password at once.
