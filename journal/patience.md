@@ -137,7 +137,7 @@ We traced 3,210 batches among 2,000 sliced labs of 20,000, at 60 a second on 12 
 
 A region took 218 ms beyond its round trip, with ticks of 100 ms. The verdicts took twice as long as they should ([F1121](bugs/F1121-stalled-lab-needs-two-verdicts.md)).
 With that mended, 12% of the guessed batches ran to their cut-off, on cores that were 87% busy.
-The median did not fall in that run. It did once each lab also had [its own ticks](frames.md): the researchers' median went from 630 to 504 ms, and 1% of the batches ran to their cut-off. We cannot give each change its share.
+The median did not fall in that run. It did once each lab also had its own ticks: the researchers' median went from 630 to 504 ms, and 1% of the batches ran to their cut-off. We cannot give each change its share.
 
 On 32 quiet cores, with whole labs at 400 batches a second for 40 s, two runs had medians of 514 and 509 ms, where [it had been](results-0.3.md) 668 to 698. Of 16,000 batches each, 1 and 2 were not good, and 16 and 17 were repaired.
 The goal of 500 ms is just missed. A verdict still ends 30% of the batches, after 633 ms in the median, where the others take about 465. A mesh that `up` crowds onto one machine waits 450 ms for a silent lab, and not 380.

@@ -35,11 +35,14 @@ We also tried a repair once three fifths of the labs had answered, and had 3.5% 
 
 Among 2,000 labs a repair still ended within about 60 ms of the cut-off. With under 600 ms left, it now takes the urgent ticks.
 Of 16,000 batches there, 1 was not good with that and 2 without, which shows no difference. Both are 99.99%.
+So we forced a repair on 50 of 1,000 batches, on 12 cores. Then 11 lacked a healthy lab, against 28 with a slightly earlier build. Each urgent repair cost about 4,000 frames, or 0.7 s of one core.
+At the real rate of repairs, that is about 1% of the CPU.
 
 ## Fault tests
 
 `repair_drill_every` gives one search in so many a guess of 0.3. `chaos --seed 4105 --seconds 45 --wan global --set gateway.repair_drill_every=4` counted 525 guessed batches and 337 repaired ones, under 60 faults.
-It found no violation in 11,934 spectra. Only 90.8% of its batches were good, and we made no run of that seed without drills.
+It found no violation in 11,934 spectra. Only 90.8% of its batches were good, against 92.1% with a later build and no drills.
+On `lan`, seed 4109 had 343 repaired batches under 66 faults, 96.2% good batches and no violation.
 
 ## What is left
 
