@@ -85,12 +85,13 @@ function describe({ variants, table, tried, coverage }, run) {
     ...[...coverage.declined.values()].map(({ detail }) => detail),
     run.coverage.isComplete ? "" : "The first search lacked labs, which may hold these spectra with no shift.",
   ];
+  const isComplete = coverage.isComplete && run.coverage.isComplete;
   const download = html("button", { id: "download-variants", class: "link" }, "Download all candidates as TSV");
-  download.onclick = () => saveTable(fileNameOf(run, "variants"), [table]);
+  download.onclick = () => saveTable(fileNameOf(run, isComplete ? "variants" : "partial.variants"), [table]);
   const rows = variants.slice(0, MOST_ROWS).map(({ id, hit, delta_mass, site, sites: [first, last], explanations, confident }) =>
     [id, hit.peptide, delta_mass.toFixed(4), first === last ? String(site) : `${site} (${first}–${last})`, explanations.join("; "), confident ? "yes" : "no", hit.lab]);
   return [
-    html("p", { class: coverage.isComplete && run.coverage.isComplete ? "" : "warning" }, summary.filter(Boolean).join(" "), " ", download),
+    html("p", { class: isComplete ? "" : "warning" }, summary.filter(Boolean).join(" "), " ", download),
     tableOf(["Spectrum", "Library's peptide", "Shift, Da", "Site", "Explanations", "Confident", "Lab"], rows),
     html("p", { class: "footnote" }, variants.length > MOST_ROWS ? `These are the best ${MOST_ROWS}. ` : "", "Candidates have no error rate. Confirm one before you report it."),
   ];
