@@ -138,6 +138,46 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn frames_of_any_length_stay_whole_while_their_buffer_is_read_into() {
+        let (lab, leaf) = lab_and_leaf().await;
+        let ((sender, _unread), (_idle, mut receiver)) = (lab.split(0), leaf.split(4 << 20));
+        let kilobytes = [0, 16, 23, 24, 100, 224, 256, 1, 3000, 30, 257, 255, 0];
+        let lengths = (0..9).flat_map(|more| kilobytes.map(|it| it * 1024 + more));
+        let frame = |length| Bytes::from_iter((0..length).map(|at| ((at + length) % 251) as u8));
+        let frames = Vec::from_iter(lengths.map(frame));
+        for is_kept in [true, false] {
+            let send = async {
+                for frame in &frames {
+                    sender.send(frame.clone()).await.unwrap();
+                }
+            };
+            let receive = async {
+                let mut kept = Vec::new();
+                for sent in &frames {
+                    let frame = receiver.next().await.unwrap().unwrap();
+                    assert!(frame == sent);
+                    kept.extend(is_kept.then_some(frame));
+                }
+                kept
+            };
+            assert!(tokio::join!(send, receive).1 == frames || !is_kept);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_lone_packet_is_chased_and_only_once() {
+        let (lab, leaf) = lab_and_leaf().await;
+        let ((sender, _unread), (_idle, mut receiver)) = (lab.split(0), leaf.split(2000));
+        sender.chase_lone_packets_with("-".into());
+        for lengths in [&[100, 1][..], &[2000], &[1400, 1], &[1500]] {
+            sender.try_send(vec![0; lengths[0]].into()).unwrap();
+            for &length in lengths {
+                assert_eq!(receiver.next().await.unwrap().unwrap().len(), length);
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn the_first_half_of_a_frame_is_a_sign_of_life() {
         let (mut lab, leaf) = lab_and_leaf().await;
         let (_sender, mut receiver) = leaf.split(100);
