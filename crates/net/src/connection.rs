@@ -165,19 +165,6 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_a_lone_packet_is_chased_and_only_once() {
-        let (lab, leaf) = lab_and_leaf().await;
-        let ((sender, _unread), (_idle, mut receiver)) = (lab.split(0), leaf.split(2000));
-        sender.chase_lone_packets_with("-".into());
-        for lengths in [&[100, 1][..], &[2000], &[1400, 1], &[1500]] {
-            sender.try_send(vec![0; lengths[0]].into()).unwrap();
-            for &length in lengths {
-                assert_eq!(receiver.next().await.unwrap().unwrap().len(), length);
-            }
-        }
-    }
-
-    #[tokio::test]
     async fn the_first_half_of_a_frame_is_a_sign_of_life() {
         let (mut lab, leaf) = lab_and_leaf().await;
         let (_sender, mut receiver) = leaf.split(100);

@@ -27,8 +27,6 @@ use crate::wan::Line;
 const DEFAULT_QUEUE_LIMIT: usize = 32 << 20;
 /// Plaintext per system call.
 const WRITE_SIZE: usize = 256 * 1024;
-/// What TCP puts into one packet on a usual path.
-const PACKET: usize = 1448;
 /// How long a closed connection keeps trying to deliver what was queued.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -63,7 +61,6 @@ struct Queue {
     /// The socket is full, so what waits here is a backlog and not merely in simulated flight.
     blocked: bool,
     finished: bool,
-    chaser: Option<Bytes>,
 }
 
 impl FrameSender {
@@ -78,7 +75,6 @@ impl FrameSender {
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,
-            chaser: None,
         };
         let outbox = Arc::new(Outbox {
             link,
@@ -145,13 +141,6 @@ impl FrameSender {
         self.outbox().queue.lock().limit = bytes.max(1);
     }
 
-    /// From now on, a write of a single packet is followed by one of this frame, which must say nothing.
-    ///
-    /// TCP takes 200 ms to miss a lone packet, and only a round trip if another has come after it.
-    pub fn chase_lone_packets_with(&self, frame: Bytes) {
-        self.outbox().queue.lock().chaser = Some(frame);
-    }
-
     /// Whether frames are waiting for the writer's task to run.
     pub fn has_queued(&self) -> bool {
         self.outbox().queue.lock().line.bytes() > 0
@@ -186,14 +175,6 @@ impl Drop for Handle {
 }
 
 impl Outbox {
-    /// Returns whether it has. Any other frame that waits does as well.
-    fn queue_chaser(&self) -> bool {
-        let Queue { line, chaser: Some(chaser), .. } = &mut *self.queue.lock() else {
-            return false;
-        };
-        line.bytes() == 0 && line.push(vec![chaser.clone()], chaser.len(), Instant::now())
-    }
-
     fn finish(&self) {
         self.queue.lock().finished = true;
         self.wake_writer.notify_one();
@@ -231,7 +212,7 @@ impl Writer {
     }
 
     async fn write_until_finished(&mut self) -> Result<()> {
-        let (outbox, mut is_chasing) = (self.outbox.clone(), false);
+        let outbox = self.outbox.clone();
         loop {
             if outbox.link.route.outward.is_cut() {
                 outbox.link.route.outward.opened().await;
@@ -243,8 +224,7 @@ impl Writer {
                 if let Some(restarts) = &mut self.restarts {
                     restarts.before_burst(self.socket.as_ref());
                 }
-                let is_lone = self.write_pieces().await? <= PACKET && !is_chasing;
-                is_chasing = is_lone && outbox.queue_chaser();
+                self.write_pieces().await?;
                 continue;
             }
             match next_arrival {
@@ -283,12 +263,9 @@ impl Writer {
         (queue.line.next_wake(), queue.finished)
     }
 
-    /// Returns how many bytes that took.
-    async fn write_pieces(&mut self) -> Result<usize> {
-        let mut total = 0;
+    async fn write_pieces(&mut self) -> Result<()> {
         while !self.pieces.is_empty() {
-            let (size, unwritten) = SEALED.with_borrow_mut(|sealed| self.seal_and_write(sealed))?;
-            total += size;
+            let unwritten = SEALED.with_borrow_mut(|sealed| self.seal_and_write(sealed))?;
             if !unwritten.is_empty() {
                 self.outbox.queue.lock().blocked = true;
                 self.socket.write_all(&unwritten).await?;
@@ -298,11 +275,11 @@ impl Writer {
             }
             tokio::task::consume_budget().await;
         }
-        Ok(total)
+        Ok(())
     }
 
-    /// Returns how much it has sealed, and what the socket would not take of that.
-    fn seal_and_write(&mut self, sealed: &mut Vec<u8>) -> Result<(usize, Vec<u8>)> {
+    /// Returns what the socket would not take.
+    fn seal_and_write(&mut self, sealed: &mut Vec<u8>) -> Result<Vec<u8>> {
         let link = &self.outbox.link;
         sealed.clear();
         while sealed.len() < WRITE_SIZE && !self.pieces.is_empty() {
@@ -313,7 +290,7 @@ impl Writer {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             outcome => outcome?,
         };
-        Ok((sealed.len(), sealed[written..].to_vec()))
+        Ok(sealed[written..].to_vec())
     }
 }
 

@@ -19,8 +19,6 @@ const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 pub(crate) async fn serve(lab: Arc<Lab>, mut link: Uplink) -> anyhow::Result<()> {
     let _open = lab.link_health.open();
     let (sender, receiver) = link.stripes.remove(0).split(wire::MAX_FRAME_BYTES);
-    // Among thousands of labs, nearly every batch has one whose reply is lost on its way.
-    sender.chase_lone_packets_with(wire::encode_up(&[]));
     // In a task of its own, so that a frame wakes nothing else. It ends when the set is dropped.
     let mut answering = JoinSet::new();
     answering.spawn(answer(lab.clone(), sender.clone(), receiver));

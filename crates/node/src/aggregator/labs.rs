@@ -131,9 +131,7 @@ impl LabLinks {
         // A frame that cannot be read is charged for too.
         let readable = messages.as_deref_mut().unwrap_or_default();
         let wait = share.limit.lock().admit_frame(frame_bytes, readable, Instant::now());
-        if let Some(messages) = Some(messages?).filter(|messages| !messages.is_empty()) {
-            self.driver.hear_child(child, messages);
-        }
+        self.driver.hear_child(child, messages?);
         Ok(wait)
     }
 }
