@@ -10,7 +10,7 @@ lab and 30 at the leaf, because each wakes on cold caches, and at 2,000 it was a
 
 A leaf sends its labs one frame a tick, with every ask that has gathered. An idle leaf sends at once,
 and first waves, retries and short deadlines have ticks a quarter as long. All of a leaf's labs share
-the tick: with a timer each, every batch would wait a whole tick for the unluckiest lab.
+the tick: with a timer each, every batch would wait a whole tick for the unluckiest lab. Long ticks have [since become each lab's own](cold-frames.md#ticks).
 
 2,000 labs of 20,000 spectra, 100 batches/s of mean 10, 20 s on a quiet 32-core machine, at 3f22ccb:
 
