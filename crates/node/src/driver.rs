@@ -8,7 +8,8 @@ use directory::{NoticeBoard, Offence, PostedNotice};
 use net::{Identity, Received};
 use parking_lot::Mutex;
 use search::{
-    Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Up, notice_frame, wire,
+    Aggregator, ChildId, ChildKind, Command, Down, ParentId, ParentNode, Route, Up, notice_frame,
+    wire,
 };
 use spectra::LabId;
 use tokio::sync::Notify;
@@ -58,6 +59,16 @@ struct Downlink {
 }
 
 impl Downlink {
+    /// An older link would lose a newer option on the way. A node that has not heard the mesh's
+    /// level, as after a restore, may have let in an aggregator that is too old.
+    fn can_carry(&self, messages: &[Down]) -> bool {
+        let is_too_new = |level| level > self.sender.version();
+        !messages.iter().any(|message| match message {
+            Down::Request(request) => request.params.level().is_some_and(is_too_new),
+            _ => false,
+        })
+    }
+
     /// A lab is sent only its own.
     fn pass_on(&mut self, posted: &PostedNotice) {
         if [ChildKind::Aggregator, ChildKind::Lab(posted.notice.lab)].contains(&self.kind) {
@@ -284,6 +295,10 @@ impl<M: Machine> State<M> {
         match command {
             Command::SendDown(child, messages) => {
                 let Some(link) = self.children.get_mut(&child) else { return };
+                if !link.can_carry(&messages) {
+                    tracing::warn!(node = link.node, "dropped a node that is too old for a search");
+                    return link.sender.close();
+                }
                 let parts = link.encoder.encode(&messages);
                 if link.kind == ChildKind::Aggregator {
                     let node = self.machine.node();
