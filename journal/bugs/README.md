@@ -378,6 +378,8 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1170 | [A stopped, frozen, misconfigured and outdated lab all read alike](F1170-missing-labs-read-alike.md) |
 | F1171 | [Prometheus could not say which lab was missing, or how long researchers waited](F1171-prometheus-sees-no-lab.md) |
 | F1150 | [A gateway that had just started refused its first batches](F1150-starting-gateway-refuses.md) |
+| F1220 | [An old aggregator passed a search on without its new option](F1220-old-aggregator-drops-an-option.md) |
+| F1221 | [Just after the directory restarted, a repair lost healthy labs](F1221-repair-after-a-restart-loses-labs.md) |
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
 | F1200 | [A machine whose name was corrected got no key](F1200-corrected-host-has-no-key.md) |
 | F1201 | [One date of 9999-12-31 broke the list of researchers](F1201-last-day-breaks-the-list.md) |

@@ -186,12 +186,18 @@ impl Standings {
             || !named.is_of_another_era && !self[lab].is_of_another_era;
         let Some(joined) = known.joined(&state).filter(|_| is_one_history) else { return false };
         if !joined.is_same_as(known) {
-            // A node of another era takes no pin that it is beyond, unless it may vouch again.
-            let is_confirmed = joined.is_confirmed && !named.is_of_another_era;
-            self.pins.moved.insert(lab, Member { is_confirmed, ..joined });
-            self[lab].is_of_another_era |= named.is_of_another_era;
+            self.pins.moved.insert(lab, joined);
+            if named.is_of_another_era {
+                self.note_another_era(lab);
+            }
         }
         true
+    }
+
+    /// A node of another era takes no pin that it is beyond, unless it may vouch again.
+    pub fn note_another_era(&mut self, lab: u16) {
+        self.pins.moved.insert(lab, Member { is_confirmed: false, ..self.pins[lab].clone() });
+        self[lab].is_of_another_era = true;
     }
 
     /// Whether the lab can be asked for just the state at which it would be covered.

@@ -113,3 +113,26 @@ fn a_repair_is_urgent_once_time_is_short() {
         assert_eq!(gateway.next_request().unwrap().is_first_wave, is_urgent);
     }
 }
+
+#[test]
+fn a_lab_of_another_era_that_has_outrun_its_repair_may_vouch_again() {
+    for (outcome, missing) in [(COVERED, None), (UNPROVEN, Some((0, Reason::Unproven)))] {
+        let mut gateway = Gateway::new();
+        let first = gateway.submit(Batch { guesses: vec![7, 7], ..vouched(gateway.batch()) });
+        gateway.reply(&first, ALL, &[(0, 9)]);
+        let second = gateway.next_request().unwrap();
+        gateway.reply(&second, &[(0, UNPROVEN), (1, COVERED), (2, COVERED)], &[(1, 4)]);
+        let third = gateway.next_request().unwrap();
+        assert_eq!((pins(&third), third.params.require_lease), (vec![(0, 10)], true));
+        let found = if missing.is_none() { vec![(0, 9), (0, 5)] } else { vec![] };
+        if missing.is_none() {
+            gateway.name(0, 11, &[], true);
+        }
+        gateway.reply(&third, &[(0, outcome)], &found);
+        assert!(gateway.is_answered());
+        let answer = gateway.answer();
+        assert_eq!(hits(&answer), [found, vec![(1, 4)]].concat());
+        assert!(missing.is_some() || counts(&answer) == [11, 10, 10]);
+        assert_eq!(answer.missing, missing.into_iter().collect());
+    }
+}

@@ -182,6 +182,12 @@ impl PendingBatch {
             (standing.searched, standing.reason) = (standing.searched.max(searched), None);
             return searched;
         }
+        // A lab that vouched without moving has not shown its era. It does so by refusing an exact pin.
+        let was_exact = round.is_repair && !had_to_vouch;
+        if was_exact && params.require_lease && outcome == Outcome::Missing(Reason::Unproven) {
+            self.labs.note_another_era(lab);
+            return None;
+        }
         let reason = if let Outcome::Missing(reason) = outcome { reason } else { Reason::Unproven };
         let is_excused =
             had_to_vouch && self.labs.has_exact_pin(lab) && reason.may_lie_in_vouching();
