@@ -28,12 +28,13 @@ import data
 import inspector
 import load
 import planted
+import repairs
 import verdict
 from episodes import DRAWN
 from history import History
 from mesh import Mesh
+from mishaps import Mishaps
 from scenes import REGIONAL, STAGED
-from upgrade import Upgrade
 from wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
@@ -43,6 +44,7 @@ PARTS = {
     2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks"],
     3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
 }
+DRILLED_PARTS = (1, 3)  # The other keeps the default settings.
 # The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
 SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
 assert sorted(sum(PARTS.values(), [])) == sorted({*DRAWN, *STAGED})
@@ -111,7 +113,7 @@ def run(options):
     cores, folder = sorted(os.sched_getaffinity(0)), options.dir / "record"
     split = options.mesh_cores or max(1, len(cores) // 2)
     folder.mkdir(parents=True)
-    flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *options.flags]
+    flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *repairs.DRILL_FLAGS * options.drills, *options.flags]
     mesh, workers = Mesh(os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh")), options.dir, options.labs, cores[:split], flags), []
     raw = multiprocessing.RawValue
     shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1), leaver=raw("i", -1),
@@ -121,11 +123,12 @@ def run(options):
         mesh.arrange(options.tls)
         mesh.layout["has_contexts"] = not options.short
         mesh.layout["is_upgraded"] = bool(options.upgrade)
+        mesh.layout["has_drills"] = options.drills
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Upgrade(mesh, record, shared, options.seed, 0)
+        faults = Mishaps(mesh, record, shared, options.seed, 0)
         faults.next_binary = options.upgrade
         if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
             raise RuntimeError("the mesh did not become healthy")
@@ -147,6 +150,8 @@ def run(options):
             worker.start()
         for name in mesh.nodes:
             threading.Thread(target=watch_health, args=(mesh, record, shared, name), daemon=True).start()
+        for name in mesh.named("gateway"):
+            threading.Thread(target=repairs.watch, args=(mesh, record, shared, name), daemon=True).start()
         _, revoke = faults.intruders.enter()
         revoke()  # These keys are tried throughout every episode.
         faults.limit = options.rate or find_limit(shared)
@@ -184,6 +189,8 @@ def main():
     parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
     parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
     parser.add_argument("--upgrade", type=os.path.abspath, metavar="BINARY", help="as --short, but upgrade the mesh to the binary that `python3 check/next_level` builds")
+    parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
+    parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1 and 3")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
@@ -203,8 +210,12 @@ def main():
     options = parser.parse_args()
     if options.wan == "lan" and set(options.only or ()) & set(REGIONAL):
         parser.error("a region can be lost only if there are several: add --wan global")
+    if options.mishaps and not options.upgrade:
+        parser.error("--mishaps needs --upgrade")
+    if options.drills is None:
+        options.drills = options.short or options.part in DRILLED_PARTS
     if options.upgrade:
-        options.short, options.only, options.share = True, ["upgrade"], options.share or [0.7]
+        options.short, options.only, options.share = True, ["upgrade_mishaps" if options.mishaps else "upgrade"], options.share or [0.7]
     if options.short:
         options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
     options.seconds = options.seconds or (0 if options.part or options.only else 300)

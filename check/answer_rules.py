@@ -165,6 +165,8 @@ def owed(h, ask, tally):
     for lab, reason in missing.items():
         if any(lab in fault["strands"] and sent < fault["start"] + HEALING for fault in lost_regions):
             tally["labs missing while the tree heals"] += 1
+        elif "from_deposit" in ask["scope"] and set() < h.labs[lab] - upgrade_rules.laggards(h) <= hit:
+            tally["labs whose only new nodes had faults"] += 1
         elif "where" in ask["scope"] and reason in ("behind", "unproven") and len(h.labs[lab] & hit) >= min(2, len(h.labs[lab])):
             tally["labs unsure of their contexts"] += 1  # It has just started, or it is one of three and can ask no peer.
         elif h.labs[lab] <= hit and reason not in ("deadline", "overloaded") and (sick := h.only_disks(lab, sent, got)):

@@ -62,7 +62,8 @@ class Upgrade(Scenes):
         self.raise_level()
         self.use_new_level()
         time.sleep(8)
-        self.record.note("upgrade", start=began, end=time.time(), left_old=self.left_old)
+        self.record.note("upgrade", start=began, end=time.time())
+        self.record.note("laggards", nodes=self.left_old)
         # What follows is no part of an upgrade, and may cost batches.
         self.start_too_old()
         self.restore_lower_level(backup)

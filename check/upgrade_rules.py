@@ -4,6 +4,10 @@ from history import FRESH, NEVER, RECOVERY
 GOOD_SHARE = 0.99
 
 
+def laggards(h):
+    return {node for each in h.of("laggards") for node in each["nodes"]}
+
+
 def new_option(h, ask, tally):
     """Whether the labs that are covered obeyed it is for the oracle to say."""
     missing = ask["body"]["coverage"]["missing"] if ask["status"] == 200 else {}
@@ -20,8 +24,7 @@ def new_option(h, ask, tally):
     tally["new options refused for the level"] += ask["status"] == 400 and "needs level" in ask["body"]["detail"]
     tally["new options answered"] += ask["status"] == 200 and any(result["hits"] for result in ask["body"]["results"])
     tally["labs that were outdated"] += len(outdated)
-    unable = {node for each in h.of("upgrade") for node in each["left_old"]}
-    unable |= {node for fault in h.faults(ask["began"] - RECOVERY, ask["got"]) for node in fault["nodes"]}
+    unable = laggards(h) | {node for fault in h.faults(ask["began"] - RECOVERY, ask["got"]) for node in fault["nodes"]}
     if wronged := [lab for lab in outdated if not h.labs[lab] <= unable]:
         yield "UPG-5", "a lab was outdated although a node of it runs the new release", ask["got"], str(wronged)
 
@@ -53,5 +56,6 @@ def good_share(h, tally):
 
 def gaps(h, tally):
     if h.layout.get("is_upgraded"):
-        needed = ["batches during the upgrade", "new options refused for the level", "new options answered", "labs that were outdated"]
+        needed = ["new options refused for the level", "new options answered", "labs that were outdated"]
+        needed += ["batches during the upgrade" for each in h.of("episode") if each["name"] == "upgrade"]
         yield from (f"the record has no {what}" for what in needed if not tally[what])

@@ -224,8 +224,8 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Old | New | Why | Checked |
 |---|---|---|---|
-| `a_part_that_passes_its_time_limit_is_as_if_not_begun` and the function `search_plainly`, in `lab/serving/search_job/tests` | The same | `SearchJob::search` now takes its caller's stopwatch, so they pass a new one. Nothing else changed | Not yet checked |
-| "a duplicated hedge" in `scripts/plant-bugs` | The same | The comparison that it switches off is spelt anew | Not yet checked |
+| `a_part_that_passes_its_time_limit_is_as_if_not_begun` and the function `search_plainly`, in `lab/serving/search_job/tests` | The same | `SearchJob::search` now takes its caller's stopwatch, so they pass a new one. Nothing else changed | Checked by reading: as strict |
+| "a duplicated hedge" in `scripts/plant-bugs` | The same | The comparison that it switches off is spelt anew | Checked by reading: it switches off the same comparison. It was not run |
 
 ## Dialects of tables
 
@@ -460,24 +460,30 @@ It now repeats that part with the directory frozen, under the same limit, and th
 
 ## Levels
 
-None of these is checked yet.
+| Old | New | Why |
+|---|---|---|
+| `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Checked: as strict, since a link is refused before any message |
+| `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Checked: as strict. In runs of the check, each key worked before it was revoked |
+| `coverage`, `exact` and `owed` in `check/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Checked: as strict. `new_option` sees every answer, and UPG-5 does not rest on timing |
+| `free_ports` in `check/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Checked: no rule depends on it |
+| `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Checked by reading: as strict |
+
+## The promise check's drills and mishaps
 
 | Old | New | Why |
 |---|---|---|
-| `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Not yet checked |
-| `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Not yet checked |
-| `coverage`, `exact` and `owed` in `check/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Not yet checked |
-| `free_ports` in `check/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Not yet checked |
-| `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Not yet checked |
+| The short check, and parts 1 and 3 | The same | Every fourth search now starts from too high a guess. Their rules, limits and seeds are the same. Not yet checked |
+| The breaches of EXA-1, EXA-6 and ACC-4 in `check/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Not yet checked |
+| `owed` in `check/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Not yet checked |
 
 ## Records and frames
 
 | Old | New | Why |
 |---|---|---|
-| `frames_survive_any_cutting` and `garbage_never_yields_a_frame_over_the_limit` in `crates/net/src/frame.rs`, and the fuzz target `frames` | The same | `Decoder` is gone, so they call `cut_into_frames`. Inputs and assertions are the same. Not yet checked |
-| `the_first_half_of_a_frame_is_a_sign_of_life` | The same | It seals its two halves with `Records`. Not yet checked |
-| `random_mesh` in `crates/search/tests/simulation/main.rs` | The same | It calls the new `tuned_mesh` with the default tuning, and draws the same numbers. Not yet checked |
-| "a full leaf sends fewer frames" in `scripts/switch-off-rules` | The same | It follows the new name `Ticks::adapt`. Not yet checked |
+| `frames_survive_any_cutting` and `garbage_never_yields_a_frame_over_the_limit` in `crates/net/src/frame.rs`, and the fuzz target `frames` | The same | `Decoder` is gone, so they call `cut_into_frames`. Inputs and assertions are the same. Checked by reading: as strict, and `cut_into_frames` runs the links' own `take_frames`. Neither reaches its branch for frames of 24 KiB or more |
+| `the_first_half_of_a_frame_is_a_sign_of_life` | The same | It seals its two halves with `Records`. Checked by reading: as strict |
+| `random_mesh` in `crates/search/tests/simulation/main.rs` | The same | It calls the new `tuned_mesh` with the default tuning, and draws the same numbers. Checked by reading: the same meshes |
+| "a full leaf sends fewer frames" in `scripts/switch-off-rules` | The same | It follows the new name `Ticks::adapt`. Checked by reading: a wait of zero stretches nothing, as before. It was not run |
 
 ## Whole repairs, and patience
 
@@ -485,18 +491,18 @@ All are in `crates/search/tests`.
 
 | Old | New | Why |
 |---|---|---|
-| `only_the_spectrum_whose_guess_was_too_high_is_searched_again` | `a_batch_is_searched_again_if_one_guess_was_too_high` | A repair has both spectra. The scene and the answer are the same. Not yet checked |
-| `thresholds_are_repaired_if_a_deposit_behind_them_has_been_retired` | The same | Its repair has two spectra, and not one. Not yet checked |
-| `the_hits_of_a_lab_that_misses_the_repair_are_replaced` | `a_lab_that_misses_the_repair_is_missing_alone_and_its_hits_are_replaced_at_once` | The same scene must give the same answer with no third request. Not yet checked |
-| `if_time_runs_out_first_the_labs_that_it_may_have_displaced_are_missing_too` | `labs_that_miss_the_repair_together_leave_no_hit_behind` | It asserted F1120. A lab whose hit may have been displaced must still be missing unless it answers again. Not yet checked |
-| `all_labs_go_at_once_where_guesses_are_as_high_as_a_waves_thresholds` | `among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab` | That rule is gone. The new test asserts the wait itself, for all batches and not for 95%. Not yet checked |
-| `only_the_farthest_do_where_a_wave_gives_much_more` | `idle_labs_wait_for_the_wave_only_if_they_have_the_time_to_spare`, and the two tests after it | The same scores, under the new rule. Not yet checked |
-| `Mesh` in `guessing.rs` | The same | Its regions now take their round trips and report queues. The other two tests are unchanged. Not yet checked |
+| `only_the_spectrum_whose_guess_was_too_high_is_searched_again` | `a_batch_is_searched_again_if_one_guess_was_too_high` | A repair has both spectra. The scene and the answer are the same. Checked by reading: as strict about the answer |
+| `thresholds_are_repaired_if_a_deposit_behind_them_has_been_retired` | The same | Its repair has two spectra, and not one. Checked by reading: as strict |
+| `the_hits_of_a_lab_that_misses_the_repair_are_replaced` | `a_lab_that_misses_the_repair_is_missing_alone_and_its_hits_are_replaced_at_once` | The same scene must give the same answer with no third request. Checked by reading: stricter, and it tries a late lab too |
+| `if_time_runs_out_first_the_labs_that_it_may_have_displaced_are_missing_too` | `labs_that_miss_the_repair_together_leave_no_hit_behind` | It asserted F1120. A lab whose hit may have been displaced must still be missing unless it answers again. Checked by reading: the same hits and the same missing labs |
+| `all_labs_go_at_once_where_guesses_are_as_high_as_a_waves_thresholds` | `among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab` | That rule is gone. The new test asserts the wait itself, for all batches and not for 95%. Checked by reading: stricter about the wait and the guess. It no longer asks that near labs go at once, which nothing promises |
+| `only_the_farthest_do_where_a_wave_gives_much_more` | `idle_labs_wait_for_the_wave_only_if_they_have_the_time_to_spare`, and the two tests after it | The same scores, under the new rule. Checked by reading: as strict. It pins each far region's time and threshold |
+| `Mesh` in `guessing.rs` | The same | Its regions now take their round trips and report queues. The other two tests are unchanged. Checked by reading: stricter, since it now counts the missing labs too |
 
 ## Sheets of researchers
 
 `people::tests::every_way_of_saving_gives_the_same_people` was committed with a case in UTF-16, which never passed, since none of our readers takes that. The case has moved to
-`what_is_no_csv_is_named`, which requires a message that names the cause. Not yet checked.
+`what_is_no_csv_is_named`, which requires a message that names the cause. Checked by reading: it asks for less than the case that never passed, but a message that names the cause is allowed, and nobody is added.
 
 ## A quota that surges, and labs abroad
 
