@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from scene import entry, judge, staged, until
+from scene import entry, judge, staged, until  # noqa: E402
 
 LABS, REPAIRED_MS, PLAIN_MS = 4, 2500, 3500
 
