@@ -22,6 +22,10 @@ fragments within 0.02 Da.
 Medians and ranges of three rounds, at commit c3a80ae, on a Xeon with AVX-512 that was busy with other work. Agreement is
 with SpectraMesh's answers to 2,000 queries.
 
+Version 0.3, at 40140ef0's kernel and without link-time optimisation, was compared again on a busy Zen 5. The script ran once for each indexed tool, and `CosineGreedy` was left out.
+SpectraMesh took 5.9 us (5.0 to 6.2) beside matchms's 229 (223 to 251), and 5.1 (4.9 to 6.5) beside Flash entropy search's 660 (632 to 669). All agreements were as in the table.
+The plain scan took 510 and 662, since it now decodes a fragment index.
+
 ## Where the scores differ
 
 - **matchms computes the same score**, given square-root intensities. `CosineGreedy` gives a tie between two pairs of peaks

@@ -5,7 +5,7 @@
 At full size the labs take 94% of the CPU, at 11 us a query, and full batches on a starved machine need about 6. We wanted 0.55 of the time of 0.2.0
 (08a89b51) with AVX-512 and 0.7 with AVX2, in at most 190 bytes a spectrum, and with no other search a tenth slower. AVX2 counts most, since a good batch needs every lab.
 
-**We reached 0.87 with AVX-512 and 0.83 to 0.88 with AVX2, in 186 bytes. Both goals for time are missed.** [The kernel's page](../docs/design/kernel.md#figures) has the final figures.
+**We reached 0.87 with AVX-512 and 0.83 to 0.88 with AVX2, in 186 bytes. Both goals for time are missed.** [The next attempt](pacing.md) went on from here.
 
 Ratios are times against 0.2.0's [sheets](sheets.md), with frames of 3,200 and the thresholds of 16 labs. Both kernels ran in one process, took turns frame by frame, and had
 every hit compared. Unless a figure says otherwise, the lab was every fifth range of 2 m/z of a lab of 20 million, which is as dense as the whole. The Zen 5 was shared
@@ -105,6 +105,30 @@ Changes in one row were timed only together. These were counted one by one:
 - **"A query has 400 groups."** That is the mean. Most queries have a line or two in each list and pay mainly for each peak, and a few have thousands of pairs.
 - **"The virtual machine forbids loads to pass stores."** It would have explained the slow loops. A small program showed that neither EPYC does.
 - **"Prefetches are being dropped."** Some are, but the ratio in the cache is nearly the same.
+
+## The final figures
+
+Each cell has the microseconds a query and the share of 0.2.0's time, for a whole lab of 20 million.
+
+| | Zen 3, AVX2 | Zen 5, AVX2 | Zen 5, AVX-512 |
+|---|---|---|---|
+| **With the threshold of 16 labs** | **10.2 (0.88)** | **8.8 (0.83)** | **7.8 (0.87)** |
+| ... on eight cores at once, which share one lab | 12.7 (0.85) | 8.9 (0.83) | 8.1 (0.88) |
+| ... in frames of 250 | 11.0 (0.86) | | |
+| ... in frames of 24,000 | 9.1 (0.91) | | |
+| ... with fragments within 20 ppm | 8.4 (0.90) | | 6.2 (0.88) |
+| ... within 0.05 Da | 19.6 (0.86) | | 11.7 (0.95) |
+| ... within 0.5 Da | 31.8 (0.97) | | |
+| ... with precursors within 5 ppm | 6.9 (0.86) | | |
+| ... with unknown charges | 18.6 (0.89) | | 11.2 (0.90) |
+| ... with three isotope errors | 23.6 (0.87) | | |
+| ... in the last fortieth of the deposits | 10.0 (0.87) | | 6.0 (0.91) |
+| With a floor of 0.7 | 7.3 (0.93) | | |
+| **With no threshold** | **20.7 (0.93)** | | **13.6 (1.00)** |
+| ... for distinct spectra | 20.6 (0.88) | | |
+| ... with fragments within 0.5 Da | 40.5 (0.98) | | 37.2 (0.98) |
+| ... in the last fortieth of the deposits | 45.5 (1.09) | | 38.7 (0.94) |
+| ... for the top 100 | 89 (0.98) | | 87 (0.99) |
 
 ## What it costs
 
