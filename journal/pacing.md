@@ -6,7 +6,7 @@
 and each loop had come out at twice its sketch. So we kept the format, read the disassembly of every hot loop, and tried to bring it down. We also wanted a weak threshold to be cheap,
 since 32 labs of 6 million give each other thresholds of only 0.10 to 0.14.
 
-**We reached @@Z3@@ on a Zen 3, 0.76 on a Zen 5 with AVX2, and 0.81 with AVX-512. Both goals are missed again.** In the same runs, the kernel that we began with took @@WAS@@, 0.81 and 0.86.
+**We reached 0.77 on a Zen 3, 0.76 on a Zen 5 with AVX2, and 0.81 with AVX-512. Both goals are missed again.** In the same runs, the kernel that we began with took 0.88, 0.81 and 0.86.
 The format and its 186 bytes are unchanged. [The kernel's page](../docs/design/kernel.md#figures) has the final figures, which are for another lab than the one that we tuned on.
 
 Three kernels took turns in one process: 0.2.0's, the one that we began with, and the new one, whose every hit was compared with 0.2.0's. The program is `race/` in 5e062208. It needs
@@ -55,7 +55,8 @@ The totals count about 1,000 to 2,000 for moving the queue's lines, which `perf`
 
 | Threshold, for 6 million | None | 0.10 | 0.12 | 0.14 | 0.17 | 0.20 | 0.25 | 0.7 |
 |---|---|---|---|---|---|---|---|---|
-@@WEAK@@
+| Zen 3, µs | 14.1 | 13.0 | 11.5 | 12.2 | 10.0 | 9.3 | 6.1 | 3.8 |
+| ... as a share of the start's time | 0.86 | 0.89 | 0.83 | 0.82 | 0.87 | 0.87 | 0.89 | 0.86 |
 | Zen 5 with AVX-512, µs | 8.3 | 7.8 | 7.1 | 6.9 | 6.5 | 5.6 | 4.3 | 3.0 |
 | ... as a share of the start's time | 0.83 | 0.87 | 0.87 | 0.88 | 0.90 | 0.90 | 0.94 | 0.97 |
 
@@ -102,4 +103,4 @@ Columns in blocks of four for `vpdpbusd` might save 10% with AVX-512, and little
 ## How it is tested
 
 The tests against brute force pass unchanged: the property test, `likely_labs.rs`, `edges.rs` and the real spectra. A new one reads lists that end just around a whole vector.
-@@FUZZ@@
+`sheet_search` was fuzzed for over 58,000 inputs, and `index_files` for over 1,171,000. Neither found anything.
