@@ -33,8 +33,8 @@ On these virtual machines a random read takes 476 ns in small pages, and still 2
 
 | | Change | Its own gain |
 |---|---|---|
-| 1 | **Records are sealed and opened where they lie.** rustls only makes the handshake and the keys. A long frame is used in the buffer that it was read into | By the profile, about 30 µs at the lab and 5 at the leaf. Not timed alone |
-| 2 | A lab yields to its writer only if another frame is waiting | One `epoll` of two. Not timed alone |
+| 1 | **Records are sealed and opened where they lie.** rustls only makes the handshake and the keys. A long frame is used in the buffer that it was read into | With step 2, 6 and 5% of a lab, from old and new labs in one mesh on busy cores. By the profile, 5 µs at the leaf |
+| 2 | A lab yields to its writer only if another frame is waiting | One `epoll` of two, and by the profile a quarter of that gain |
 | 3 | A leaf works out the query entries only for the labs that it asks | By the profile, 3 µs |
 | 4 | A gateway or regional chooses a path once for all labs that share a **way** | Not timed alone. With step 6, gateways took 0.65 cores for 0.84 |
 | 5 | **Long ticks are each lab's own,** and shorter for a far lab. The leaf splits its requests every 12 ms | See below |
@@ -100,7 +100,15 @@ The commands are `SEED=83117 scripts/thin-labs BINARY 2000 20000 10 RATE...` and
 | | 600 | | | 42.9%, 685, 17.2 | 49.1%, 775, 21.1 |
 
 Among 200 labs the comparison is not quite fair. The new mesh got 500 a second from its first moment, with no guesses learnt, and the old one had run at 420 before.
-We did not trace its longer wait. Busy labs now wait up to 250 ms for their first wave, which could explain it.
+But the longer wait is real, and comes from no change on this page. These are 20 such labs in two regions, at 450 batches a second on 5 cores of Zen 5.
+
+| | Good | Median | Labs' cores | Leaves' | Regionals' |
+|---|---|---|---|---|---|
+| Before | 99.7%, 99.5% | 484, 514 | 1.18, 1.21 | 0.49, 0.51 | 0.22, 0.23 |
+| Steps 1 to 4 | 99.96%, 99.8% | 468, 470 | 1.18, 1.13 | 0.46, 0.44 | 0.19, 0.19 |
+| With the new guesses and kernel too | 98.9% | 632 | 1.21 | 0.48 | 0.23 |
+
+Busy labs now wait up to 250 ms for their first wave. We suspect that, but did not switch it off to see.
 
 ## Wrong guesses
 

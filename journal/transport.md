@@ -15,6 +15,7 @@ AES-128-GCM, carrying length-prefixed frames. What was left was how to drive it.
 
 - **rustls's unbuffered API**, through one buffer for each thread and direction. A write seals up to
   256 KB, and a read takes several records, where rustls's stream API reads 4 KB at a time.
+  It now serves only the handshake and the greetings: see [cold-frames.md](cold-frames.md#the-changes).
 - **A frame may be a list of shared parts**, so the queries for 32 labs exist once in memory.
 - **No reading task.** Whoever waits for a frame reads the socket.
 - **Identity is the certificate's.** Both ends check the roles against the service, so a lab can pose
