@@ -43,7 +43,7 @@ A batch with guesses asks its wave from those guesses. Every other lab waits for
 If a usual wave takes longer than that, it goes at once. Patience is the time for which requests wait at labs, less 10 ms, times the spectra, over the root of the labs. It ends at 250 ms.
 
 So an idle mesh answers as soon as its farthest lab can, and a full one waits as 0.2.0 did. A single spectrum hardly ever waits. The comparison of mean thresholds, and the wave on every 50th batch, are gone.
-A wave with guesses has an eighth of the labs however many they are. If it has over eight, it takes ordinary ticks, and so no frames of its own. Without urgent ticks, a wave of four took 188 ms in place of 150.
+A wave with guesses has an eighth of the labs however many they are. If it has over eight, or over 32 in a patient batch, it takes ordinary ticks, and so no frames of its own. Without urgent ticks, a wave of four took 188 ms in place of 150.
 
 Each run below had 12 cores of a busy Zen 5 for nodes and load, sliced labs, and 12 to 15 s. The speed of those cores drifts by a tenth, so the bytes are the firmer figure. A hit has about 47. No checked answer was wrong.
 
@@ -79,6 +79,16 @@ At 40 batches a second, in the meshes of [results-0.3.md](results-0.3.md), dense
 0.2.0 had taken 2.22 cores for the dense ones in that earlier sitting, so **"no more CPU" is still missed under a light load.**
 
 **A busy dense mesh is back at the cost of 0.2.0's thresholds, and hardly below it.** An idle one still returns as many hits as before, which is what the rule chooses.
+
+**Our mistake was to give ordinary ticks to a wave that is waited for.** The rows of 200 labs above still have that. A leaf then holds the wave's hits until its slowest lab has answered.
+At 500 batches a second on 32 cores, that build was no better than 0.2.0, and perhaps worse. We repeated it on six cores, at 130 a second and over 80% busy, in two pairs of 10 s.
+
+| A wave of 25 labs | It takes, ms | Median wait | Good | Repaired | Cores |
+|---|---|---|---|---|---|
+| Ordinary | 237, 233 | 715, 697 | 99.77%, 96.92% | 5.4%, 4.8% | 4.95, 4.82 |
+| Always urgent | 151, 161 | 571, 636 | 99.92%, 99.23% | 0.6%, 2.3% | 4.74, 5.09 |
+
+A wave of up to 32 labs is now urgent once the patience is 100 ms. That very rule was not run under load. A wave of 250 labs is never urgent, so a full batch among 2,000 busy labs may still wait for it in vain.
 
 ## The guesses
 

@@ -31,6 +31,8 @@ const MOST_LABS_PER_SPECTRUM: usize = 64;
 pub(super) const MOST_PATIENCE: Duration = LIMIT;
 /// Slower waves mean busy labs, which need their thresholds most.
 const LONGEST_USUAL: Duration = ms(200);
+/// Up to this size, a wave with guesses is urgent if the batch would wait for it.
+const LARGEST_URGENT_WAVE: usize = 32;
 /// Even idle labs take this long.
 const IDLE_QUEUE: Duration = ms(10);
 
@@ -114,9 +116,11 @@ impl FirstWave {
         self.waits.get(usize::from(lab)).map_or_else(|| !self.has(lab), |&wait| waited < wait)
     }
 
-    /// Whether no tier may hold `lab` up. That costs a frame, which a large wave with guesses is not worth.
+    /// Whether no tier may hold `lab` up. That costs a frame, which a large wave with guesses is
+    /// worth only if the batch waits for it.
     pub fn is_urgent(&self, lab: u16) -> bool {
-        (self.waits.is_empty() || self.ordinals.len() <= LARGE_WAVE) && self.has(lab)
+        let largest = if self.patience < TIMEOUT { LARGE_WAVE } else { LARGEST_URGENT_WAVE };
+        (self.waits.is_empty() || self.ordinals.len() <= largest) && self.has(lab)
     }
 
     /// Whether the wait of some lab has ended since the last call.
@@ -176,6 +180,16 @@ mod tests {
     fn the_fewer_of_a_large_wave_answer_the_longer_it_is_waited_for() {
         let waits = [24, 12, 6, 5].map(|answered| over_after(24, answered));
         assert_eq!(waits, [Duration::ZERO, TIMEOUT, LIMIT, BUSY_LIMIT]);
+    }
+
+    #[test]
+    fn a_wave_with_guesses_is_urgent_if_it_is_small_or_is_waited_for() {
+        let is_urgent = |(size, patience)| {
+            let wave = FirstWave::new((0..size).collect(), Instant::now());
+            FirstWave { waits: vec![Duration::ZERO], patience: ms(patience), ..wave }.is_urgent(0)
+        };
+        let waves = [(4, 0), (25, 0), (25, 250), (250, 250)];
+        assert_eq!(waves.map(is_urgent), [true, false, true, false]);
     }
 
     #[test]
