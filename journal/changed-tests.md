@@ -456,7 +456,7 @@ We did not keep that file, so the cause is inferred. `await_saved` now waits unt
 Their scenes and limits are unchanged, and each then passed once, on busy cores.
 
 Somebody who did not write that counted what the stand-in sends. The first probe is as strict: its long peptides do reach the answers. The second had become looser, since none of the 2,005 requests of its second part allowed a state to be named.
-It now repeats that part with the directory frozen, under the same limit, and the gateway meets it. Its earlier parts are unchanged. That addition is not yet checked.
+It now repeats that part with the directory frozen, under the same limit, and the gateway meets it. Its earlier parts are unchanged. A third reader has checked that addition: it only adds a way to fail.
 
 ## Levels
 
@@ -475,6 +475,7 @@ It now repeats that part with the directory frozen, under the same limit, and th
 | The short check, and parts 1 and 3 | The same | Every fourth search now starts from too high a guess. Their rules, limits and seeds are the same. Not yet checked |
 | The breaches of EXA-1, EXA-6 and ACC-4 in `check/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Not yet checked |
 | `owed` in `check/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Not yet checked |
+| `restart_on_bad_disk` in `check/faults.py` | The same | It waits for a node that already has its SIGKILL. Such a node could outlast its fault, and then counted as having ended by itself. Any later end still counts. Not yet checked |
 
 ## Records and frames
 
