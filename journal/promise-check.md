@@ -465,3 +465,32 @@ It ran once on 3e10f370, with 10 to 12 cores for each part. No answer had a wron
 In part 2 the checker missed one of its 51 planted breaches, one of EXA-1. So that part's verdict on exactness is weaker than the others'. We did not count how many batches had guessed thresholds.
 
 Of the 102 runs of probes that CI leaves out, 94 passed and 6 failed as expected of open bugs. Two could not read the new frames, and passed once [their stand-in was mended](changed-tests.md#the-probes-own-lab).
+
+## Repairs and levels
+
+The checker wrote none of the whole repairs, the records, the ticks, the kernel or the levels. The list has 13 new rows. No earlier run is known to have had a repair, since labs this small are never guessed for. These runs had drills, at a set limit of 60 batches a second, or 150 in the short check.
+**None had a wrong or stale hit, or a lost or revived deposit.** CON-4 held in all three runs with `bad_disks`.
+
+| Seed | Mesh and cores | Episodes | Faults | Answers | Guessed | Repaired | Violations |
+|---|---|---|---|---|---|---|---|
+| 122001 | `global`, 2 quiet cores for the nodes | Six, with `lost_region` | 108 | 21,394 | 4,299 | 1,883 | 3,160 that rest on timing. The nodes were starved, and sleepers woke up to 1.2 s late |
+| 122002 | `lan`, busy | `bad_disks` three times | 80 | 10,819 | 2,169 | 887 | 28 `unproven`. 26 were [F1221](bugs/F1221-repair-after-a-restart-loses-labs.md), and 2 with `where` were not traced |
+| 122005 | `lan`, TLS, a lab of 800,000, 3 quiet | `storm`, `outage`, `bad_disks` | 102 | 13,173 | 2,709 | 986 | One LIV-6, which we put down to the check |
+| 122006 | `global`, ticks of 60 ms, 4 quiet | `lost_region`, `storm`, `restore` | 74 | 15,954 | 3,119 | 1,315 | 108 `behind` and 71 `deadline` |
+| 122007 | `lan`, ticks of 60 ms, busy | Four, with `bad_disks` | 54 | 12,379 | 2,423 | 1,045 | None |
+| 1 | The short check, busy | Its seven | 139 | 35,434 | 7,823 | 2,517 | One late answer (F31) |
+
+The first two ran before F1221 was fixed. The `behind` of 122006 came 4.6 to 7.3 s after a restored directory had left a crash loop, and looks like F1001. Its `deadline` was not traced. A drill's two trips around the world may just not fit into a second.
+**Only `--large-lab 800000` reaches the fragment index, and only `-- --set all.tick_ms=60` gives labs ticks of their own.** The three parts do neither.
+
+By reading, a repair cannot make an answer wrong. `verify` judges each reply against the final pins, retirements and k-th scores, whatever was asked in between. A pin that moves in between could lose a lab, which was F1221.
+A repair's thresholds outlast the loss of one lab. If two are lost, the others may need a second repair.
+
+**The checker had three faults of its own.**
+
+- A planted breach of EXA-1 seemed to be missed if it landed in an answer with `where`, since a wrong hit is called CON-1 there. The record of 92102 is gone, so we planted every breach in each of 499 answers of 122002. All 81 misses of EXA-1 were of that kind, and so were 4 of EXA-6. None went unseen.
+- One planted `declined` was no breach, because the lab might truly have declined. With both mended, no breach was missed in those answers.
+- In 122005 a node was found dead by SIGKILL, 0.5 s after a fault in which its disk may kill it. Its log ends within that fault, so it was probably slow to die. The check now waits for a node that has its signal.
+
+**Upgrades with mishaps** (`--mishaps`, seed 122004) gave 55 wrong answers, which is [F1220](bugs/F1220-old-aggregator-drops-an-option.md). With the fix, the same seed had no violation in 7,082 answers.
+The rest held at once. The level does not rise while a gateway is cut off, and a lab that was down hears of it. A lab's old and new node refill each other, a lab's node can come back with its old disk and binary, and a restore keeps the level.
