@@ -507,12 +507,16 @@ All are in `crates/search/tests`.
 
 ## A quota that surges, and labs abroad
 
-None of these is checked yet.
+| Old | New | Why |
+|---|---|---|
+| `a_load_that_began_during_a_fault_is_let_in_soon_after_it` | The same, with three more cases | It was judged looser, since its labs served nothing in the fault. They now also serve 2, 10 and 30% of the load, and afterwards could serve twenty times all of it. The times and limits are the same. Checked by running it: STILL LOOSER. The test of 0.2.0 asked only for a low delay, whatever the labs had to spare. The new cases pass from 15 times the load, and at 4 times or less are refused for 14 to 17 s, not 4. That case is now an expected failure, [F1240](bugs/F1240-busy-labs-get-no-surge.md), whose scene passes with the code of 0.2.0 |
+| The stand-in for labs in `overload/tests/quota.rs` | The same | It says how busy they are, and reports the batches that they had no time for. Checked by reading: as strict, since they serve the same batches at the same delays |
+| `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` | The same | It is no longer expected to fail. Checked by reading: the same scene, seeds and limit |
+| `the_second_leaf_is_first_while_the_first_is_gone` | The same | It shows again that the link is told of each change. Checked by reading: stricter |
+| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `probes/member_wire.py` | The same | A backlog and a route each have one more field. Checked by reading: as strict. The simulation's labs follow the route too |
+
+## The kernel's vectors
 
 | Old | New | Why |
 |---|---|---|
-| `a_load_that_began_during_a_fault_is_let_in_soon_after_it` | The same, with three more cases | It was judged looser, since its labs served nothing in the fault. They now also serve 2, 10 and 30% of the load, and afterwards could serve twenty times all of it. The times and limits are the same |
-| The stand-in for labs in `overload/tests/quota.rs` | The same | It says how busy they are, and reports the batches that they had no time for |
-| `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` | The same | It is no longer expected to fail |
-| `the_second_leaf_is_first_while_the_first_is_gone` | The same | It shows again that the link is told of each change |
-| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `probes/member_wire.py` | The same | A backlog and a route each have one more field |
+| `all_versions_agree` in `crates/index/src/search/indexed/vectors/tests.rs` | The same | Two operations on shorts are gone, and seven on words and halves are new. It was not listed. Checked by reading: as strict, since only deleted operations left it |

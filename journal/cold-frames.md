@@ -121,3 +121,20 @@ Busy labs now wait up to 250 ms for their first wave. We suspect that, but did n
 
 No run on 32 cores passed with over 25 of them in use, and 550 batches a second took 21 cores where 400 took 14.4 with more frames. Two virtual cores may share a real one.
 So 900 a second needs about a third less CPU still. The largest parts are the search (a sixth of all), the leaves (a quarter), and the hits that weak thresholds let through.
+
+## The records, tried by somebody who did not write them
+
+Reading found no repeated nonce, and no lost or doubled byte. Only the writer's task seals, and it is cancelled only together with its socket.
+A stream that is cut before any of a frame has been opened passes for a clean end, as it did in 0.2.0.
+The crate's tests passed with a new key every three records, and rustls read 2,000 such records. Data around a change of keys was cut at every pair of bytes, and short and oversized records were refused.
+
+Step 1 by itself, in µs of CPU at both ends for a frame and its reply of 2 KB. These are three links of each kind from `examples/link.rs`, with 25 frames a second, side by side for 30 s on two cores of Zen 5.
+
+| Frame | Before | After |
+|---|---|---|
+| 2 KB | 259, 263, 289 | 250, 265, 286 |
+| 40 KB | 313, 316, 320 | 295, 311, 334 |
+| 200 KB | 471, 489, 501 | 394, 407, 413 |
+
+So long frames gain 17%, and any gain of short ones is within the noise. The price is 166 lines that do what rustls's record layer did: numbers, limits, key updates and alerts.
+No fuzz target reaches them, since `tls_records` ends with the handshake.

@@ -104,3 +104,8 @@ Columns in blocks of four for `vpdpbusd` might save 10% with AVX-512, and little
 
 The tests against brute force pass unchanged: the property test, `likely_labs.rs`, `edges.rs` and the real spectra. A new one reads lists that end just around a whole vector.
 `sheet_search` was fuzzed for over 58,000 inputs, and `index_files` for over 1,171,000. Neither found anything.
+
+Tried by somebody who did not write it: a lab of 2.4 million spectra gave the same 1,291,773 hits as under 0.2.0, in 72,000 lists, with AVX-512, AVX2 and neither.
+It held 1.3 million generated spectra, and the real libraries both at their own masses and crowded into 0.2 m/z. It also had 14 kinds of extreme spectra, such as 50 peaks in one dalton or at one position.
+The 60 sets of options had k from 1 to 100, fragments from 0 to 1 Da and of 20 and 1,000 ppm, `after`, `as_of` and `where`. For the last, 0.2.0 was asked for the same deposits by their numbers.
+The test of damaged sheets passed on 60,000 new files, with ten queries at once and overflow checks. Reading the new `unsafe` blocks, masked indexes and narrow sums found nothing. The new mapping of an index in `/dev/shm` was read, and its speed was not measured.

@@ -45,7 +45,7 @@ What the traces showed:
 
 ## What is left
 
-- A surge ends 20 points above the usual share. A heavier load gets the rest at the old pace.
+- A surge ends 20 points above the usual share. A heavier load gets the rest at the old pace. That is [F1240](bugs/F1240-busy-labs-get-no-surge.md).
 - It adds rules, and replaces none. We had hoped to drop the blame on a flood, but a quota must still end on a host whose labs are always busy.
 - It does nothing for [F205](bugs/F205-heavy-researcher-refused-after-a-fault.md), whose labs are stopped for most of the time and so look busy, or for [F1033](bugs/F1033-runs-that-begin-together-shut-people-out.md). Both concern the cut for light researchers. The scene of F1033 got worse, from 97.4 to 90.8%.
 

@@ -29,7 +29,7 @@ The commit "Try ending a flood's quota once the labs outdo their limit" has all 
 
 Leaves measure for what share of the time their labs owe a reply. When that is as low as usual, a flood's quota *surges*, and is put back if trouble follows. [The journal](../surging-quota.md) has the designs and their figures.
 
-A surge ends once the labs are 20 points busier than usual. A load beyond that gets the rest at the old pace, a fifth more each second.
+A surge ends once the labs are 20 points busier than usual. A load beyond that gets the rest at the old pace, a fifth more each second. That is open, as [F1240](F1240-busy-labs-get-no-surge.md).
 
 ## Tests
 

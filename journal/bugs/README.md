@@ -12,6 +12,7 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
 | F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
+| F1240 | [A load that needs much of the mesh still gets 429 for long after a fault](F1240-busy-labs-get-no-surge.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |

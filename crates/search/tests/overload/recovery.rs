@@ -145,6 +145,24 @@ fn a_heavy_researcher_who_began_with_a_want_of_cpu_is_not_refused_after_it() {
     }
 }
 
+/// An open bug. These labs can bear the load, but it keeps them too busy for the quota to surge.
+#[test]
+#[should_panic(expected = "after a speed of 0.03")]
+fn a_load_that_began_with_a_fault_is_not_refused_by_labs_with_less_to_spare() {
+    const HEALTHY: f64 = 0.3;
+    for speed in [HEALTHY, 0.03] {
+        let mut federation = Federation::new(Shape { cost: Shape::LARGE, ..SMALL }, seed());
+        federation.mesh.loss = 0.0;
+        federation.offer(LIGHT_RATE, ms(2000));
+        federation.move_to(&federation.labs.clone(), Machine::new(SMALL.labs, speed));
+        federation.greedy_rate = 60.0;
+        federation.offer(0.0, ms(6000));
+        federation.mesh.machines.last_mut().unwrap().set_speed(HEALTHY);
+        let record = federation.observe(0.0, 5, 4);
+        assert!(record.good() == 1.0, "after a speed of {speed}: {record}");
+    }
+}
+
 #[test]
 fn a_load_that_passed_for_a_flood_is_whole_twenty_seconds_after_the_fault() {
     assert_whole_after_beginning_with_a_fault(20);
