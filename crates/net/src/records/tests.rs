@@ -2,6 +2,9 @@
 
 use std::io::{Read, Write};
 
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
 use rustls::ServerConnection;
 
 use super::*;
@@ -108,4 +111,88 @@ fn a_goodbye_a_long_record_or_a_flood_of_keys_ends_the_connection() {
     let new_key = [NEW_KEY, &[HANDSHAKE]].concat();
     (0..MAX_IDLE_RECORDS).for_each(|_| assert_eq!(records.take_in(&new_key).unwrap(), 0));
     assert!(records.take_in(&new_key).is_err());
+}
+
+/// What one end says, each time with whether it changes its key first.
+fn turns() -> impl Strategy<Value = Vec<(bool, Vec<u8>)>> {
+    // Zeros and content types in a text must not be taken for the end of its record.
+    let byte = prop_oneof![Just(0), ALERT..=DATA, any::<u8>()];
+    let size = prop_oneof![4 => 1..40usize, 1 => RECORD - 2..RECORD + 3, 1 => 1..3 * RECORD];
+    let text = (vec(byte, 1..40), size)
+        .prop_map(|(bytes, size)| bytes.into_iter().cycle().take(size).collect());
+    vec((any::<bool>(), text), 1..8)
+}
+
+fn cuts() -> impl Strategy<Value = Vec<usize>> {
+    vec(prop_oneof![1..30usize, 1..4 * RECORD], 1..8)
+}
+
+fn said_by(peer: &mut ServerConnection, (has_new_key, text): &(bool, Vec<u8>)) -> Vec<u8> {
+    if *has_new_key {
+        peer.refresh_traffic_keys().unwrap();
+    }
+    sent_by(peer, text)
+}
+
+/// The plaintext up to the first error. Half of it is taken away after each read, as frames are.
+fn heard(records: &mut Records, mut sealed: &[u8], cuts: &[usize]) -> (Vec<u8>, Result<()>) {
+    let (mut inbox, mut text, mut outcome) = (Inbox::default(), Vec::new(), Ok(()));
+    let mut cuts = cuts.iter().cycle();
+    while outcome.is_ok() && !sealed.is_empty() {
+        let (piece, rest) = sealed.split_at(sealed.len().min(*cuts.next().unwrap()));
+        inbox.bytes.extend_from_slice(piece);
+        (sealed, outcome) = (rest, records.open(&mut inbox));
+        let taken = inbox.opened / 2;
+        text.extend_from_slice(&inbox.bytes.split_to(taken));
+        inbox.opened -= taken;
+    }
+    text.extend_from_slice(&inbox.bytes[..inbox.opened]);
+    (text, outcome)
+}
+
+proptest! {
+    #[test]
+    fn both_ends_hear_what_was_said_under_any_cutting_and_new_keys(
+        rounds in vec((turns(), cuts()), 1..4),
+    ) {
+        let (mut records, mut peer) = pair();
+        for (turns, cuts) in rounds {
+            let sealed: Vec<u8> = turns.iter().flat_map(|turn| said_by(&mut peer, turn)).collect();
+            let said: Vec<u8> = turns.into_iter().flat_map(|turn| turn.1).collect();
+            let (text, outcome) = heard(&mut records, &sealed, &cuts);
+            prop_assert!(outcome.is_ok() && text == said, "{outcome:?}");
+            for part in said.chunks(RECORD) {
+                prop_assert!(read_by(&mut peer, &seal(&mut records, part)) == part);
+            }
+        }
+    }
+
+    #[test]
+    fn a_damaged_byte_gives_an_error_and_only_the_plaintext_before_its_record(
+        turns in turns(),
+        cuts in cuts(),
+        (which, place, is_in_header) in any::<(Index, Index, bool)>(),
+        damage in 1..=u8::MAX,
+    ) {
+        let (mut records, mut peer) = pair();
+        // Each record by itself, with its plaintext.
+        let mut sent: Vec<(Vec<u8>, &[u8])> = Vec::new();
+        for (has_new_key, text) in &turns {
+            if *has_new_key {
+                sent.push((said_by(&mut peer, &(true, Vec::new())), b""));
+            }
+            sent.extend(text.chunks(RECORD).map(|part| (sent_by(&mut peer, part), part)));
+        }
+        let which = which.index(sent.len());
+        let record = &mut sent[which].0;
+        let place = place.index(if is_in_header { HEADER } else { record.len() });
+        record[place] ^= damage;
+        // A record that claims to be longer shows its damage only once that much has come.
+        sent.push((sent_by(&mut peer, &[1; RECORD]), &[1; RECORD]));
+
+        let (sealed, said): (Vec<_>, Vec<_>) = sent.into_iter().unzip();
+        let (text, outcome) = heard(&mut records, &sealed.concat(), &cuts);
+        prop_assert!(!matches!(outcome, Ok(()) | Err(NetError::Closed)), "{outcome:?}");
+        prop_assert!(text == said[..which].concat());
+    }
 }
