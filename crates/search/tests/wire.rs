@@ -124,9 +124,13 @@ fn retirements_follow_only_a_reply_with_a_lab_that_is_ahead() {
 }
 
 #[test]
-fn another_version_is_named() {
-    let error = wire::decode_down(&vec![99].into()).unwrap_err();
-    assert!(error.to_string().contains("protocol 99"));
+fn a_frame_of_an_unknown_kind_is_refused() {
+    let mut frame = wire::DownEncoder::default().encode(&[request()]).concat();
+    assert!(wire::decode_down(&frame.clone().into()).is_ok());
+    frame[0] = 99;
+    for frame in [frame, vec![99]] {
+        assert_eq!(wire::decode_down(&frame.into()).unwrap_err(), wire::WireError::Malformed);
+    }
 }
 
 proptest! {
