@@ -225,7 +225,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | Old | New | Why | Checked |
 |---|---|---|---|
 | `a_part_that_passes_its_time_limit_is_as_if_not_begun` and the function `search_plainly`, in `lab/serving/search_job/tests` | The same | `SearchJob::search` now takes its caller's stopwatch, so they pass a new one. Nothing else changed | Checked by reading: as strict |
-| "a duplicated hedge" in `scripts/plant-bugs` | The same | The comparison that it switches off is spelt anew | Checked by reading: it switches off the same comparison. It was not run |
+| "a duplicated hedge" in `scripts/plant-bugs` | The same | The comparison that it switches off is spelt anew | Checked by reading: it switches off the same comparison. Planted by hand, it fails all six `answers_are_exact` tests, which pass without it |
 
 ## Dialects of tables
 
@@ -473,10 +473,10 @@ It now repeats that part with the directory frozen, under the same limit, and th
 
 | Old | New | Why |
 |---|---|---|
-| The short check, and parts 1 and 3 | The same | Every fourth search now starts from too high a guess. Their rules, limits and seeds are the same. Not yet checked |
-| The breaches of EXA-1, EXA-6 and ACC-4 in `check/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Not yet checked |
-| `owed` in `check/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Not yet checked |
-| `restart_on_bad_disk` in `check/faults.py` | The same | It waits for a node that already has its SIGKILL. Such a node could outlast its fault, and then counted as having ended by itself. Any later end still counts. Not yet checked |
+| The short check, and parts 1 and 3 | The same | Every fourth search now starts from too high a guess. Their rules, limits and seeds are the same. Checked by reading: as strict, since no rule excuses a drilled search, and a run with no repair fails. The load does differ: these episodes run with default settings only under `--no-drills` |
+| The breaches of EXA-1, EXA-6 and ACC-4 in `check/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Checked by reading: as strict. An answer is skipped for what it is, before any rule sees the forgery, and each forgery still has one try. No rule changed, and a lost hit under a filter is still planted as CON-1 |
+| `owed` in `check/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Checked by reading: searches without the option are owed what they were, and a lab with one sound new node is still owed. For such searches it also skips SAV-2 and TIM-5. No upgrade pauses a whole lab or makes its disks fail, so narrow it before one does |
+| `restart_on_bad_disk` in `check/faults.py` | The same | It waits for a node that already has its SIGKILL. Such a node could outlast its fault, and then counted as having ended by itself. Any later end still counts. Checked on stand-in processes: as strict. An abort, a segmentation fault and an exit still count as deaths, and so does a SIGKILL under a slow disk. A hung or stopped process is left alone |
 
 ## Records and frames
 
@@ -521,3 +521,15 @@ All are in `crates/search/tests`.
 | Old | New | Why |
 |---|---|---|
 | `all_versions_agree` in `crates/index/src/search/indexed/vectors/tests.rs` | The same | Two operations on shorts are gone, and seven on words and halves are new. It was not listed. Checked by reading: as strict, since only deleted operations left it |
+
+## Changes that were not listed
+
+These were found by comparing with ce1d702e, and checked by reading. One more, in `crates/search/tests/wire.rs`, was needed and had not been made: see "Levels".
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `disagreements` in `probes/runner/catalogue.py` | It reads `docs/known-issues.md` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
+| `probes/runner/job.py` and `python/tests/conftest.py` | They set `no_proxy` | As strict. No assertion changed |
+| `check/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
+| `Gateway` in `crates/search/tests/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |
+| `chaos` in `crates/testbed` | It reads the gateways' counts of guesses and repairs | As strict. It only reports them |
