@@ -463,7 +463,7 @@ It now repeats that part with the directory frozen, under the same limit, and th
 | Old | New | Why |
 |---|---|---|
 | `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Checked: as strict, since a link is refused before any message |
-| `another_version_is_named` in `crates/search/tests/wire.rs` | `a_frame_of_an_unknown_kind_is_refused` | It had failed since a frame's first byte became its kind. The same byte must still be refused, now before a sound frame too. Naming versions is left to the test in `versions.rs`. Not yet checked |
+| `another_version_is_named` in `crates/search/tests/wire.rs` | `a_frame_of_an_unknown_kind_is_refused` | It had failed since a frame's first byte became its kind. The same byte must still be refused, now before a sound frame too. Naming versions is left to the test in `versions.rs`. Checked by reading: as strict |
 | `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Checked: as strict. In runs of the check, each key worked before it was revoked |
 | `coverage`, `exact` and `owed` in `check/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Checked: as strict. `new_option` sees every answer, and UPG-5 does not rest on timing |
 | `free_ports` in `check/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Checked: no rule depends on it |
