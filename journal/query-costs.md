@@ -5,6 +5,9 @@
 Among 32 labs of 6 million spectra, 0.2.0 passes 304 to 325 batches a second on 28 cores, and we wanted twice that. A query cost about 20 µs for each lab there,
 and about 5 in `bench lab`. The mesh also failed with a quarter of its cores idle.
 
+**We missed that.** With all of that day's work, the mesh passed 10 s at 494, where 0.2.0 passed at 310. But the runs of 30 s passed only at 363 and 311, against 287.
+[The last section](#against-020) has them.
+
 ## The account
 
 All figures are µs for one query and one lab, at ce1d702e. The first column is from `perf` on five cores of Zen 5, with `--mass-slice 0.03` at 70 batches a second.
@@ -76,12 +79,12 @@ We then offered a sliced mesh 396 a second, which should have filled 90% of it, 
 | **No admission** | 46% | 90% | 64 |
 | One thread for each gateway | 80% | 69% | 11 |
 
-Admission is not too timid: without it, fewer batches were good.
+Admission is not too timid: without it, fewer batches were good. Later, 16 sliced labs on ten quiet cores of Zen 5 passed 30 s while 89% busy.
 
 **A wrong guess.** Forty threads were runnable on 28 cores that were 64% busy, so we blamed Linux for queueing woken threads beside idle cores. A new thread is put on the idlest core, and we thought of starting one for each job.
 We first wrote a model without any mesh, in which 32 threads are woken every 40 ms and spin. Asked for 25 cores, it got 17.6 to 21.3 in six runs, and the host took most of the rest.
 In the one run in which the host took under 6%, a job of 19 ms waited only 1.4 ms at 74% busy. New threads did no better. So on that day the "idle" cores were the host's.
-**A peak that was measured while over 2% was stolen says little about the code.** The variants and the model are in "Try ways to fill a machine" and "Model where Linux puts a woken lab".
+**A peak that was measured while over 2% was stolen says little about the code.** The variants and the model are in "Try ways to fill a machine".
 
 ## Link-time optimisation
 
@@ -95,3 +98,39 @@ One commit was built both ways, and ran the sliced mesh by turns on Zen 3 at 280
 Both builds shared the cores for their first 190 s. Thin lost 0.4, 3.9 and 4.3%, and the larger losses came with more stolen time, so we take it for about 2%.
 We chose thin, since everybody who installs from source pays the seven minutes. `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` gives the other.
 We did not compare them among 2,000 thin labs, where cold code matters more.
+
+## Labs that have taken deposits
+
+`bench lab --spectra 6000000 --seed 772 --first-wave 1 --queries 1600 --frame 800 --hours 2`, once on Zen 5: a query took 1.031 times as long as in one layer, and 1.057 at worst. None of 8,200 answers was wrong.
+Merging took 2.4% of a core, which for 32 labs is 0.8 of the 28 cores. So an aged mesh should peak about 5% lower. Runs of 6 and 12 hours did not end in the five minutes that we gave them, and we aged no whole mesh.
+
+## Against 0.2.0
+
+08a89b51 and a80e70ed, which also has a quicker kernel, cheaper TLS records and more patient waves. Both were built with `--profile quick`, on 32 cores of Zen 3.
+Each mesh was filled once, and each run rebuilt its indexes from the logs in 41 to 47 s. No checked answer was wrong.
+
+```sh
+scripts/overload hundreds peak --binary BINARY --dir MESH --begin-at RATE \
+    --shape='--labs 32 --spectra-per-lab 6000000' --set lab.index_in_memory=true --seconds 30
+```
+
+| | Trials of 10 s | Runs of 30 s | Peak | Busy | µs a pair: in the best trial, and at the peak | Stolen |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 290 and 310 passed, 331 failed | 310 failed | **287** | 72% | 22.1, 22.2 | 5 and 2% in the long runs |
+| Now | 380 and 494 passed, 527 failed | 494 to 392 failed | **363** | 81% | 14.1, 20.1 | None |
+| Now, again | The same | 494 to 336 failed | **311** | 46% | 14.4, 13.5 | 1 to 4% in the long runs that failed |
+
+In the trial at 494, labs took 10.6 µs, gateways 1.3, leaves 1.1 and regionals 0.9. Twice the rate would need 13 in all with 92% busy.
+
+**We do not know for certain why the long runs failed.** The host is the likelier cause. One binary took 20.1 µs at one peak and 13.5 at the other, both with nothing stolen.
+The directory, whose work hardly changes, took 1.5 times as much CPU in the first. So a host can be a third slower without any sign in `machine_stolen`: compare the directory's cores too.
+That does not explain why all three searches slowed down just as their long runs began. Rewrites of the indexes may begin about then, but the labs did not slow down much more than the tiers.
+
+**A guess that we could not confirm:** that gateways went on refusing after the trial at 642, as in [F1240](bugs/README.md). Nine of the ten long runs that failed had only refusals. We did not keep their reasons.
+Three tries on sliced meshes on Zen 5 overshot by up to 1.8 times, and each recovered at once. Use `--reports`, and print the reasons, next time.
+
+## What is left, largest first
+
+1. **Weak thresholds.** On Zen 3 the kernel takes 14 µs with none, 10 at 0.17 and 6 at 0.25. Thirty-two labs cannot give much over 0.2.
+2. **Frames between gateways and regionals:** heartbeats, pongs and second copies on 128 links, about 1.5 µs by estimate.
+3. **`Traffic::describe`** waits for memory, for 6% of a gateway's time.

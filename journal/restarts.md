@@ -34,7 +34,23 @@ Each row is one run, and the last is three. **We did not restart a lab of 50 mil
 So a rebuild still misses the aim, and a full-size run that kills labs needs `shared_memory_dir`. We did not time the two smaller changes by themselves.
 Reading the log's columns fell from 1.7 times the cost of preparing the peaks to 1.2 times.
 
+## A lab of 50 million
+
+Later we did restart one, at a80e70ed on eight idle cores of Zen 3. Its index has 8.1 GB, and its log 7.3. These are the seconds from the start to a complete answer with hits, once for each figure.
+
+| The index | Back after | CPU | In huge pages |
+|---|---|---|---|
+| On the disk, in the page cache | 2.9 | 3.8 | 96% |
+| On the disk, dropped from the machine's cache, though perhaps not from its host's | 4.7 | 5.5 | 96% |
+| Rebuilt from the log | **38.6** | 272 | 96% |
+| Rebuilt into an ordinary `/dev/shm` | **49.3** | 338 | 96% |
+| Found there | 2.5, 2.5 | 2.5 | 96% |
+
+**Shared memory no longer needs a special mount.** The index asks for huge pages with `MADV_COLLAPSE`, which any user may. So the documented command of `bench scale` now has `--set lab.shared_memory_dir=/dev/shm`.
+It is not the default, since a lab cannot build its index in a `/dev/shm` that is too small, and most have half of the memory. `index_in_memory` alone still misses the 30 s, and so does a restart of the whole machine.
+
 ## Wrong guesses
 
+- **"`MADV_COLLAPSE` works on any mapping."** Our first test of it had been put on a boundary of 2 MB by chance. The real index got no huge page until it chose its own addresses.
 - **"A `tmpfs` with huge pages is mapped in huge pages."** After a restart none of it was, since the allocator turns them off for the process. Now 94% is. We checked that, and did not time searches on it.
 - **"A complete answer shows that the lab is back."** With five random spectra it was complete 1.8 s into a rebuild, presumably because the lab's bins ruled them out. The runs above use 200.
