@@ -102,4 +102,4 @@ stepped the rate of `bench mesh --mesh` by 7%, for 9 s each. The cells are the p
 
 **The goal of 1.25 times the highest passing rate is missed:** the gain is under 7%. We began too high and allowed six steps, so the new code's passing rate was not found.
 The labs take about a tenth less CPU, not a quarter. A frame here has about 1,000 entries, and 64 labs share the memory, and
-[both](../docs/evaluation/results.md#one-lab) shrink the index's gain. Above the limit, the new code refused a quarter of the batches while its nodes used only 23 of the 32 cores.
+[both](results-0.2.md#one-lab) shrink the index's gain. Above the limit, the new code refused a quarter of the batches while its nodes used only 23 of the 32 cores.
