@@ -494,3 +494,26 @@ A repair's thresholds outlast the loss of one lab. If two are lost, the others m
 
 **Upgrades with mishaps** (`--mishaps`, seed 122004) gave 55 wrong answers, which is [F1220](bugs/F1220-old-aggregator-drops-an-option.md). With the fix, the same seed had no violation in 7,082 answers.
 The rest held at once. The level does not rise while a gateway is cut off, and a lab that was down hears of it. A lab's old and new node refill each other, a lab's node can come back with its old disk and binary, and a restore keeps the level.
+
+## On c64056a8
+
+These ran after the last change of behaviour. The first three had four cores each, for nodes and clients together, which is less than the check asks for. So parts 2 and 3 ran again on ten, with new seeds.
+**No run had a wrong or stale hit, or a lost or revived deposit, and each caught all 53 planted breaches. But every run broke rules that rest on timing.**
+
+| Seed | Episodes | Cores, and limit | Faults | Answers | Repaired | Violations |
+|---|---|---|---|---|---|---|
+| 122101 | Part 1 | 4, set to 90 | 95 | 24,968 | 2,004 | FRE-3 5, LIV-1 84, LIV-7 23, LIV-8 62, TIM-1 8 |
+| 122102 | Part 2, five replicas | The same | 80 | 24,539 | 0 | FRE-3 38, LIV-1 98, LIV-2 2, LIV-7 105, LIV-8 300 |
+| 122103 | Part 3, TLS | The same | 113 | 28,818 | 2,298 | LIV-1 34, LIV-2 19, LIV-8 191 |
+| 122104 | `storm` and `bad_disks`, with a lab of 800,000 | 4, set to 60 | 82 | 6,071 | 449 | LIV-1 1, LIV-7 89 |
+| 122105 | Three, on `global` with ticks of 60 ms | 8, set to 60 | 62 | 17,680 | 1,440 | FRE-3 13, LIV-1 41, LIV-2 3, LIV-4 6 |
+| 122112 | Part 2, five replicas | 10, measured as 1,024 | 83 | 196,073 | 0 | FRE-3 14, LIV-1 24, LIV-8 290 |
+| 122113 | Part 3, TLS | The same | 116 | 164,332 | 10,757 | LIV-1 34, LIV-3 2, LIV-7 25, LIV-8 46, TIM-1 13 (F31) |
+
+**The refusals under a light load stayed with enough cores,** in three spells of 3 to 10 s. Those that we read were 429 for the heavy researcher, after a fault. That looks like [F1240](bugs/F1240-busy-labs-get-no-surge.md), at a quarter of the limit.
+The last two runs also had 72 healthy labs as `unproven`, 29 of them in a warm-up with no fault. We traced neither.
+
+Of 300,000 new schedules of the lab's simulation, 29,223,360 and 29,235,068 failed, with the assertion of F783. The audit, `scripts/plant-bugs` and a whole million did not run.
+
+Of the 106 runs of probes that CI leaves out, 99 passed, and 5 failed as expected of open bugs. **Two failed, and were neither traced nor run again.** In `new_group_member_makes_answers_partial` (F625), 1 of 458 answers had `stale_members`.
+In `overloaded_lab_is_called_stalled` (F334), 3 of 2,160 answers called the lab `stalled`.

@@ -125,3 +125,55 @@ Each cell below has both runs. The 99th percentile was 972 ms in every part of b
 
 After the 15 s, 2.5 and 3.1% of the batches still lacked a lab of the region, against 0.8 and 0.4% [among 240 and 400 labs](healing-tree.md). None of those labs was `unreachable`.
 Their longer path may make them late, but we did not keep the answers' reasons. The other labs paid a little too: the batches that lacked one rose from 0.2% to 0.7 or 0.8% for 15 s, and the median wait stayed 140 ms longer.
+
+## After the quicker kernel, the cheaper frames and the patient waves
+
+08a89b51 and c64056a8 ran by turns on 32 cores of Zen 3, built with `--profile quick`. No checked answer was wrong.
+
+### 32 labs of 6 million
+
+This is the first step towards the full size, and its goal was twice the rate. **We reached 1.27 times, so we took no further step, and borrowed no machines.**
+[The command](query-costs.md#against-020) began at 290 for 0.2.0 and at 400 for 0.3, with the default seed. The host was calm. P is the highest rate that passed for 30 s, and a sign says whether a trial passed.
+
+| run | P /s | search | good % | refused % | wait | busy % |
+|---|---|---|---|---|---|---|
+| 0.2.0, run 1 | 353 | 290+ 377- 331+ 353+ 353+ | 99.41 | 0.0 | 701/947 | 82 |
+| 0.3, run 1 | 456 | 400+ 520- 456+ 487- 456+ | 99.42 | 0.0 | 681/950 | 78 |
+| 0.2.0, run 2 | 327 | 290+ 377- 331+ 353+ 353- 327+ | 99.76 | 0.0 | 685/929 | 76 |
+| 0.3, run 2 | 422 | 400+ 520- 456+ 487- 456- 422+ | 99.65 | 0.0 | 660/942 | 73 |
+| 0.2.0, run 3 | 331 | 290+ 377- 331+ 353- 331+ | 99.72 | 0.0 | 685/928 | 77 |
+| 0.3, run 3 | 422 | 400+ 520- 456+ 487- 456- 422+ | 99.81 | 0.0 | 669/946 | 77 |
+
+In an earlier sitting 0.3 passed 494 for 10 s, and then only 363 and 311 for 30 s. That gap did not return, and is not explained.
+
+### 200 labs of 100,000
+
+`SEED=55921 scripts/thin-labs BINARY 200 100000 100 40 420 490 560`. The cores waited for their host for 241 to 481 s in each run, against 4 at most above, and longer in the runs of 0.2.0.
+**So the rates from 420 on show nothing about either version.** Whether [the loss that we had seen](cold-frames.md#against-020) is gone with the urgent wave is still unknown.
+
+| run | rate | good % | refused % | p50 ms | p99 ms | cores | busy % |
+|---|---|---|---|---|---|---|---|
+| 0.2.0, run 1 | 40 | 100 | 0 | 557 | 880 | 4.0 | 14 |
+| 0.2.0, run 1 | 420 | 49.05 | 50.00 | 695 | 973 | 14.6 | 67 |
+| 0.2.0, run 1 | 490 | 41.79 | 56.53 | 694 | 974 | 15.1 | 67 |
+| 0.2.0, run 1 | 560 | 43.91 | 55.98 | 702 | 970 | 16.5 | 69 |
+| 0.3, run 1 | 40 | 100 | 0 | 405 | 681 | 3.8 | 13 |
+| 0.3, run 1 | 420 | 42.17 | 51.64 | 608 | 990 | 12.5 | 57 |
+| 0.3, run 1 | 490 | 60.13 | 39.77 | 655 | 958 | 17.1 | 73 |
+| 0.3, run 1 | 560 | 38.82 | 56.47 | 646 | 987 | 15.5 | 69 |
+| 0.2.0, run 2 | 40 | 100 | 0 | 562 | 870 | 4.0 | 14 |
+| 0.2.0, run 2 | 420 | 40.95 | 55.42 | 666 | 978 | 14.3 | 65 |
+| 0.2.0, run 2 | 490 | 42.50 | 53.47 | 706 | 975 | 16.2 | 71 |
+| 0.2.0, run 2 | 560 | 45.20 | 52.48 | 725 | 972 | 18.3 | 73 |
+| 0.3, run 2 | 40 | 100 | 0 | 409 | 718 | 3.8 | 12 |
+| 0.3, run 2 | 420 | 61.46 | 34.26 | 634 | 975 | 15.6 | 61 |
+| 0.3, run 2 | 490 | 59.92 | 38.83 | 611 | 961 | 16.1 | 59 |
+| 0.3, run 2 | 560 | 60.94 | 37.12 | 688 | 972 | 18.9 | 71 |
+| 0.2.0, run 3 | 40 | 100 | 0 | 557 | 862 | 4.0 | 13 |
+| 0.2.0, run 3 | 420 | 55.42 | 41.64 | 687 | 974 | 16.6 | 66 |
+| 0.2.0, run 3 | 490 | 52.12 | 47.22 | 676 | 966 | 17.3 | 69 |
+| 0.2.0, run 3 | 560 | 32.72 | 61.18 | 709 | 980 | 16.2 | 72 |
+| 0.3, run 3 | 40 | 100 | 0 | 410 | 676 | 3.9 | 12 |
+| 0.3, run 3 | 420 | 73.96 | 23.57 | 672 | 970 | 17.1 | 62 |
+| 0.3, run 3 | 490 | 65.89 | 33.75 | 649 | 963 | 16.9 | 60 |
+| 0.3, run 3 | 560 | 70.76 | 28.64 | 689 | 967 | 20.3 | 71 |

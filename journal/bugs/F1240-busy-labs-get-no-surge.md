@@ -30,3 +30,7 @@ No fix was tried: that mark is what protects people in a real flood ([the journa
 ## Test
 
 `a_load_that_began_with_a_fault_is_not_refused_by_labs_with_less_to_spare` is expected to fail. It first shows that the same labs bear the load without the fault.
+
+## On real processes
+
+[The promise check](../promise-check.md#on-c64056a8) then had spells of 429 after faults, at a quarter of the mesh's limit, on seeds 122112 and 122113. They may be this bug, which would then need less load than we thought.
