@@ -3,8 +3,8 @@
 No outside party has audited or reviewed SpectraMesh. This audit was made within the project, and is independent only of the mesh's code.
 
 **The problem.** `spectramesh chaos` shares its authors, its scorer and its assumptions with the mesh.
-So [audit/](../audit) was written from the documents and public interfaces alone, with its own spectra,
-scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
+So [checks/audit/](../checks/audit) was written from the documents and public interfaces alone, with its own spectra,
+scorer, faults and checker. [checks/audit/promises.md](../checks/audit/promises.md) lists the promises, and those
 that it does not check.
 
 **The outcome.** In no run was a hit wrong, an answer stale or silently incomplete, or an acknowledged deposit lost or
@@ -71,11 +71,11 @@ Within the promises, but worth knowing:
 
 ## On one machine
 
-At 537d191, on one machine of 32 cores: `audit/all` and `audit/directed` side by side, once. The load average stayed under 20,
+At 537d191, on one machine of 32 cores: `checks/audit/all` and `checks/audit/directed` side by side, once. The load average stayed under 20,
 and the host took under 3% of the CPU time in any half minute.
 
 A mesh has twelve labs, four of them replicated. It gets 10 batches a second with every option, a deposit at each lab every 1.6 s,
-and hostile clients. Seeds 1 to 4 have 15 rounds of 6 or 7 simultaneous faults, and the others have [scenes](../audit/promises.md#scenes).
+and hostile clients. Seeds 1 to 4 have 15 rounds of 6 or 7 simultaneous faults, and the others have [scenes](../checks/audit/promises.md#scenes).
 At the end everything crashes at once. A seed fixes the faults, but deposits are named by the clock, so no two runs are alike.
 
 | Seed | Mesh and scenes | Faults | Spectra checked | Good batches | Slowest recovery |
@@ -124,7 +124,7 @@ lost a second or less, presumably because other files' syncs took it along. So n
 
 ## The gap before the write
 
-The starvation scene met finding 7 only once in the three rounds before the fix, so it cannot judge the fix. [`audit.late_answers`](../audit/README.md#late-answers) puts
+The starvation scene met finding 7 only once in the three rounds before the fix, so it cannot judge the fix. [`audit.late_answers`](../checks/audit/README.md#late-answers) puts
 thousands of answers a second at their cut-off, 20 ms before the deadline, and takes the gateways' cores away. Times are the kernel's.
 
 | The gateways are | Code | Seconds | Answered | Refused | Late | Late by |
@@ -145,7 +145,7 @@ second and gateway. A starved gateway falls into the gap more often, and is late
 
 ## Every repeat
 
-Each row is every run of both scripts at that commit; the first had only `audit/all`, and one run with labs of 700,000. Earlier code gave
+Each row is every run of both scripts at that commit; the first had only `checks/audit/all`, and one run with labs of 700,000. Earlier code gave
 findings 1 to 3, in five runs. Every deposit to a healthy lab was saved in all rows.
 
 | Code | The machine's load | Runs | Faults | Spectra checked | Good batches | Failures |
@@ -275,7 +275,7 @@ Each was read for whether it is as strict as before.
 
 Faults that brought removed things back were found at 76c8faa, though the audit above had passed. It restored the directory, but never together
 with a lab's disk or a node that had missed something, and it had no lab leave. After [the rule for removals](../docs/design/removals.md) was written
-and built, someone who wrote none of that code listed its promises from the documents, as [R1 to R8](../audit/promises.md#removed), and wrote
+and built, someone who wrote none of that code listed its promises from the documents, as [R1 to R8](../checks/audit/promises.md#removed), and wrote
 54 cases for them. Each plays on its own mesh of three labs under load, on a machine of 8 cores.
 
 | Code | What ran | Outcome |
@@ -330,8 +330,8 @@ workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, 
 |---|---|
 | The 55 cases of removals | No violation. Findings 11 to 13 are gone |
 | Seeds 1 to 4: 393 faults and 143,595 spectra | No violation. Two answers of seed 4 were cut short, and none was late. The checker caught all 35 planted breaches |
-| `audit/directed`: 183 faults and 205,752 spectra | **Seeds 13 and 14: finding 16.** One answer of seed 11 was cut short, and none was late |
-| `audit/chosen`: 201 faults and 248,497 spectra | No promise was broken, but **seeds 44 and 46 failed as X1,** [by the audit's own fault](#a-race-in-the-audit) |
+| `checks/audit/directed`: 183 faults and 205,752 spectra | **Seeds 13 and 14: finding 16.** One answer of seed 11 was cut short, and none was late |
+| `checks/audit/chosen`: 201 faults and 248,497 spectra | No promise was broken, but **seeds 44 and 46 failed as X1,** [by the audit's own fault](#a-race-in-the-audit) |
 | The 15 floods | No violation |
 | `chaos`, seeds 7101 to 7110 for 60 s, half of them on the `global` network: 923 faults | **Seed 7107: finding 17.** Each had at least 93.1% good batches |
 | 13 staged scripts that had failed at 76c8faa | All pass. Those that need real spectra were not run |
@@ -388,7 +388,7 @@ and nothing was run twice on one commit.
 No hit was wrong, no answer was stale or silently incomplete, and every deposit to a healthy lab was saved. The checker caught all 35 planted breaches each time.
 Finding 16 is gone: in none of the 18 mass pauses was a batch refused.
 
-Seven [cases](../audit/removals/numbers.py) are new, since nothing staged what 51c395e promises. Three restore the directory under labs of one, two and three nodes, after deposits
+Seven [cases](../checks/audit/removals/numbers.py) are new, since nothing staged what 51c395e promises. Three restore the directory under labs of one, two and three nodes, after deposits
 were searched that had no receipt. Two lose the reply to a publication, one withdraws with `If-Match`, and one sends a retired file again. They passed in every run, and in
 trials on e364f0b and e8e9045. They have not been run on code from before 51c395e. Two names that we swapped in a record gave 54 violations, so the check of numbers can fail.
 

@@ -24,14 +24,14 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | Python's `conftest.py` | The mesh has a session of its own | The old one was wrong, since a stopped node could be woken. No check changed |
 | `chaos`, `bench`, `audit` and `check` | An answer may omit a long list of retired deposits | As strict: any omission is a violation, so none can hide a missing entry. They cannot judge a run that retires over 10,000 |
 | F30's two tests in `revoked_keys.rs` | They read the directory as a gateway in the 2 s after a restart, which is now refused | The first is stricter: it waits with a check-in, and a revoked gateway is a third thief. The second is as strict: it takes the highest revision of any replica, with the same limits. Each fails when its rule is switched off |
-| `probes/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
-| `probes/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
-| `probes/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
+| `checks/probes/kits/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
+| `checks/probes/access/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
+| `checks/probes/kits/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
 | `witnesses.rs`: `labs_must_vouch` became `has_witness_elsewhere` (F114) | Witnesses on the gateway's own machine no longer suffice | The dropped assertion was wrong: it said that they do, which is the bug. The new test asserts the opposite of the same gateway, and the case with a witness elsewhere is still asserted |
 | `members.rs`: `sole_machine` | The directory no longer says which machine it is on | Only that field's assertion is gone, with the field |
 | `eras.rs`: the first page after a restore | The function moved to `ChangeFeed` | As strict. Each call still starts from the beginning, and no assertion changed |
 | `lost_files.rs`, `lost_list.rs`, `cut_off_gateway.rs` (F94, F114, F115) | Steps moved into functions that new tests share | The same steps and assertions |
-| `probes/frozen_hub_rules_lab_out.py` | Its scene became a function of the machines | The same times, deposits and verdict |
+| `checks/probes/freshness/frozen_hub_rules_lab_out.py` | Its scene became a function of the machines | The same times, deposits and verdict |
 | `a_deep_cut_does_not_let_the_whole_flood_in_at_once` (D3) | It required a release to take over 5 s | The old one contradicted the promise. The two new ones are tighter for 3 s, and bound a failed trial. What it guarded after that is given up on purpose, and [D3's page](bugs/D3-refusals-outlast-the-fault.md#review) has the cost |
 | `a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it` (D4) | It required an excuse of 10 to 30 s | The old one contradicted the 5 s of the promise. The new one has the same scene, and narrower bounds |
 | `a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` | 5 s to recover instead of 10 | Stricter |
@@ -61,8 +61,8 @@ These were checked later, by reading unless the verdict says otherwise:
 | `renumbering.rs` (F251) | Fresh pins excuse what the lab's clock did | As strict. It reaches the same check with the same cases and assertions |
 | `new_link.rs`, `clock_slips.rs`, the simulations' labs (F251) | A new name, and the new fields | No assertion or seed changed. The lab simulation now holds requests, so its seeds give other schedules |
 | `plant-bugs`: a stale view, and seven entries that moved | The view's age no longer decides who vouches | The new entry makes the same mistake where that is now decided, and the same checker must find it. It was not run |
-| `probes/member_wire.py` | A request has a fourth flag | It only follows the protocol. That flag is now `has_fresh_pins` |
-| `probes/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sends 1.9 times what the labs can take, instead of 47 batches a second | The old one no longer overloaded the mesh, and so gave no verdict. The new one is as strict: at 8bd944f it sends 46 a second, and was run again and fails. The times and the verdict are unchanged |
+| `checks/probes/kits/member_wire.py` | A request has a fourth flag | It only follows the protocol. That flag is now `has_fresh_pins` |
+| `checks/probes/floods/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sends 1.9 times what the labs can take, instead of 47 batches a second | The old one no longer overloaded the mesh, and so gave no verdict. The new one is as strict: at 8bd944f it sends 46 a second, and was run again and fails. The times and the verdict are unchanged |
 | `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | It required the plain command to publish a withdrawn file again | Stricter. It requires a refusal first, and keeps every old assertion for the command with `--replace-withdrawn` |
 | `federation.rs` (F207) | It can keep a fixed number of batches in flight | No older test sets that, and their draws are the same |
 | `switch-off-rules` (F205, F207) | Rules moved, or are new | The moved ones switch off the same code. **Something was lost:** "a long queue is not hedged" now names the rule for held work, so `has_queue` in `shedding.rs` has no entry. None was run |
@@ -81,7 +81,7 @@ These were checked last, by reading. None of them was run:
 | `a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does` (F221) | Its turns last an hour, since real ones end after a second (F332) | As strict. Without the hour, its last step would pass even if a dropped turn gave no room back. That a turn lasts as long as its batch is given up on purpose, and two new tests say when it ends |
 | `renumbering.rs` (F320) | Its helper was split, to be shared with a new test | The same view, request and assertions |
 | The search simulation's `records.rs` | Four functions moved there | Only the visibility of one changed |
-| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | `SEQ` now comes first in its upload | The old one was wrong: `write_entry` of 8bd944f puts it first, so no fix could have known the old bytes. The scene, times and verdict are the same |
+| `checks/probes/upgrades/unrecorded_old_upload_is_duplicated.py` (F312) | `SEQ` now comes first in its upload | The old one was wrong: `write_entry` of 8bd944f puts it first, so no fix could have known the old bytes. The scene, times and verdict are the same |
 | The tests of F312's fix, and the probe of F405 | They went when that fix was undone | Obsolete. They tested only the fix, and F312 is open again with its probe |
 | `a_lab_that_the_directory_has_forgotten_keeps_its_id_to_itself` (F370) | It required the next free id, which was the bug | As strict for what it names. The forgotten lab keeps its id, and the other does not get it, even if its name would draw it |
 | `folders_of_the_fifth_format_recover_together_and_admit_a_replica` (F370) | Its client is `lab-0000` instead of `lab-0` | The old one was wrong: the folder's lab is `lab-0000`, and acting under another lab's id is now refused. The steps and assertions are the same |
@@ -93,15 +93,15 @@ These were checked last, by reading. None of them was run:
 | `switch-off-rules`: the budget for hedges (F382) | Its line changed | It switches off the same budget, and names the same test |
 | `check`: an early `deadline`, and SIGTERM beside another fault | Both had been excused | Stricter. All that was a breach still is, and two more are planted. Beside another fault it still excuses a client that gave up or was in its handshake |
 | `up`, when it resumes (F374) | It does not wait for revoked nodes | A new mesh waits for all, as before, and a resumed one for every node that is still a member |
-| `probes/run --check` | One more condition | Stricter |
+| `checks/run --check` | One more condition | Stricter |
 | `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name` (F461) | It waits for the lab's refusal of `qc.mgf` before it stops `lab watch` | As strict for F461: the files and the assertion are the same. **But the old one was not wrong.** It failed 18 of 48 times under load because it cut that upload short, and the run was then left for good, which was the bug F530. That is fixed, and `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` stages that case every time, with the new name too. With the fix, the old test passed 24 of 24 times under load |
 | The tests of `watch/state.rs` (F480) | They moved to `watch/state/tests.rs` | The same. Compared without their blanks, all four differ only in one line break, and a fifth is new |
-| `probes/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | The old one was wrong: in six runs it measured from 22 to 46 batches a second for the same labs, and once gave no verdict. The new one is as strict, and measured 24 to 26. Its overload, times and verdict are unchanged, and the rule that it tests is the gateway's, for which the second leaf does not matter. Run again, it failed in three runs of three at 8bd944f, and passed in three of three with the fix |
+| `checks/probes/floods/one_wide_search_locks_researcher_out.py` (D12), again | It leaves the mesh one leaf. The limit on the links is for each connection, so the labs took 25 batches a second through one leaf and about 45 through both. If that changed after the measurement, nothing was refused and there was no verdict | The old one was wrong: in six runs it measured from 22 to 46 batches a second for the same labs, and once gave no verdict. The new one is as strict, and measured 24 to 26. Its overload, times and verdict are unchanged, and the rule that it tests is the gateway's, for which the second leaf does not matter. Run again, it failed in three runs of three at 8bd944f, and passed in three of three with the fix |
 | `other_peaks_and_precursors_show_another_run_without_scan_numbers`, `the_same_scans_or_values_or_order_are_each_a_sign_of_one_run` (F585) | They tested the fix of F481, and went when it was undone | Obsolete. One assertion of the first required what revived a withdrawn run, and the second tested a function that is gone. The other assertion is kept in F585's test, with two more copies that must stay one run. F481's probe is unchanged. It was run, and fails again as expected |
-| `probes/watch_story.py`, `probes/watch_revives_run_that_it_did_not_read.py` (F480) | A new function, and a comment | The same stories, times and verdicts |
+| `checks/probes/kits/watch_story.py`, `checks/probes/watch/watch_revives_run_that_it_did_not_read.py` (F480) | A new function, and a comment | The same stories, times and verdicts |
 | `run_names.rs` (F460, F463) | Its helper takes a path instead of a string | As strict. No old case or assertion has changed since the file was made, and the other fixes only added tests |
-| `probes/first_state_file_lets_a_copy_through.py` (F497) | It writes a state file of version 1, where the bug was first shown with the old binary | As strict, and unchanged since it was added. It was run, and fails before the fix and passes with it. With a state file that 8bd944f itself wrote, the copy is left too |
-| `probes/retirement_misses_a_cut_off_lab.py`, F395's first probe | It now belongs to F450, and F395 has a probe that also cuts off the aggregators | Stricter. The old probe is unchanged, and must now pass. It was run, and fails at 8bd944f and passes with the fix. The new one has the same times and verdict, and fails as expected |
+| `checks/probes/watch/first_state_file_lets_a_copy_through.py` (F497) | It writes a state file of version 1, where the bug was first shown with the old binary | As strict, and unchanged since it was added. It was run, and fails before the fix and passes with it. With a state file that 8bd944f itself wrote, the copy is left too |
+| `checks/probes/removals/retirement_misses_a_cut_off_lab.py`, F395's first probe | It now belongs to F450, and F395 has a probe that also cuts off the aggregators | Stricter. The old probe is unchanged, and must now pass. It was run, and fails at 8bd944f and passes with the fix. The new one has the same times and verdict, and fails as expected |
 | `an_answer_is_neither_begun_nor_finished_after_its_deadline` (D5) | It was added for what `test_late_answers.py` had lost | It fails if `reply_by` gives no `cut_at`, or one that is not before the deadline, which was the gap. **Still a little looser** than the old test, which had a real gateway: it would pass if an endpoint did not call `reply_by`. All three do |
 | The lab simulation's excuse after `DropUnpublished` (F353) | It applies only once a tail has been restored | The older test is as strict as before F353, since it plans no tail and so never reaches the excuse. In the tests with tails it still covers every later drop at any lab that has lost a disk, and not only the drop that the tail caused. The 60,000 seeds were not run again |
 
@@ -112,10 +112,10 @@ These were checked later, by reading:
 | `retirements_by_the_leaf.rs` | It went with the first fix of F450, whose messages it tested | Obsolete, and each half of what it showed is still tested. The lab's `notices.rs` shows which retirements a node insists on, and that a hint is none of them and hides none. `cut_off_gateway.rs` shows that a lab names those and is then covered, and the lab simulation forges hints. The directory's `notices.rs` shows that no gateway can sign one. A word of another era now counts, on purpose. **Something was lost:** none of these takes a notice all the way to a reply. The probes of F450 and F485 do, and were run and pass |
 | `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` | It went with the same fix | Stricter. Its successor in the directory's `notices.rs` keeps all three assertions, and adds gateways, labs, records in a volume and a new era |
 | `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` (F450) | A function that each calls takes a board for notices | The same steps, times and assertions |
-| `probes/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
+| `checks/probes/kits/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
 | The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
 | Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |
-| `probes/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |
+| `checks/probes/access/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |
 
 ## Identification, and readers of libraries
 
@@ -123,10 +123,10 @@ These were checked later, by reading:
 |---|---|---|
 | `a_decoy_keeps_complementary_ions_complementary` (F730) | The decoy's precursor is 609.3424 with the new shift | As strict. Only the constant changed, by the new shift at charge 2 |
 | `a_rival_in_an_old_deposit_counts_until_it_is_withdrawn` (F731) | It demanded a match of LVNELETFAK for a spectrum with every ion of LVNELTEFAK, which is now a `variant`. Its query lacks the two ions that tell them apart. The steps and assertions are the same | As strict. The rival still blocks the match, and its withdrawal still frees it |
-| `probes/omitted_lists_keep_clients_right.py` (F731) | It needs a false entry that `follow` believes. The ions now contradict LVNELTFEAK, so the entry is LVGGELTEFAK, which has the same mass and all the same ions. Nothing else changed | As strict. Only the false label changed |
+| `checks/probes/clients/omitted_lists_keep_clients_right.py` (F731) | It needs a false entry that `follow` believes. The ions now contradict LVNELTFEAK, so the entry is LVGGELTEFAK, which has the same mass and all the same ions. Nothing else changed | As strict. Only the false label changed |
 | `no_modification_is_lost` (F733) | It demanded `MOD:00000`, which the standard forbids. `each_modification_is_written_once_and_by_a_term_that_names_it` has its other cases, and ten more | As strict. Its one dropped case is now asserted to be `null` |
 | `test_mztab_and_the_report_hold_the_same_counts` (F733) | The mzTab has as many rows as are identified, and no longer as many as are confident | As strict: still an exact count. A new test has a run in which the two counts differ |
-| `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `probes/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | As strict. The same references must be in both files |
+| `mztab_names_a_spectrum_as_the_format_of_its_run_does`, `checks/probes/clients/mztab_names_wrong_scan_of_mzxml.py` (F733) | They pass `--fdr 0.5`, so that their few matches are identified and reach the mzTab. The assertions are the same | As strict. The same references must be in both files |
 
 ## Names that only 0.1 had
 
@@ -134,7 +134,7 @@ These were checked later, by reading:
 |---|---|---|
 | `every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not` | Those settings are gone. `a_setting_loads_and_an_unknown_one_is_named` replaces it | Obsolete in its old names. The rest is as strict: a known key loads, and an unknown one is named |
 | `a_setting_that_cannot_work_is_refused_at_the_start` | It lost the case `nap_ms`, whose twin `wake_interval_ms` stays | As strict for the three settings that exist |
-| `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | The same steps and assertions |
+| `custody/{depositing,withdrawing}.rs`, `federation/outage.rs`, `operating/files.rs`, `test_commands.py`, `checks/probes/watch/watch_brings_withdrawn_run_back.py` | They use today's names of three commands and a metric | The same steps and assertions |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` (F561) | It removes the new mark of the departure before it damages the ledger, so that it still tests the ledger alone | As strict. No assertion changed, and the mark has two tests of its own |
 
 ## The watcher asks, and removals by digest
@@ -143,7 +143,7 @@ These were checked later, by reading:
 |---|---|---|---|
 | `a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number` | The same name | A short digest that names nothing must now fail, where it had to succeed (F593). All else is unchanged | Checked twice. As strict. The new deposit is still spared, and the failure is in the changelog |
 | `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold`, `…_that_may_be_on_its_way_in` | The same names | Where the command had to succeed, it must now fail and say that the digest names nothing (F593). It must not say so while a deposit may still appear | Checked twice. As strict. They tell the two failures apart by their words, and any success fails them |
-| `chaos`, `check/faults.py`, `audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Checked twice. As strict. `chaos` and all 62 cases of `audit/removals` were run, with no violation. `chaos` and the check no longer remove by a bare number in these places |
+| `chaos`, `checks/promises/faults.py`, `checks/audit/faults.py`, and the audit's `number_given_again_behind_a_blind_gateway` | The same | Their withdrawals and retirements give the digest, which a renumbered lab requires | Checked twice. As strict. `chaos` and all 62 cases of `checks/audit/removals` were run, with no violation. `chaos` and the check no longer remove by a bare number in these places |
 | In `operating/watched_folder.rs`: `a_copy_in_another_format_is_known_under_a_new_name`, `a_renamed_run_is_known_when_another_format_is_put_beside_it`, `a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it`, `a_run_is_left_if_its_withdrawal_was_repeated_at_a_lab_that_has_forgotten_it`; and `watch_never_brings_a_withdrawn_run_back` | The same names | After a withdrawal the new file is held too. Each now demands the exact list of held files, approves only the new one, and ends with the same deposits | Checked: looser, since after a withdrawal even an unknown copy is held. Those with a live and a withdrawn run now also demand that the questions name both deposits (F820) |
 | `a_new_run_that_waited_under_an_old_name_is_deposited_under_its_own`, `a_new_run_that_lay_beside_an_old_one_is_deposited_under_its_own_name`, `a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone` | The same names | The run with the old name is held, and is saved once it is approved. The other files must pass unasked | Checked by reading: as strict |
 | `a_run_is_deposited_once_whichever_of_its_tables_remain`, `a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_revived` | The same names | The repeat is held, where it was left or got its old receipt. The deposits are the same | Checked by reading: as strict |
@@ -151,7 +151,7 @@ These were checked later, by reading:
 | `a_run_that_the_lab_has_forgotten_is_left_since_it_may_have_been_withdrawn` | `…_is_held_since_…` | Likewise | Checked by reading: as strict |
 | `uploads_without_an_answer_are_settled_although_their_runs_have_other_tables_now` | `runs_that_came_in_an_outage_are_deposited_once_although_they_have_other_tables_now` | Nothing is sent to a lab that is down, so the run gets its better table: 4 spectra, and not 2. Real unanswered uploads are in `rule/tests.rs` and the probes of F593 | Checked by reading: sound. An unanswered upload whose table has changed is now staged only in `rule/tests.rs` |
 | The unit tests of `fingerprint.rs`, `precursors.rs`, `copies.rs`, `source.rs` and `state/tests.rs` | `rule/tests.rs`, `marks.rs` | They went with their code. The scenes of an older state file, of version 1 and of an unanswered upload are kept | Checked: nothing took the place of the fingerprint, which was F820. It is back, with its tests |
-| `probes/watch_story.py` and its eight probes | The same | Each story has a lab of its own, or one story's withdrawal would hold the others' files and hide a double. Those of F461, F481 and F501 approve the new run, as do their controls where it has an old name or the same peptides. F500's has one more story, with a live run | Checked by reading: as strict. They pass with the check of ions |
+| `checks/probes/kits/watch_story.py` and its eight probes | The same | Each story has a lab of its own, or one story's withdrawal would hold the others' files and hide a double. Those of F461, F481 and F501 approve the new run, as do their controls where it has an old name or the same peptides. F500's has one more story, with a live run | Checked by reading: as strict. They pass with the check of ions |
 | The probes of F364, F431, F570, F571, F605, F610, F611 and B4 | The same | They approve the files that are new, and then demand what they did. The controls of F431 and F570 must pass unasked | **Looser, by the new design.** They demanded that the new file is deposited unasked, and now demand it only once it is approved. In those of F571, F605, F610 and F611 the controls are approved too, so a watcher that held every file would pass them. Nothing may be lost, as before. The first check had called them as strict. They pass with the check of ions |
 | The probes of F362, F612, F645, and `watch_revives_run_through_lagging_node` | The same | They approve the files that set the scene, and never the one under test | Checked by reading: as strict. They pass with the check of ions |
 | The probes of F360, F430, F496 and F497 | The same | They wait for "is held". F496's two runs have different names, and F497's makes its old state from the new one's links | Checked by reading: as strict. They pass with the check of ions |
@@ -164,15 +164,15 @@ These were checked later, by reading:
 
 | Old | New | Why | Checked |
 |---|---|---|---|
-| `a_token_works_until_it_is_replaced_or_revoked`, `removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_restore`, `probes/backup_revives_a_token_revoked_on_empty_disks.py`, `check/intruders.py`, `audit/` | The same | A second token for a name needs `--replace` | As strict. Only the flag is new, and the first also demands the refusal without it |
-| `probes/old_names_forbid_a_new_block.py`, `check/curators.py`, `audit/control.py`, `audit/upkeep.py`, the testbed's `change_policy` | The same | They read the version first, and send it as `based_on`. Plain blocks of the last four go as before | As strict. A version that cannot be read counts as the change's own failure |
-| `replies` in `check/lab_rules.py` | The same | It allows 412 for a change that is no block, after an unconfirmed change of the same entry. That answer exists only with `based_on` | **It was looser:** any change without a 200 excused every later 412 of its entry. It is replaced, in the next row |
-| `replies` in `check/lab_rules.py`, and `permissions` in `check/history.py` | The same | 412 needs an earlier change that is stricter and unconfirmed, and that is at most 5 s old unless the lab has had a fault in those 5 s. A change that got 412 must have no effect | Checked by reading and with seven made-up records: sound, and `permissions` is stricter than it was. Its order of strictness is the lab's own, and no block may get 412. During a fault at the lab, an unconfirmed change of any age still excuses a 412 |
+| `a_token_works_until_it_is_replaced_or_revoked`, `removals_of_researchers_whom_the_directory_has_forgotten_outlast_a_restore`, `checks/probes/access/backup_revives_a_token_revoked_on_empty_disks.py`, `checks/promises/intruders.py`, `checks/audit/` | The same | A second token for a name needs `--replace` | As strict. Only the flag is new, and the first also demands the refusal without it |
+| `checks/probes/upgrades/old_names_forbid_a_new_block.py`, `checks/promises/curators.py`, `checks/audit/control.py`, `checks/audit/upkeep.py`, the testbed's `change_policy` | The same | They read the version first, and send it as `based_on`. Plain blocks of the last four go as before | As strict. A version that cannot be read counts as the change's own failure |
+| `replies` in `checks/promises/lab_rules.py` | The same | It allows 412 for a change that is no block, after an unconfirmed change of the same entry. That answer exists only with `based_on` | **It was looser:** any change without a 200 excused every later 412 of its entry. It is replaced, in the next row |
+| `replies` in `checks/promises/lab_rules.py`, and `permissions` in `checks/promises/history.py` | The same | 412 needs an earlier change that is stricter and unconfirmed, and that is at most 5 s old unless the lab has had a fault in those 5 s. A change that got 412 must have no effect | Checked by reading and with seven made-up records: sound, and `permissions` is stricter than it was. Its order of strictness is the lab's own, and no block may get 412. During a fault at the lab, an unconfirmed change of any age still excuses a 412 |
 | `only_a_change_that_could_allow_somebody_more_loosens` | The same | Removing trust has moved to the changes that loosen nothing (F812). Removing a `standard` entry takes its place | Checked: as strict. On a running mesh, a removal without a version got 200 for a trusted entry, and 428 for a standard or a blocked one. The test no longer removes a group's entry that is not trusted, but groups and researchers share the rule |
 | `a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` | The same | It keeps the version itself, since the node no longer finds one by its time | As strict. The same changes and refusals |
 | `the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent` | The same | A lab's trouble now also says where it is missing | As strict. Each text is compared whole |
 | The probes `only_another_gateway_hears_of_a_retirement`, `retirement_finds_its_way_to_a_cut_off_lab`, `retirement_misses_a_cut_off_lab`, `retirement_reaches_no_node`, `expired_view_is_complete_as_a_cut_heals`, `lab_is_behind_once_the_told_node_dies` and `lab_that_was_told_of_a_retirement_still_gives_hits` | The same | Where a gateway and a node of the lab are both cut off, `admin retire` must exit with 3, and not 0. The hits must stop as before | As strict. Each demands one exit code, and the hits are judged as before |
-| `retire` in `check/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | As strict. The same retirements are held to the promise as before |
+| `retire` in `checks/promises/faults.py` | The same | A retirement that exits with 3 counts as done too, so its hits must stop as before | As strict. The same retirements are held to the promise as before |
 | `the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` | The same | It follows the call's new argument, and also checks the outcome | Stricter |
 
 ## The web page
@@ -213,11 +213,11 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `a_number_is_not_given_to_a_second_reading_of_its_file`, `a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`, the tests of old formats and of the ledger's file | They name a `Provenance` in place of the rules | Checked by reading: as strict |
 | `no_change_of_a_lab_is_larger_than_its_weight`, `another_format_is_named_and_left_alone`, `only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit` | The largest record, the next format and the longest name are now larger | Checked by reading: as strict. `a_later_format_is_told_from_corruption` and the client's `failover.rs` also follow new signatures |
 | The simulation's curator | It calls `recognise` for `check_deposit`, with the same refusals | Checked by reading: as strict |
-| `probes/restore_changes_an_old_deposits_peptides.py` (F69) | The file must get 409, a backup must bring the old peptide back, and a replacement the new one under number 2 | Checked by reading: stricter |
-| `probes/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Checked by reading: stricter, but it needs 0.2.0, so `.ci/rest` runs it |
-| `probes/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Checked by reading: stricter. It needs 0.2.0 too, and `an_old_upload_on_a_node_that_is_down_is_not_doubled` has the scene in CI |
-| `probes/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Checked by reading: as strict, since it demands the exact list |
-| `probes/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. Its first form ignored every field that no old row had, such as `restore`, and was looser. As the checker advised, it now ignores only `revision` and `earlier_revision` |
+| `checks/probes/upgrades/restore_changes_an_old_deposits_peptides.py` (F69) | The file must get 409, a backup must bring the old peptide back, and a replacement the new one under number 2 | Checked by reading: stricter |
+| `checks/probes/upgrades/rewritten_deposit_is_not_restored.py` (F196) | It staged an old deposit with another file. Now 0.2.0 itself makes the deposits, and the restored entries are compared to the byte | Checked by reading: stricter, but it needs 0.2.0, so `.ci/rest` runs it |
+| `checks/probes/upgrades/unrecorded_old_upload_is_duplicated.py` (F312) | The same upload and faults, but at 0.2.0, which is then upgraded. The run must be one deposit, also after `--replace` | Checked by reading: stricter. It needs 0.2.0 too, and `an_old_upload_on_a_node_that_is_down_is_not_doubled` has the scene in CI |
+| `checks/probes/upgrades/deposit_of_an_earlier_build_is_not_restored.py` (F607) | The file must be refused if its count differs, and `replace` must then mend the lab | Checked by reading: as strict, since it demands the exact list |
+| `checks/probes/upgrades/old_mesh_is_upgraded.py` | A listed deposit may have more fields than the earlier release gave it. Its rows, their order and all old fields are compared as before, and so is every other answer | Checked by reading. Its first form ignored every field that no old row had, such as `restore`, and was looser. As the checker advised, it now ignores only `revision` and `earlier_revision` |
 | `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` | It also demands that the question offers no number (F842) | Checked by reading: stricter. The old assertion is kept, and the advice must have `--replace=NUMBER` with no number filled in |
 
 ## What a hit costs
@@ -239,20 +239,20 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `a_targets_accession_may_have_small_letters_or_follow_a_blank`, `a_gene_that_uniprot_could_not_have_issued_is_no_target_but_an_isoform_is`, and two cases each of `a_remark_on_a_decoy_is_no_second_protein` and `a_target_after_a_remark_still_shares_the_peptide` | `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named` | These lists are errors (F642), and give the old result with the flag | As strict: every old list is still tried, as an error and with the flag |
 | `runs_that_crux_only_numbers_are_not_taken_for_one`, `crux_may_number_its_runs_in_a_column`, `a_cut_is_never_skipped_for_want_of_q_values`, `another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipped` | The same | The errors have other words | As strict |
 | `the_pin_of_several_runs_gives_each_run_its_own_matches` | The same | It looks the measured m/z up by the entry's index, since the entry has its peptide's | As strict |
-| `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `probes/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | As strict: only the flag is new |
-| `probes/decoy_with_a_gene_name_is_deposited.py`, `probes/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | As strict |
-| `probes/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | As strict |
-| `probes/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | As strict |
-| `probes/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | As strict |
+| `operating/files.rs`, `operating/watched_folder.rs`, two tests of `test_commands.py`, `checks/probes/watch/watch_brings_withdrawn_run_back.py` | The same | Their peaks are made up, so they pass `--skip-ion-check` | As strict: only the flag is new |
+| `checks/probes/readers/decoy_with_a_gene_name_is_deposited.py`, `checks/probes/readers/target_after_a_comma_and_a_blank_is_dropped.py` | The same | If the table is refused, they name the separator. Both still fail with 0.2.0 | As strict |
+| `checks/probes/readers/another_runs_table_is_deposited_in_part.py` | The same | The watcher now holds a new run under an old name, so the curator approves it | As strict |
+| `checks/probes/readers/shared_target_is_taken_for_a_decoy.py` | The same | An entry may be refused with the advice to list accessions, and must then be saved that way | As strict |
+| `checks/probes/readers/one_repeated_scan_lets_a_foreign_run_pass.py` | The same | It demanded a refusal. It now demands that, or exactly the run's own rows | As strict |
 
 ## The safety net
 
 | Test | Why it changed | Verdict |
 |---|---|---|
 | `names_go_and_all_else_stays` (`mesh/old_logs.rs`) | It went with the scrubbing of release 0.1's logs | Checked: its code is gone, and the changelog gives the step that replaces it |
-| `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | The version byte of the peers' link is 10 | Checked by reading: as strict. Its message has one more empty list, as `SyncMessage` has |
-| `probes/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Checked: the file is unchanged |
-| `check/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Checked by reading: without `--short`, both kinds still fail a run. Two rules did change with `based_on` and `admin retire`: a loosening may get 412 after an unconfirmed change, and exit status 3 counts as retired |
+| `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | The version byte of the peers' link is 10 | Checked by reading: as strict. Its message has one more empty list, as `SyncMessage` has |
+| `checks/probes/operating/up_gives_up_on_a_lab_that_is_recording.py` | It is unchanged and still open, under F741 in place of F637 | Checked: the file is unchanged |
+| `checks/promises/` | Its summary counts the violations that rest on timing apart. They fail every run but `--short`, and no rule changed | Checked by reading: without `--short`, both kinds still fail a run. Two rules did change with `based_on` and `admin retire`: a loosening may get 412 after an unconfirmed change, and exit status 3 counts as retired |
 | `.ci/known-issues`, now part of `.ci/run` and `.ci/rest` | The open bugs' probes that rest on timing left CI. All open ones now fail a run if they crash or cannot be staged | Checked by reading: `.ci/run` and `.ci/rest` together run all that it ran |
 
 ## Histories that disagree
@@ -264,9 +264,9 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | The limits in the simulation's `operator.rs` and `main.rs` | A dispute needs a lost disk or a restored tail, and two tests allow fewer than ten settlements | Checked by reading: stricter. They only add assertions, and no seed, fault or draw changed. The bound of ten holds only for the usual seeds. The test of an earlier release's tails has no upper bound, so there a lab that asked after every restored tail would pass |
 | `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back`, `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` | Each was one seed that was expected to fail. Each now stages its scene in `two_histories.rs`, and must pass | As strict, and no longer tied to a seed. The first fails in the checker with the hash switched off. The second demands the dispute, and that neither side changes before it is settled |
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
-| `probes/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
+| `checks/probes/upgrades/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
 | Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | As strict. The node's own waiting for a read, which two of them ran, is now left to the probes |
-| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `probes/one_lab_says_that_it_differs.py`, `probes/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `checks/probes/kits/member_wire.py`, `checks/probes/operating/one_lab_says_that_it_differs.py`, `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | As strict |
 | The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | As strict. The simulation catches the new one |
 
@@ -281,7 +281,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 
 | Test | Why it changed | Verdict |
 |---|---|---|
-| `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Checked: as strict. Only the tolerances that the contract now allows moved, and values beside them are declined |
+| `a_guarded_lab_answers_standard_searches_and_declines_any_other`, `checks/audit/check_policy.py` | Four more tolerances are standard. The test accepts them, and declines 7 ppm and fragments within 19.9 and 20.1 ppm in place of 20 | Checked: as strict. Only the tolerances that the contract now allows moved, and values beside them are declined |
 | The index's exactness | `count_peptide` became `count_forms`. It checks the count of every peptide in scope, where it checked six | Checked: as strict, with the same scopes. All its peptides are forms of one sequence, so it says little about many sequences in one table |
 | `changing_pins.rs`, and `extended_pins.rs` and `lookups.rs` of the search simulation | A count is a struct. The same seeds and assertions, which a second test runs for sequences | Checked: the same seeds, draws and assertions |
 | `lying_lab.rs` | Its helper is split, so that a new test can send forms | Checked: the same request, replies and assertions |
@@ -298,7 +298,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 | `proteins_are_grouped_by_the_peptides_that_they_share` | It also reads a FASTA file whose lines end in CR alone | Stricter |
 | `another_injection_of_the_same_sample_is_another_run`, `spectra_without_heights_or_with_few_peaks_show_nothing` (F820) | They came back with the fingerprint, which no longer has `is_mostly_in` | As strict for `overlaps`, which is the one question left |
 | The lab simulation's `directory_host.rs`, `faults.rs` and `world.rs`, the directory's `revocation_tests.rs` and `sealing_tests.rs` | Restores are counted, and some functions are shared with new tests | No draw or assertion changed |
-| `probes/client_kit.py`, `probes/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
+| `checks/probes/kits/client_kit.py`, `checks/probes/kits/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
 
 ## Whole runs, and Python on the Rust client
 
@@ -306,7 +306,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 |---|---|---|
 | The helper `run` of `client/tests/failover.rs` | `complete_within` is now the two fields `requires_complete` and `time_limit`. No test changed | Checked by reading. As strict: the same wait is demanded |
 | The fixture `identify` of `test_coverage.py` | It alters the second batch's answer where `Gateways.run` gives it, since a run no longer goes through `Gateways.post`. No test changed | Checked by reading. As strict for the outputs, and it now demands exactly two batches. The run itself no longer sees the altered answer |
-| `probes/python_*.py` | They import the installed package, since its source alone lacks the compiled part. One no longer installs `backports.zstd` | Checked by reading. As strict, provided that the package is installed afresh from the tree |
+| `checks/probes/python_*.py` | They import the installed package, since its source alone lacks the compiled part. One no longer installs `backports.zstd` | Checked by reading. As strict, provided that the package is installed afresh from the tree |
 | `.ci/wheel` | There is no pure wheel to check. It reads a file with the package, where it only imported it | Checked by reading. Stricter for the wheel that is left |
 | Two calls of `warnings` in `identify/tests/identify.rs` | It takes an iterator in place of a slice. The inputs and the assertions are the same | Checked by reading. As strict |
 | The proxy of `test_late_answers.py` | It asks the gateway for plain answers, so that it can still stain them, and inflates a request to read its deadline | Checked by reading. As strict, though it stages no late answer in gzip |
@@ -320,7 +320,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 ## The context of a deposit
 
-- `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
+- `checks/probes/kits/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
 - `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Checked by somebody else: as strict.
 - `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Checked by somebody else: the same brute force decides, but that quarter is no longer searched without a filter.
 - `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Checked by somebody else, by reading the checker: as strict.
@@ -376,7 +376,7 @@ The simulation demands more. The deleted test was of a rule that is gone. The un
 | `a_node_names_a_count_that_it_has_yet_to_index`, `a_node_of_three_vouches_only_with_a_round_…`, `a_node_of_an_earlier_era_leaves_a_pin_…`, `a_lab_does_not_leave_out_other_deposits_…`, and the model lab of `cut_off_gateway.rs` | The same names | The node searches the state that it names, where it used to refuse. The same counts are demanded |
 | `a_count_of_the_next_era_is_not_pinned_in_this_one` | The same name | The view no longer keeps counts ahead of its roster, so it asks `route` |
 | `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch and wild guesses, and demands retirements too. `check` no longer excuses a lab that is ahead |
-| `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `probes/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
+| `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `checks/probes/kits/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
 | The three tests of F781, F782 and F783 | The same names, in `two_histories.rs` | Staged scenes in place of seeds, which shift with the schedules |
 ## A quota for heavy researchers (F950)
 
@@ -464,9 +464,9 @@ It now repeats that part with the directory frozen, under the same limit, and th
 |---|---|---|
 | `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Checked: as strict, since a link is refused before any message |
 | `another_version_is_named` in `crates/search/tests/wire.rs` | `a_frame_of_an_unknown_kind_is_refused` | It had failed since a frame's first byte became its kind. The same byte must still be refused, now before a sound frame too. Naming versions is left to the test in `versions.rs`. Checked by reading: as strict |
-| `probes/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `check/member.py` and `check/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Checked: as strict. In runs of the check, each key worked before it was revoked |
-| `coverage`, `exact` and `owed` in `check/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Checked: as strict. `new_option` sees every answer, and UPG-5 does not rest on timing |
-| `free_ports` in `check/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Checked: no rule depends on it |
+| `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `checks/promises/member.py` and `checks/promises/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Checked: as strict. In runs of the check, each key worked before it was revoked |
+| `coverage`, `exact` and `owed` in `checks/promises/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Checked: as strict. `new_option` sees every answer, and UPG-5 does not rest on timing |
+| `free_ports` in `checks/promises/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Checked: no rule depends on it |
 | `Cluster` in `crates/directory/src/tests/cluster.rs` | The same | A slot can be told which levels it supports. The default is as before. Checked by reading: as strict |
 
 ## The promise check's drills and mishaps
@@ -474,9 +474,9 @@ It now repeats that part with the directory frozen, under the same limit, and th
 | Old | New | Why |
 |---|---|---|
 | The short check, and parts 1 and 3 | The same | Every fourth search now starts from too high a guess. Their rules, limits and seeds are the same. Checked by reading: as strict, since no rule excuses a drilled search, and a run with no repair fails. The load does differ: these episodes run with default settings only under `--no-drills` |
-| The breaches of EXA-1, EXA-6 and ACC-4 in `check/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Checked by reading: as strict. An answer is skipped for what it is, before any rule sees the forgery, and each forgery still has one try. No rule changed, and a lost hit under a filter is still planted as CON-1 |
-| `owed` in `check/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Checked by reading: searches without the option are owed what they were, and a lab with one sound new node is still owed. For such searches it also skips SAV-2 and TIM-5. No upgrade pauses a whole lab or makes its disks fail, so narrow it before one does |
-| `restart_on_bad_disk` in `check/faults.py` | The same | It waits for a node that already has its SIGKILL. Such a node could outlast its fault, and then counted as having ended by itself. Any later end still counts. Checked on stand-in processes: as strict. An abort, a segmentation fault and an exit still count as deaths, and so does a SIGKILL under a slow disk. A hung or stopped process is left alone |
+| The breaches of EXA-1, EXA-6 and ACC-4 in `checks/promises/planted.py` | The same, and two more of EXA-1 | They skip answers in which they would have another name, or be no breach. One that finds no answer still fails the run. Checked by reading: as strict. An answer is skipped for what it is, before any rule sees the forgery, and each forgery still has one try. No rule changed, and a lost hit under a filter is still planted as CON-1 |
+| `owed` in `checks/promises/answer_rules.py` | The same | A search with the new option is not owed a lab whose new nodes all had faults, since its old node may not answer. Checked by reading: searches without the option are owed what they were, and a lab with one sound new node is still owed. For such searches it also skips SAV-2 and TIM-5. No upgrade pauses a whole lab or makes its disks fail, so narrow it before one does |
+| `restart_on_bad_disk` in `checks/promises/faults.py` | The same | It waits for a node that already has its SIGKILL. Such a node could outlast its fault, and then counted as having ended by itself. Any later end still counts. Checked on stand-in processes: as strict. An abort, a segmentation fault and an exit still count as deaths, and so does a SIGKILL under a slow disk. A hung or stopped process is left alone |
 
 ## Records and frames
 
@@ -514,7 +514,7 @@ All are in `crates/search/tests`.
 | The stand-in for labs in `overload/tests/quota.rs` | The same | It says how busy they are, and reports the batches that they had no time for. Checked by reading: as strict, since they serve the same batches at the same delays |
 | `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` | The same | It is no longer expected to fail. Checked by reading: the same scene, seeds and limit |
 | `the_second_leaf_is_first_while_the_first_is_gone` | The same | It shows again that the link is told of each change. Checked by reading: stricter |
-| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `probes/member_wire.py` | The same | A backlog and a route each have one more field. Checked by reading: as strict. The simulation's labs follow the route too |
+| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `checks/probes/kits/member_wire.py` | The same | A backlog and a route each have one more field. Checked by reading: as strict. The simulation's labs follow the route too |
 
 ## The kernel's vectors
 
@@ -528,8 +528,8 @@ These were found by comparing with ce1d702e, and checked by reading. One more, i
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `disagreements` in `probes/runner/catalogue.py` | It reads `docs/known-issues.md` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
-| `probes/runner/job.py` and `python/tests/conftest.py` | They set `no_proxy` | As strict. No assertion changed |
-| `check/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
+| `disagreements` in `checks/runner/catalogue.py` | It reads `docs/known-issues.md` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
+| `checks/runner/job.py` and `python/tests/conftest.py` | They set `no_proxy` | As strict. No assertion changed |
+| `checks/promises/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
 | `Gateway` in `crates/search/tests/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |
 | `chaos` in `crates/testbed` | It reads the gateways' counts of guesses and repairs | As strict. It only reports them |

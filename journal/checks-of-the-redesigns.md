@@ -23,7 +23,7 @@ So the goal of a million without a failure is missed by two. A million takes abo
 | `.ci/run` on 6e9ff89c, in a fresh clone, beside other work | Passed in 23 minutes: 231 probes passed, 3 of open bugs failed as expected, and the short check passed |
 | `.ci/rest` on 0ddfebd2, on 28 cores | **Failed,** in 22 minutes. 83 probes passed, and 9 failed as expected. F391's failed, with 1 of 80 answers `unproven`, which we did not trace. All three parts of the promise check broke rules on timing, and one of those was [F890](bugs/F890-as-of-with-own-counts-is-behind.md), now fixed |
 
-The timed probes have not run on the fixes of F782 and F890. The audit ran only in part (`audit/removals`), and `scripts/plant-bugs` did not run.
+The timed probes have not run on the fixes of F782 and F890. The audit ran only in part (`checks/audit/removals`), and `scripts/plant-bugs` did not run.
 
 ## What the testers taught us
 

@@ -39,12 +39,12 @@ Making the old bytes again with the instrument's precursors proves a run the sam
 
 ## Results
 
-`probes/rewritten_deposit_is_not_restored.py` has 0.2.0 deposit 16 real libraries, a real run and four made-up files, and compares the restored entries to the byte.
+`checks/probes/upgrades/rewritten_deposit_is_not_restored.py` has 0.2.0 deposit 16 real libraries, a real run and four made-up files, and compares the restored entries to the byte.
 
 No number changed its entries, and nothing was doubled or revived, whether the disk was lost before the upgrade or after it. Of the 20 deposits that were not withdrawn, all 18 libraries
 were restored from their files. The two identified runs now have other precursors, so they were refused, and `--replace` mended the lab.
 
-In `probes/replacement_is_interrupted.py`, two curators replaced the same 60 runs of 0.2.0 at once, while a lab's three nodes were killed 11 times. The lab ended with 120 numbers and 60 live deposits.
+In `checks/probes/upgrades/replacement_is_interrupted.py`, two curators replaced the same 60 runs of 0.2.0 at once, while a lab's three nodes were killed 11 times. The lab ended with 120 numbers and 60 live deposits.
 
 Tried by somebody who did not write it: folders of 0.2.0 with labs of one and two nodes, `--replace` before and after the directory went back to a backup that 0.2.0 wrote, old and empty lab disks,
 wrong numbers, retired and withdrawn deposits, and the client of 0.2.0. No number changed its entries, and nothing was revived. That found [F840](bugs/F840-renamed-old-run-is-doubled.md),
@@ -52,7 +52,7 @@ wrong numbers, retired and withdrawn deposits, and the client of 0.2.0. No numbe
 
 ## What it costs
 
-A record takes 120 bytes of memory, where it took 72. We had not thought of that, and `probes/directory_outgrows_any_machine.py` failed. It allows 121 bytes for a record at the leader's peak.
+A record takes 120 bytes of memory, where it took 72. We had not thought of that, and `checks/probes/directory/directory_outgrows_any_machine.py` failed. It allows 121 bytes for a record at the leader's peak.
 
 | Build | Resident | At the peak | A replica that is filled |
 |---|---|---|---|

@@ -54,7 +54,7 @@ So an aggregator forgets a lab that has been gone for 10 s, once the directory s
 
 ## Figures
 
-Eight labs on the `global` WAN, one run each of a debug build, from the fault until an answer was complete (`probes/lab_without_leaves_is_covered_in_time.py`):
+Eight labs on the `global` WAN, one run each of a debug build, from the fault until an answer was complete (`checks/probes/coverage/lab_without_leaves_is_covered_in_time.py`):
 
 | Fault | Seconds |
 |---|---|

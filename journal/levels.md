@@ -60,7 +60,7 @@ It was compiled against four states of the main branch in half an hour, while ot
 
 ## The runs
 
-`python3 check --upgrade` restarts a node about 45 times in 85 s, under about 100 batches a second, the side load and 60 operations of curators. With its start and its verdict it takes about 170 s.
+`python3 -m checks.promises --upgrade` restarts a node about 45 times in 85 s, under about 100 batches a second, the side load and 60 operations of curators. With its start and its verdict it takes about 170 s.
 The old end was always a debug build. No run broke a promise, and each compared at least 330,000 spectra with the oracle.
 
 | Seed | Setting | Good batches | The others |

@@ -1,6 +1,6 @@
 # The promises, checked against what clients got
 
-[The list](../check/promises.md) was gathered from the documents at 8bd944f, and is frozen. [The check](../check/README.md) records all that clients send and get
+[The list](../checks/promises/promises.md) was gathered from the documents at 8bd944f, and is frozen. [The check](../checks/promises/README.md) records all that clients send and get
 while nodes fail under load, and holds the record to that list. Whoever wrote it wrote none of the system. Every run is here, and none was repeated to get a pass.
 
 ## 8bd944f, with the check as it first was
@@ -142,9 +142,9 @@ All had their folders in memory, and a host that took a quarter to a half of the
 
 | Run | Result |
 |---|---|
-| `probes/replica_never_catches_up.py` (E3) | Passed: the replica caught up in 16.6 s. Its load needs 730 synced entries a second, which a shared disk had not allowed in three earlier runs, it seems |
-| `probes/restart_rereads_every_record.py` (E7) | Passed, in 2.5 s. On the shared disk, both builds needed 77 s to write 5,000 of its 43,200 deposits |
-| `probes/old_lab_restarts_slowly.py` (E7) | Twice it gave no verdict, because `up` gave up. The third time it passed, in 2.2 s. Its lab must first record 20,000 deposits from far away, which `up` allows 120 s. Side by side, that took 94 s on 8bd944f and 118 s now. Since [A1's fix](bugs/A1-revoked-keys-at-a-restart.md), each of those 157 calls takes one more round trip |
+| `checks/probes/directory/replica_never_catches_up.py` (E3) | Passed: the replica caught up in 16.6 s. Its load needs 730 synced entries a second, which a shared disk had not allowed in three earlier runs, it seems |
+| `checks/probes/storage/restart_rereads_every_record.py` (E7) | Passed, in 2.5 s. On the shared disk, both builds needed 77 s to write 5,000 of its 43,200 deposits |
+| `checks/probes/storage/old_lab_restarts_slowly.py` (E7) | Twice it gave no verdict, because `up` gave up. The third time it passed, in 2.2 s. Its lab must first record 20,000 deposits from far away, which `up` allows 120 s. Side by side, that took 94 s on 8bd944f and 118 s now. Since [A1's fix](bugs/A1-revoked-keys-at-a-restart.md), each of those 157 calls takes one more round trip |
 | `audit.floods --scene nearly_costly` | Failed, with 166 of 416 batches partial or refused, but two probes ran on the same cores. Then alone, with a third of the time idle or more: 74 of 423 on 8bd944f, and 73 of 420 now. So it is real, and old. The flood's deadlines are 60 s, which makes it look like C6 |
 | `chaos --seed 5705` | Failed, because only 84% of the batches were good. That was its only violation, in 88 faults and 1,621 answers. It was not traced |
 
@@ -211,9 +211,9 @@ Seed 5811 was run by one who had written fixes, and traced by one who had not.
 | Run | Result |
 |---|---|
 | `audit.removals` | All 62 cases passed |
-| `audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. Every planted breach was caught. The removals shared its 8 cores, which were a third idle |
-| `audit/chosen` | Failed. Its five meshes with `--wan global` broke L3 seven times and nothing else (F233 and [F340](bugs/F340-far-labs-late-after-a-blackout.md)). The other four passed |
-| `audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233 and F340). Six others passed. Seed 16 passed too |
+| `checks/audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. Every planted breach was caught. The removals shared its 8 cores, which were a third idle |
+| `checks/audit/chosen` | Failed. Its five meshes with `--wan global` broke L3 seven times and nothing else (F233 and [F340](bugs/F340-far-labs-late-after-a-blackout.md)). The other four passed |
+| `checks/audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233 and F340). Six others passed. Seed 16 passed too |
 | `audit.floods` | 14 of 15 scenes passed. In `nearly_costly`, 7 of 413 batches were partial (F221) |
 | The 14 older probes, and 11 of E3, E5, E7, F93, F95 and F113 | All passed. `old_lab_restarts_slowly` took 116 s in all, so it is still close to not being staged |
 
@@ -241,7 +241,7 @@ The two builds were not run side by side, and the stolen share explains the gap 
 | Other run | Result |
 |---|---|
 | `chaos --seed 6815 --seconds 60` | Passed: 102 faults, 1,956 answers, and 99.1% good batches |
-| Seed 3 of `audit/all`, with `--wan global` | Failed, in 98 faults and 4,965 answers. It broke L3 twice and nothing else, both by [F340](bugs/F340-far-labs-late-after-a-blackout.md): labs were `behind` for 6.6 s after the last crash of everything, and one that had restarted during an outage of the directory for 5.7 s. After that outage, F233's `stale_members` ended in 3.5 s. The other four meshes were not run |
+| Seed 3 of `checks/audit/all`, with `--wan global` | Failed, in 98 faults and 4,965 answers. It broke L3 twice and nothing else, both by [F340](bugs/F340-far-labs-late-after-a-blackout.md): labs were `behind` for 6.6 s after the last crash of everything, and one that had restarted during an outage of the directory for 5.7 s. After that outage, F233's `stale_members` ended in 3.5 s. The other four meshes were not run |
 
 ## 3c46edec
 
@@ -303,7 +303,7 @@ Other tests used the machine's other cores. A second checker at idle priority sh
 - In 7301 and 7302, every answer had every receipt and every confirmed removal from before it was asked for, with no 10 s of grace. There was no time to hold 7303 to that.
 - At 70% of the limit, 7301 refused about a quarter of the batches in the calm after `storm`. That was not traced.
 
-`audit/all` ran once on 3777f0a8. Four of its five meshes passed, two of them on `global`, so F340 is gone there. Seed 2 broke L1 and L3, which is F499.
+`checks/audit/all` ran once on 3777f0a8. Four of its five meshes passed, two of them on `global`, so F340 is gone there. Seed 2 broke L1 and L3, which is F499.
 
 ## 270cb5cb
 
@@ -417,7 +417,7 @@ The whole check ran on seeds 9101 to 9103, with 190,390, 174,322 and 264,662 ans
 
 ### The list against the documents
 
-`check/promises.md` still has a row for each promise of `docs/reference/promises.md`. That page has changed in two sentences since 0.2.0, which are NEW-11 and NEW-12. Three things do not quite agree.
+`checks/promises/promises.md` still has a row for each promise of `docs/reference/promises.md`. That page has changed in two sentences since 0.2.0, which are NEW-11 and NEW-12. Three things do not quite agree.
 
 - COV-5 allows `damaged` only for lost deposits. The page now allows it for a disputed number too, which only NEW-12 says.
 - The page says that a lab answers the batches that are pinned to a gateway's retirements. Since [F781](bugs/F781-hint-lets-an-unpublished-retirement-through.md), it does not if the deposit is unpublished and the lab has only that gateway's word.

@@ -38,7 +38,7 @@ has just answered its last ping is silent too, and still "unheard".
 If a link is known to be a tunnel, it also dies after 7 s with neither a byte nor the directory's "heard". The price is that idle tunnels are replaced for nothing while the directory is down.
 A node replaces one at a time, so the other link serves. A gateway is told nothing by the directory, but it pings a stalled regional, so there silence counts only while it asks.
 
-With the debug build, on a machine with a load of 100, in one run of `probes/lab_behind_a_dead_tunnel_calls_itself_well.py`:
+With the debug build, on a machine with a load of 100, in one run of `checks/probes/operating/lab_behind_a_dead_tunnel_calls_itself_well.py`:
 
 | What loses its far side | Before | Now |
 |---|---|---|

@@ -25,9 +25,9 @@ code is d69c600. It differs from 537d191 only in when a lab saves its log of sea
 | 500 faults over 10 seeds, no violation | 1,584 faults over 12 new seeds with none, on the final code, and 3,031 over 24 just before its last fix ([journal](faults.md)). **On a machine that is overloaded several times over, runs fail** on the floor of 90% and on time. Such runs [led to two fixes](overload.md) | `chaos --seed 9401 --seconds 90` |
 | 10,000 simulated schedules | 14,000, in the tests | `cargo test -p spectramesh-search --test simulation` |
 | The checkers catch five planted bugs | All five | `scripts/plant-bugs`, `cargo test -p spectramesh-directory` |
-| Power loss, partitions and clock skew on separate machines | 13 power losses, 10 partitions and 2 clock jumps on 7 machines, just before the last fix: no violation. 99.8% of the batches were good with two nodes a lab, and only 91.5% with three, which need two through a directory outage | [audit/README.md](../audit/README.md) |
-| An independent audit finds no violation | None in 567 faults on the final code. Earlier code gave nine findings, none a wrong or stale answer or a lost deposit, and eight are fixed ([journal](audit.md)) | `audit/all DIR`, `audit/directed DIR` |
-| No answer is ever late | **7 of 890,000 were, in runs built to stop a gateway just as it writes.** That is the finding that remains; the gap was narrowed from about 15 µs an answer to 0.6 | `python3 -m audit.late_answers` |
+| Power loss, partitions and clock skew on separate machines | 13 power losses, 10 partitions and 2 clock jumps on 7 machines, just before the last fix: no violation. 99.8% of the batches were good with two nodes a lab, and only 91.5% with three, which need two through a directory outage | [checks/audit/README.md](../checks/audit/README.md) |
+| An independent audit finds no violation | None in 567 faults on the final code. Earlier code gave nine findings, none a wrong or stale answer or a lost deposit, and eight are fixed ([journal](audit.md)) | `checks/audit/all DIR`, `checks/audit/directed DIR` |
+| No answer is ever late | **7 of 890,000 were, in runs built to stop a gateway just as it writes.** That is the finding that remains; the gap was narrowed from about 15 µs an answer to 0.6 | `python3 -m checks.audit.late_answers` |
 
 ## One lab
 

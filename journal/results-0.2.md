@@ -28,9 +28,9 @@ We ran 2,000 labs and 40 billion spectra twice, on 256 machines of 8 cores, at 4
 | Real HCD spectra of HEK293 cells, through a mesh | The known peptide is first for 131 of 132 at 20 ppm, and for 130 at 1.5 Da | 0.1 | `cargo test --test federation real_data -- --include-ignored` |
 | Identifications at a nominal false discovery rate of 1%, on generated spectra | 0.3% to 0.6% were wrong | 0.3 | See [error rates](../docs/evaluation/error-rates.md) |
 | Random faults under load, with restored directories, slow nodes and withdrawals | No violation in 182 faults over 2 new seeds, each with at least 99.0% good batches. Nor in 350 faults over 4 more on fb7908f and 79d4e4c, with at least 96.5%. An earlier seed found [a fault, now fixed](audit.md#after-the-rewrites) | 97f6c1c | `chaos --seed 9616 --seconds 60 --wan global` |
-| Our own audit, which shares no code with the mesh | No wrong answer in 777 faults, 62 cases of removals and 15 floods. **One mesh of 23 fails:** [two answers were 5 and 7 ms late](audit.md#after-the-last-changes) while the machine was starved. All passed on 79d4e4c. Four failed on fb7908f, by two faults, of which one is fixed and one narrowed | 97f6c1c | `audit/part N DIR`, for N from 0 to 3 |
-| 13 power losses, 10 partitions and 2 clock jumps, on 7 machines | No violation | 0.1 | See [the audit](../audit/README.md) |
-| A gateway that is stopped just as it writes | 7 of 890,000 answers were late. That has [since been fixed](bugs/D13-stopped-gateway-answers-late.md) | 0.1 | `python3 -m audit.late_answers` |
+| Our own audit, which shares no code with the mesh | No wrong answer in 777 faults, 62 cases of removals and 15 floods. **One mesh of 23 fails:** [two answers were 5 and 7 ms late](audit.md#after-the-last-changes) while the machine was starved. All passed on 79d4e4c. Four failed on fb7908f, by two faults, of which one is fixed and one narrowed | 97f6c1c | `checks/audit/part N DIR`, for N from 0 to 3 |
+| 13 power losses, 10 partitions and 2 clock jumps, on 7 machines | No violation | 0.1 | See [the audit](../checks/audit/README.md) |
+| A gateway that is stopped just as it writes | 7 of 890,000 answers were late. That has [since been fixed](bugs/D13-stopped-gateway-answers-late.md) | 0.1 | `python3 -m checks.audit.late_answers` |
 | Five bugs planted in the real code | The checks caught all five | 0.1 | `scripts/plant-bugs` |
 
 The first two need real spectra, in the folder that `SPECTRAMESH_DATA` names. They are not in the repository.

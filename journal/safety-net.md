@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 0.2.0, CI ran neither `check/` nor the 277 probes of fixed bugs. The 37 probes that it did run were those of open bugs, and they could not fail it, even if they crashed.
+At 0.2.0, CI ran neither `checks/promises/` nor the 277 probes of fixed bugs. The 37 probes that it did run were those of open bugs, and they could not fail it, even if they crashed.
 So a change could bring back a wrong answer, and CI would pass. The search path was about to be rewritten.
 
 All figures here are from a machine with 32 cores that others kept busy, at a load of 50 to 100. That suits the question whether a verdict rests on timing, and makes every time too long.
@@ -14,7 +14,7 @@ All figures here are from a machine with 32 cores that others kept busy, at a lo
 | All of them | 5 of the 85 that we marked failed or crashed with release 0.2.0 on busy cores. Those 85 also take 5,158 s, on four cores each |
 | All, with a second try after a failure | That is rerunning a fault test until it passes, and it hides races |
 | A list of those that are safe | A new probe would be left out by default |
-| **All but a list, with a reason for each** | Chosen. [The rule](../probes/README.md#which-probes-run-in-ci) asks whether a busy machine alone can make a sound build fail |
+| **All but a list, with a reason for each** | Chosen. [The rule](../checks/probes/README.md#which-probes-run-in-ci) asks whether a busy machine alone can make a sound build fail |
 
 We read each probe's verdict, marked 86, and then ran them with release 0.2.0, six or seven at once on 20 busy cores.
 

@@ -66,4 +66,4 @@ The first pair made us think that half the gains were better. The second showed 
 
 ## Twenty runs to their end
 
-`probes/whole_runs_end_complete_beside_a_person.py` ran once, on two cores. All twenty runs ended complete, after 107 s, and 1,961 of 1,962 single spectra were good.
+`checks/probes/overload/whole_runs_end_complete_beside_a_person.py` ran once, on two cores. All twenty runs ended complete, after 107 s, and 1,961 of 1,962 single spectra were good.

@@ -1,10 +1,10 @@
 # Upgrading a mesh of 8bd944f
 
 The fixes changed the formats of the directory's files, the labs' logs, indexes and policies. Each conversion has tests of its own.
-`probes/old_mesh_is_upgraded.py` tries them all together, on folders that the old binary has really written:
+`checks/probes/upgrades/old_mesh_is_upgraded.py` tries them all together, on folders that the old binary has really written:
 
 ```sh
-SPECTRAMESH_OLD=path/to/the/binary/of/8bd944f SPECTRAMESH=target/release/spectramesh probes/old_mesh_is_upgraded.py
+SPECTRAMESH_OLD=path/to/the/binary/of/8bd944f SPECTRAMESH=target/release/spectramesh checks/probes/upgrades/old_mesh_is_upgraded.py
 ```
 
 It takes about four minutes. CI leaves it out, since it needs that second binary. `.ci/rest` builds that, and runs it.

@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 In a rolling restart, a revoked lab key withdrew a deposit, and a revoked administrator made tokens and revoked a lab. A replica that
 had restarted without a majority answered a revoked replica's Raft calls for as long as that lasted. `spectramesh admin` and the registrar
-went on calling a revoked replica. The probes are `probes/revoked_key_works_when_a_replica_restarts.py` and `probes/revoked_admin_acts_at_restart.py`.
+went on calling a revoked replica. The probes are `checks/probes/access/revoked_key_works_when_a_replica_restarts.py` and `checks/probes/access/revoked_admin_acts_at_restart.py`.
 
 ## Cause
 

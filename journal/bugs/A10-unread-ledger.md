@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 After a restore of the directory, a lab's ledger was the only record of a withdrawal. The node failed to read it at one start,
-wrote an empty one over it, and searched the deposit again. `probes/unread_ledger_is_overwritten.py` shows it.
+wrote an empty one over it, and searched the deposit again. `checks/probes/storage/unread_ledger_is_overwritten.py` shows it.
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A node whose `policy.toml` could not be written heard of a block from its peer. It went on answering the blocked researcher,
-and said that it was healthy. `probes/unsaved_block_is_ignored.py` shows it.
+and said that it was healthy. `checks/probes/access/unsaved_block_is_ignored.py` shows it.
 
 ## Cause
 

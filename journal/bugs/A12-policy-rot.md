@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A bit flipped in a blocked name at one node. That node answered the researcher, and its next change of the policy deleted the
-block at the good node too. `probes/policy_rot_spreads.py` shows it.
+block at the good node too. `checks/probes/access/policy_rot_spreads.py` shows it.
 
 ## Cause
 

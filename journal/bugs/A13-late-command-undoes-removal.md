@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A short cut held up a follower's copy of `add-to-group`. The command succeeded through another replica, `remove-from-group` was confirmed,
-and the late copy then put the researcher back (`probes/late_add_to_group_undoes_removal.py`).
+and the late copy then put the researcher back (`checks/probes/removals/late_add_to_group_undoes_removal.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 The administrator's folder was restored from a backup that was older than a node's present certificate. `revoke-certificate NAME` exited
-with 0, and the node stayed a member and was even renewed (`probes/revocation_by_name_misses_certificate.py`). An invitation that had
+with 0, and the node stayed a member and was even renewed (`checks/probes/access/revocation_by_name_misses_certificate.py`). An invitation that had
 been used since the backup worked again.
 
 ## Cause

@@ -27,7 +27,7 @@ only those on other machines count. While all of those are away, the labs vouch 
 ## Tests
 
 `crates/search/tests/witnesses.rs` has the rules, and `a_gateway_that_hears_no_other_clock_rules_no_lab_out` shows that a real gateway obeys them.
-`probes/frozen_gateway_answers_from_old_view.py` freezes one.
+`checks/probes/freshness/frozen_gateway_answers_from_old_view.py` freezes one.
 
 ## Cost
 
@@ -38,7 +38,7 @@ only those on other machines count. While all of those are away, the labs vouch 
 
 ## Review
 
-`probes/frozen_machine_rules_lab_out.py` gives a gateway and some of its aggregators a boot id of their own, and freezes them together. Their links survive, and the lab with the new deposit
+`checks/probes/freshness/frozen_machine_rules_lab_out.py` gives a gateway and some of its aggregators a boot id of their own, and freezes them together. Their links survive, and the lab with the new deposit
 is one that the old bins rule out. With an aggregator left on another machine, no answer was stale.
 
 With all of them on the gateway's machine, the bug was still there. A gateway that had never reached an aggregator elsewhere took the whole mesh for one machine, although the directory

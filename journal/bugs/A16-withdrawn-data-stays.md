@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 After one failed unlink in `index/`, the node logged `erased a withdrawn deposit`, stayed healthy, and kept the peptides and peaks until it
-restarted (`probes/index_keeps_withdrawn_deposit.py`, `probes/withdrawn_index_file_called_erased.py`). After one failed sync of `log/`, a
-copy from a peer stayed there for as long (`probes/failed_copy_is_never_erased.py`).
+restarted (`checks/probes/removals/index_keeps_withdrawn_deposit.py`, `checks/probes/removals/withdrawn_index_file_called_erased.py`). After one failed sync of `log/`, a
+copy from a peer stayed there for as long (`checks/probes/removals/failed_copy_is_never_erased.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 With a file of `log/` that could not be opened, a lone lab stayed healthy with no copy of the deposit. A replica never fetched its peer's copy, and
-sending the file again got 503 for ever. `probes/unopenable_file_is_never_lost.py` shows it.
+sending the file again got 503 for ever. `checks/probes/storage/unopenable_file_is_never_lost.py` shows it.
 
 ## Cause
 

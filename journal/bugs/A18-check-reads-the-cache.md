@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A bit of a deposit's file was flipped on the disk, under the file system. Three daily checks passed, and the node stayed healthy.
-`probes/daily_check_reads_the_cache.py` shows it.
+`checks/probes/storage/daily_check_reads_the_cache.py` shows it.
 
 ## Cause
 

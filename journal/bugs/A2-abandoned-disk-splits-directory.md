@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 After a restore, one replica was started on its disk from before it, and was kept out as promised. Then a second replica restarted.
 The three called themselves healthy and held 6, 5 and 2 deposits, and acknowledged numbers changed their content
-(`probes/abandoned_disk_splits_directory.py`).
+(`checks/probes/directory/abandoned_disk_splits_directory.py`).
 
 It was worse than the probe shows. An abandoned disk without any snapshot also won when all three restarted, and every deposit since
 the restore was lost.

@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 Two replicas were restored from a backup while the third was paused, and the operator ran `admin recover --without 2`. The third woke and was
 admitted. It never applied the new era, and a gateway that read it gave complete answers without later deposits
-(`probes/returning_replica_gives_stale_answers.py`).
+(`checks/probes/freshness/returning_replica_gives_stale_answers.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A lab's node was down while its peer's key was revoked. As it started, that key fetched a whole deposit, and had it withdrawn
-(`probes/revoked_node_copies_deposits_from_a_starting_peer.py`).
+(`checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 A lab had two nodes, and a firewall that rejects connections cut one off together with a gateway. A withdrawal at the other
 node got 200, and that gateway gave the deposit's hits for as long as the cut lasted. A departure did the same.
-`probes/rejecting_firewall_keeps_withdrawn_hits.py` and `probes/withdrawal_confirmed_across_rejecting_firewall.py` show it.
+`checks/probes/removals/rejecting_firewall_keeps_withdrawn_hits.py` and `checks/probes/removals/withdrawal_confirmed_across_rejecting_firewall.py` show it.
 
 ## Cause
 
@@ -30,7 +30,7 @@ and check the removal afterwards exactly as before:
 
 - `a_node_that_was_down_erases_a_withdrawn_deposit_and_refills_its_peer_without_it` and
   `a_withdrawal_that_one_node_of_two_missed_outlasts_a_restore`, in `custody/withdrawing.rs`;
-- seven cases in `audit/removals/curator.py`, and the scene `withdrawal` in `audit/control.py`.
+- seven cases in `checks/audit/removals/curator.py`, and the scene `withdrawal` in `checks/audit/control.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 With one lab's address and token in the environment, `--lab` named another lab, and the first lab's deposit was erased.
-Beside `--mesh`, a `--url` was ignored too. `probes/withdraw_hits_other_lab_than_named.py` shows both.
+Beside `--mesh`, a `--url` was ignored too. `checks/probes/removals/withdraw_hits_other_lab_than_named.py` shows both.
 
 ## Cause
 

@@ -6,8 +6,8 @@ Found by the testers of 8bd944f.
 
 One node of three was cut off, and came first among the lab's addresses. `withdraw DIGEST` did not find the deposit in that
 node's list, and exited with 0. `lab watch` did not see a withdrawal there, and deposited the run again at another node.
-See `probes/withdraw_by_digest_does_nothing.py`, `probes/withdraw_by_digest_withdraws_nothing.py` and
-`probes/watch_revives_run_through_lagging_node.py`.
+See `checks/probes/removals/withdraw_by_digest_does_nothing.py`, `checks/probes/removals/withdraw_by_digest_withdraws_nothing.py` and
+`checks/probes/watch/watch_revives_run_through_lagging_node.py`.
 
 ## Cause
 

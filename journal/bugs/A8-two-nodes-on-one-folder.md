@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 With a copied `node.toml`, two nodes of a lab ran on one folder. Both were healthy, and receipts that promise two disks rested
 on one. They also gave their index files the same names, so after a restart a complete answer lacked a deposit or showed it
-twice. `probes/two_nodes_share_one_data_dir.py` shows it.
+twice. `checks/probes/storage/two_nodes_share_one_data_dir.py` shows it.
 
 ## Cause
 

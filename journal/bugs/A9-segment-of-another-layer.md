@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 A segment's file from a backup was put back under its old name, which a later deposit now used. The withdrawn spectrum in it became a
 hit of that deposit, whose own spectrum was absent from complete answers. Two files that were swapped gave each other's hits.
-`probes/segment_file_of_other_layer_is_served.py` shows both.
+`checks/probes/storage/segment_file_of_other_layer_is_served.py` shows both.
 
 ## Cause
 

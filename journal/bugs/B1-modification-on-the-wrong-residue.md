@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-`VDGS[Phospho]SPEELLR` was saved as `VDGSS[Phospho]PEELLR`, without a word (`probes/msp_modification_lands_on_wrong_residue.py`).
+`VDGS[Phospho]SPEELLR` was saved as `VDGSS[Phospho]PEELLR`, without a word (`checks/probes/readers/msp_modification_lands_on_wrong_residue.py`).
 A modification of the N-terminus likewise moved to the first residue.
 
 ## Cause
@@ -36,4 +36,4 @@ required that guess, and now has NIST's parentheses.
 
 `lab watch` of 8bd944f deposited such a library with `--fixed-modification`. After the upgrade its bytes differ, and `lab watch` left it, as it should.
 
-The changed restore was reproduced (`probes/restore_changes_an_old_deposits_peptides.py`), and is fixed as F69.
+The changed restore was reproduced (`checks/probes/upgrades/restore_changes_an_old_deposits_peptides.py`), and is fixed as F69.

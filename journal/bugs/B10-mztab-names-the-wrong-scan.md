@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-`spectra_ref` was `index=N`, counting only the MS2 scans, so every row pointed at another scan (`probes/mztab_names_wrong_scan_of_mzxml.py`).
+`spectra_ref` was `index=N`, counting only the MS2 scans, so every row pointed at another scan (`checks/probes/clients/mztab_names_wrong_scan_of_mzxml.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A run's table was moved away, and the run was deposited again with a spare one (`probes/watch_deposits_run_twice_when_table_is_moved.py`).
+A run's table was moved away, and the run was deposited again with a spare one (`checks/probes/watch/watch_deposits_run_twice_when_table_is_moved.py`).
 A restart with a better table or other flags, a copy in another format, and a library that was gzipped in place did the same.
 
 ## Cause

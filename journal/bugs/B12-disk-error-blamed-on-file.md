@@ -4,8 +4,8 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-While the folder for temporary files was unusable, `lab watch` left a sound run "until it changes" (`probes/watch_drops_run_after_passing_fault.py`).
-A lab that had no room to unpack a blib library answered 400 (`probes/full_disk_blames_blib.py`).
+While the folder for temporary files was unusable, `lab watch` left a sound run "until it changes" (`checks/probes/watch/watch_drops_run_after_passing_fault.py`).
+A lab that had no room to unpack a blib library answered 400 (`checks/probes/readers/full_disk_blames_blib.py`).
 
 ## Cause
 

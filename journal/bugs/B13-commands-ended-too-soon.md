@@ -4,9 +4,9 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-- `lab watch` exited if its lab was down at the start (`probes/watch_exits_while_lab_is_down.py`).
-- `follow` exited when a gateway had not heard of a new lab (`probes/follow_exits_at_lagging_gateway.py`).
-- Commands aborted when their output could not grow (`probes/watch_aborts_when_log_is_full.py`).
+- `lab watch` exited if its lab was down at the start (`checks/probes/watch/watch_exits_while_lab_is_down.py`).
+- `follow` exited when a gateway had not heard of a new lab (`checks/probes/clients/follow_exits_at_lagging_gateway.py`).
+- Commands aborted when their output could not grow (`checks/probes/watch/watch_aborts_when_log_is_full.py`).
 
 ## Cause
 

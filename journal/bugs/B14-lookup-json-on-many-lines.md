@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-Its last line was `}` (`probes/lookup_json_is_not_one_line.py`).
+Its last line was `}` (`checks/probes/clients/lookup_json_is_not_one_line.py`).
 
 ## Cause
 

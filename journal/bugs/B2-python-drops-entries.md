@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 Python's MGF reader dropped an entry after a byte order mark, a lost `BEGIN IONS` or markers in lower case, and took the wrong `PEPMASS` and charge
-(`probes/python_drops_mgf_spectra.py`). The page dropped mzML spectra that have no MS level.
+(`checks/probes/clients/python_drops_mgf_spectra.py`). The page dropped mzML spectra that have no MS level.
 
 ## Cause
 

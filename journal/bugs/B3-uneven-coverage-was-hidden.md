@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A lab withdrew one deposit and made another while `client.identify` ran. The result said `complete`, and had confident matches from a deposit
-that it called retired and from one beyond its count (`probes/python_run_hides_uneven_coverage.py`). By reading, `psms.tsv`,
+that it called retired and from one beyond its count (`checks/probes/clients/python_run_hides_uneven_coverage.py`). By reading, `psms.tsv`,
 `Identifications.to_pandas()` and the page's table did not show `stale_members`.
 
 ## Cause

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-While one upload waited for the lab, another file was exported anew. 2 of its 60 spectra were deposited (`probes/watch_deposits_half_written_file.py`).
+While one upload waited for the lab, another file was exported anew. 2 of its 60 spectra were deposited (`checks/probes/watch/watch_deposits_half_written_file.py`).
 
 ## Cause
 

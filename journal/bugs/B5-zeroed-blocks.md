@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A file with a block of zero bytes, as a crash leaves it, passed `inspect` and lost the entries under the block. In MGF and MSP, one entry's peptide got a later
-entry's peaks (`probes/zeroed_blocks_drop_spectra_silently.py`).
+entry's peaks (`checks/probes/readers/zeroed_blocks_drop_spectra_silently.py`).
 
 ## Cause
 

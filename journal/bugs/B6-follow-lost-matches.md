@@ -4,9 +4,9 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-- A suspended lab's false hit went on hiding another lab's true match (`probes/follow_misses_match_behind_suspended_lab.py`).
-- A round with `stale_members` passed for complete (`probes/follow_calls_partial_round_complete.py`).
-- After a restore, the deposits that got old numbers were never searched (`probes/follow_misses_deposits_after_restore.py`).
+- A suspended lab's false hit went on hiding another lab's true match (`checks/probes/clients/follow_misses_match_behind_suspended_lab.py`).
+- A round with `stale_members` passed for complete (`checks/probes/clients/follow_calls_partial_round_complete.py`).
+- After a restore, the deposits that got old numbers were never searched (`checks/probes/clients/follow_misses_deposits_after_restore.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A lab withdrew a deposit, and then blocked the researcher or went down. The resumed run reported the withdrawn spectra without a word
-(`probes/identify_keeps_withdrawn_deposit.py`).
+(`checks/probes/clients/identify_keeps_withdrawn_deposit.py`).
 
 ## Cause
 

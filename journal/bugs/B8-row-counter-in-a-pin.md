@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 psm_utils writes the title into `SpecId` and a row counter into `ScanNr`. With `--skip-invalid`, peptides were saved on the spectra that the counter happened to name
-(`probes/pin_counter_beats_exact_title.py`).
+(`checks/probes/readers/pin_counter_beats_exact_title.py`).
 
 ## Cause
 

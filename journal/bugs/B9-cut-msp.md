@@ -4,8 +4,8 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-Its last spectrum was saved with some of its peaks (`probes/cut_msp_is_deposited.py`). With `--fixed-modification` there was not even a warning
-(`probes/fixed_modification_hides_cut_file.py`).
+Its last spectrum was saved with some of its peaks (`checks/probes/readers/cut_msp_is_deposited.py`). With `--fixed-modification` there was not even a warning
+(`checks/probes/readers/fixed_modification_hides_cut_file.py`).
 
 ## Cause
 

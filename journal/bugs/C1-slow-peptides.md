@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 Four requests a second to `/web/peptide.json`, with no token, left a gateway unable to answer searches. With a token, look-ups did
-the same, by the same peptide or by one with 46 misspelt modifications. The probes are `probes/stranger_stops_a_gateway_with_one_peptide.py`
-and `probes/misspelt_lookups_stop_a_gateway.py`.
+the same, by the same peptide or by one with 46 misspelt modifications. The probes are `checks/probes/floods/stranger_stops_a_gateway_with_one_peptide.py`
+and `checks/probes/floods/misspelt_lookups_stop_a_gateway.py`.
 
 ## Cause
 

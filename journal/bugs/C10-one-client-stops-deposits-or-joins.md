@@ -4,8 +4,8 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-One curator's 32 trickling uploads got every other deposit refused (`probes/one_curator_shuts_out_all_deposits.py`). The holder of any invitation could keep all labs from joining,
-long after having gone (`probes/revoked_guest_stops_the_registrar.py`).
+One curator's 32 trickling uploads got every other deposit refused (`checks/probes/floods/one_curator_shuts_out_all_deposits.py`). The holder of any invitation could keep all labs from joining,
+long after having gone (`checks/probes/access/revoked_guest_stops_the_registrar.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 After `spectramesh join` with the usual umask, the files in `index/` were readable by all, with every peptide, USI and scored
-peak. `probes/index_is_readable_by_every_user.py` shows it.
+peak. `checks/probes/access/index_is_readable_by_every_user.py` shows it.
 
 ## Cause
 

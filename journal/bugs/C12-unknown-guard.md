@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 After the tiers had restarted, the lab was covered for a precursor that it lacked and `unreachable` for one that it held.
-`probes/blocked_researcher_reads_the_bins.py` shows it.
+`checks/probes/access/blocked_researcher_reads_the_bins.py` shows it.
 
 ## Cause
 

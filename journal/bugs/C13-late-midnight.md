@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 One node's clock reached midnight before its peer's, and it granted a researcher the new day's budget. It then stopped, and the
-peer granted the whole budget again. `probes/budget_granted_twice_after_late_midnight.py` shows it.
+peer granted the whole budget again. `checks/probes/access/budget_granted_twice_after_late_midnight.py` shows it.
 
 ## Cause
 

@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 120 calls of 16 KB, refused or accepted, took 700 MB at each replica. After 2,000 calls with long lists of retirements, a replica that had
-been down never caught up. The probes are `probes/lab_fills_every_replica.py`, `probes/one_lab_fills_the_directorys_log.py` and
-`probes/lab_makes_log_unsendable.py`.
+been down never caught up. The probes are `checks/probes/floods/lab_fills_every_replica.py`, `checks/probes/floods/one_lab_fills_the_directorys_log.py` and
+`checks/probes/floods/lab_makes_log_unsendable.py`.
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A lab that asked for its records and did not read them held 115 MB on each connection, and could open 256. The probes are
-`probes/lab_unread_replies_fill_replica.py` and `probes/one_lab_exhausts_a_replica_with_unread_replies.py`.
+`checks/probes/floods/lab_unread_replies_fill_replica.py` and `checks/probes/floods/one_lab_exhausts_a_replica_with_unread_replies.py`.
 
 ## Cause
 

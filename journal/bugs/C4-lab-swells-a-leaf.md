@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A lab's node dialled a leaf eight times, and sent a frame of 32 MB on each link. The probe is `probes/one_lab_swells_a_leaf.py`.
+A lab's node dialled a leaf eight times, and sent a frame of 32 MB on each link. The probe is `checks/probes/floods/one_lab_swells_a_leaf.py`.
 
 ## Cause
 

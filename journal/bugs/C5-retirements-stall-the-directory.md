@@ -5,9 +5,9 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A lab that had retired a million deposits held up every replica for 0.15 s with each call of 6 KB, and other labs' deposits took over 10 s.
-The probe is `probes/lab_retirements_stall_directory.py`.
+The probe is `checks/probes/floods/lab_retirements_stall_directory.py`.
 
-`probes/one_lab_gets_every_search_refused.py` shows two more ways in which one lab got everybody refused. Its slow peptides are
+`checks/probes/floods/one_lab_gets_every_search_refused.py` shows two more ways in which one lab got everybody refused. Its slow peptides are
 [C1](C1-slow-peptides.md). Its long list of retirements in every answer is [E6](E6-answers-repeated-every-withdrawal.md).
 
 ## Cause

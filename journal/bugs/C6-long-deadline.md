@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 One researcher sent standard searches with a `deadline_ms` of 60,000 to a busy lab. The others lost that lab in 66 to 100% of their batches.
-`probes/long_deadline_starves_others.py` shows it.
+`checks/probes/overload/long_deadline_starves_others.py` shows it.
 
 ## Cause
 

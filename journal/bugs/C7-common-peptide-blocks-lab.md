@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 One batch every 3 s, with peaks at the edge of the tolerance of a peptide with 60,000 replicates, held a guarded lab's ordinary threads.
-`probes/standard_search_of_common_peptide_blocks_lab.py` shows it.
+`checks/probes/floods/standard_search_of_common_peptide_blocks_lab.py` shows it.
 
 ## Cause
 

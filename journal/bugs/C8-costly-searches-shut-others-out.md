@@ -4,9 +4,9 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-- Replies to k = 100 filled a link of 100 Mbit/s, and the ordinary batches were shed for it (`probes/costly_replies_shut_others_out_of_a_lab.py`).
-- One token's open searches made others' look-ups miss their deadline (`probes/one_token_starves_lookups.py`).
-- A legal reply of 35 MB made both leaves close the lab's link (`probes/oversized_reply_drops_lab_for_everybody.py`).
+- Replies to k = 100 filled a link of 100 Mbit/s, and the ordinary batches were shed for it (`checks/probes/floods/costly_replies_shut_others_out_of_a_lab.py`).
+- One token's open searches made others' look-ups miss their deadline (`checks/probes/floods/one_token_starves_lookups.py`).
+- A legal reply of 35 MB made both leaves close the lab's link (`checks/probes/floods/oversized_reply_drops_lab_for_everybody.py`).
 
 ## Cause
 

@@ -4,8 +4,8 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A request whose body was held back was searched 30 s after its token was revoked (`probes/revoked_token_still_searches.py`). With one replica
-frozen, the labs that waited on it stayed linked to a revoked leaf for 20 s (`probes/lab_hears_of_revoked_leaf_after_20_s.py`).
+A request whose body was held back was searched 30 s after its token was revoked (`checks/probes/access/revoked_token_still_searches.py`). With one replica
+frozen, the labs that waited on it stayed linked to a revoked leaf for 20 s (`checks/probes/access/lab_hears_of_revoked_leaf_after_20_s.py`).
 
 ## Cause
 

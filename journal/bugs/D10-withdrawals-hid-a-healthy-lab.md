@@ -6,7 +6,7 @@ Found by the testers of 8bd944f.
 
 A gateway could not reach the directory. A lab that withdrew 60 deposits was `unproven` there for most of a minute, and one that withdrew a single
 deposit stayed so for as long as its deposits came faster than searches. Searches with `as_of` lost the lab at every withdrawal, which `check`
-showed as FRE-3. The probe is `probes/withdrawals_hide_a_healthy_lab.py`.
+showed as FRE-3. The probe is `checks/probes/coverage/withdrawals_hide_a_healthy_lab.py`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A lab's nodes dialled two regions, and the one that was behind was asked every time (`probes/replica_in_another_region_is_never_asked.py`).
+A lab's nodes dialled two regions, and the one that was behind was asked every time (`checks/probes/coverage/replica_in_another_region_is_never_asked.py`).
 With one leaf down and one node slow, 2% of the answers in a run of `check` lacked a replicated lab.
 
 ## Cause
@@ -33,7 +33,7 @@ A route is five bytes longer. A slow node's work is done twice, and charged once
 
 The first fix could not tell a regional's twin from another region. So it did not ask again for a `stalled` or `overloaded` lab, as that doubled the load of a
 flooded mesh, nor in a region that offered the lab only as a second choice. When a node stopped, 22 of 160 batches lacked its lab, and none if all nodes
-dialled one region (`probes/node_in_one_region_stalls.py`). Routes now name their nodes, so a lab of one node is never asked twice for this.
+dialled one region (`checks/probes/coverage/node_in_one_region_stalls.py`). Routes now name their nodes, so a lab of one node is never asked twice for this.
 
 The routes were then reviewed in turn. Both probes pass. A lab that lies about its node's number can only get itself asked in each region, or spare itself that. One gap is left, found by reading:
 a regional names only the node of its cheapest path. If two nodes tie there and it names the one that has just failed in another region, the other is not asked. That takes a node whose leaves lie in two regions, and a second fault.

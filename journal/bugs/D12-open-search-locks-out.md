@@ -16,7 +16,7 @@ What that guess has beyond a full default batch now fades within seconds, and no
 
 ## Tests
 
-`one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, and `probes/one_wide_search_locks_researcher_out.py`.
+`one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused`, and `checks/probes/floods/one_wide_search_locks_researcher_out.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 This is the second of two faults of D12. A lab could not start a thread for a moment, and then refused all large batches until it was restarted.
-`probes/failed_thread_start_wedges_lab.py` shows it.
+`checks/probes/storage/failed_thread_start_wedges_lab.py` shows it.
 
 ## Cause
 

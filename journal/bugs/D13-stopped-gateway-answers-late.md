@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-Of 156,585 answers that ran to their cut-off while gateways were stopped 3,949 times, 5 were late (`probes/stopped_gateway_answers_late.py`).
+Of 156,585 answers that ran to their cut-off while gateways were stopped 3,949 times, 5 were late (`checks/probes/deadlines/stopped_gateway_answers_late.py`).
 
 ## Cause
 
@@ -25,7 +25,7 @@ Any last check is followed by a step that can be delayed, so only the receiver c
 ## Tests
 
 `a_thread_that_is_held_up_after_its_look_at_the_clock_writes_nothing` in `timed_write.rs`, and `a_response_that_expires_before_it_is_written_becomes_a_refusal` in `http/tests.rs`.
-`python3 -m audit.late_answers` now has `--tls`.
+`python3 -m checks.audit.late_answers` now has `--tls`.
 
 ## Cost
 

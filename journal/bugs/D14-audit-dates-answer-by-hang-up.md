@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 Seed 19 of the audit found two answers 5 and 7 ms late (finding 21). Against a capture of the packets, 34 of 37 such answers had come in time.
-`probes/audit_dates_an_answer_by_the_hang_up.py` stages it.
+`checks/probes/deadlines/audit_dates_an_answer_by_the_hang_up.py` stages it.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A firewall dropped a lab's open connections and let new ones through. The lab was missing for 6 to 14 s, where 5 are promised (`probes/lab_stays_missing_after_its_router_restarts.py`).
+A firewall dropped a lab's open connections and let new ones through. The lab was missing for 6 to 14 s, where 5 are promised (`checks/probes/operating/lab_stays_missing_after_its_router_restarts.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-`check` saw it once, for 4 s. `probes/stalled_replica_leaves_lab_behind.py` stops each replica in turn amid withdrawals, on the `global` WAN. Labs were `behind` in 13 answers at 8bd944f,
+`check` saw it once, for 4 s. `checks/probes/coverage/stalled_replica_leaves_lab_behind.py` stops each replica in turn amid withdrawals, on the `global` WAN. Labs were `behind` in 13 answers at 8bd944f,
 and in 22 after the fixes of D10 and F29, each time for up to a quarter of a second. Without the WAN it did not show. The spell of 4 s was not reproduced.
 
 ## Cause
@@ -28,4 +28,4 @@ After a retirement, each gateway sends the lab a message of at most 256 numbers,
 
 ## Review
 
-`probes/stalled_replica_leaves_lab_behind.py` still passes after the fix of F114, with no lab missing. Both tests of the hint fail with it switched off.
+`checks/probes/coverage/stalled_replica_leaves_lab_behind.py` still passes after the fix of F114, with no lab missing. Both tests of the hint fail with it switched off.

@@ -30,12 +30,12 @@ A lab that has gone costs more than a stalled one, and is `unreachable` only if 
 
 ## What was tried
 
-`probes/refill_gets_batches_refused.py` refills a node under a light load: at full speed, while the node is stopped again and again, and over a thin link.
+`checks/probes/overload/refill_gets_batches_refused.py` refills a node under a light load: at full speed, while the node is stopped again and again, and over a thin link.
 Every batch was complete on 8bd944f, on b6419d2 and with the fix of F205. The gateway's backlog reached 0.13, 0.18 and 0.01, where a cut begins at 0.24.
 
 ## Tests
 
-The tests of the reasons are in `crates/search/tests/reasons.rs`. `probes/slow_aggregators_pass_for_no_path.py` failed before the fix, and passes now.
+The tests of the reasons are in `crates/search/tests/reasons.rs`. `checks/probes/coverage/slow_aggregators_pass_for_no_path.py` failed before the fix, and passes now.
 The refusals have the tests and the probes of D3 and F205. The probe of the refill has never failed, and stays as a guard.
 
 ## Cost

@@ -23,7 +23,7 @@ A first attempt, 1957624, lowered a cut gradually until the delay came back. It 
 ## Tests
 
 In the simulation, `a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments` and `a_change_of_route_is_not_taken_for_load`. Each rule also has a unit test, which `scripts/switch-off-rules` names.
-The probes are `probes/gateway_refuses_for_good_after_a_hiccup.py`, `probes/lab_is_shed_for_good_after_a_hiccup.py` and `probes/late_lab_makes_an_idle_mesh_refuse.py`.
+The probes are `checks/probes/overload/gateway_refuses_for_good_after_a_hiccup.py`, `checks/probes/overload/lab_is_shed_for_good_after_a_hiccup.py` and `checks/probes/overload/late_lab_makes_an_idle_mesh_refuse.py`.
 
 The third probe failed on two versions of this fix, with 17 and 26 of 300 batches refused. Its load is so even that the work hardly varied, until small changes that last were counted too.
 The second failed once on a busy machine: its cut had ended within 2 s, but the lab was `stalled` for one second half a minute later. That was not traced.

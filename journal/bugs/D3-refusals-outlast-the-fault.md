@@ -22,7 +22,7 @@ An aggregator that has been idle for half a second reports no backlog.
 ## Tests
 
 `tests/overload/recovery.rs` has recovery as a property: five seconds after a flood, thin links, a want of CPU or a stop, at each tier and on three seeds, every batch of a light load is complete.
-`a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` has its 5 s again. The probes are `probes/refusals_outlast_the_fault.py` and `probes/refusals_outlast_a_slow_spell.py`.
+`a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` has its 5 s again. The probes are `checks/probes/overload/refusals_outlast_the_fault.py` and `checks/probes/overload/refusals_outlast_a_slow_spell.py`.
 
 `a_deep_cut_does_not_let_the_whole_flood_in_at_once` required the bug, since it made a release take 6 s. Two tests replace it: `a_deep_cut_falls_slowly_until_it_is_tried` has a tighter bound for
 the first 3 s, and `a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper` bounds what follows.

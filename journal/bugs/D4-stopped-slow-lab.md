@@ -19,7 +19,7 @@ and from the same time on it is called `stalled`. The exception is gone from the
 ## Tests
 
 `a_slow_lab_that_stops_holds_up_look_ups_no_longer_than_any_other_lab` and `a_slow_lab_that_stops_is_called_stalled_as_soon_as_any_other_lab`, in the simulation.
-The probes are `probes/stopped_slow_lab_holds_searches_for_20_s.py` and `probes/stopped_slow_lab_passes_for_overloaded.py`.
+The probes are `checks/probes/overload/stopped_slow_lab_holds_searches_for_20_s.py` and `checks/probes/overload/stopped_slow_lab_passes_for_overloaded.py`.
 
 `a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it` required 10 to 30 s, and so the bug. `a_slow_lab_keeps_its_leaf_through_a_short_silence_only` requires 1 to 2 s.
 

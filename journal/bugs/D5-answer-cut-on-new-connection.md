@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-From 40 ms away, while a lab stalled, every full batch on a new connection got `200 OK` and a body that was cut short (`probes/answer_is_cut_on_a_new_connection.py`).
+From 40 ms away, while a lab stalled, every full batch on a new connection got `200 OK` and a body that was cut short (`checks/probes/deadlines/answer_is_cut_on_a_new_connection.py`).
 
 ## Cause
 
@@ -34,7 +34,7 @@ One more copy of each answer. Before Linux 5.14 a socket's buffer no longer grow
 ## Review
 
 The fix is sound for an answer that fits. For one that does not, an ordinary reader still meets the bug, so **D5 stays open**. A gateway had `net.core.wmem_max` at 212,992, as older kernels do.
-A researcher who read 10 Mbit/s asked for 2.6 MB within a second, and three times of three got `200 OK` and half of it (`probes/long_answer_is_cut_on_a_slow_link.py`). The first probe passes.
+A researcher who read 10 Mbit/s asked for 2.6 MB within a second, and three times of three got `200 OK` and half of it (`checks/probes/deadlines/long_answer_is_cut_on_a_slow_link.py`). The first probe passes.
 
 ## Why a gateway cannot close it
 

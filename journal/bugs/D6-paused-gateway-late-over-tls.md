@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A client that dialled during a pause of 4 s got 200 after 3.8 s, with a deadline of 1 s (`probes/paused_gateway_answers_late_over_tls.py`).
+A client that dialled during a pause of 4 s got 200 after 3.8 s, with a deadline of 1 s (`checks/probes/deadlines/paused_gateway_answers_late_over_tls.py`).
 
 ## Cause
 
@@ -19,7 +19,7 @@ The kernel also joins unread pieces of a request and dates them by the last, so 
 ## Tests
 
 `a_pause_during_the_handshake_counts_against_the_first_request` and `a_request_that_comes_in_pieces_during_a_pause_is_as_old_as_its_first`, in `net/src/http/tests.rs`.
-The audit has `--tls`, counts the gateway's time in the handshake, and `audit/all` has a run with it.
+The audit has `--tls`, counts the gateway's time in the handshake, and `checks/audit/all` has a run with it.
 
 ## Cost
 

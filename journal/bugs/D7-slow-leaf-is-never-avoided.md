@@ -29,7 +29,7 @@ Both of those simulations are marginal on their seed, and the start of a flood s
 ## Tests
 
 The tests are in `crates/search/tests/overload/slow_links.rs`. Before the fix, `a_leaf_whose_links_to_its_labs_are_congested_is_avoided` had 4% of good batches,
-and `a_leaf_gets_its_work_back_once_its_links_are_clear` failed too. The others show that work does not flap. The probe is `probes/slow_leaf_is_never_avoided.py`.
+and `a_leaf_gets_its_work_back_once_its_links_are_clear` failed too. The others show that work does not flap. The probe is `checks/probes/coverage/slow_leaf_is_never_avoided.py`.
 
 ## Cost
 

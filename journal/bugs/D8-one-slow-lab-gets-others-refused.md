@@ -16,7 +16,7 @@ A gateway also counts, as idle, the labs that are up and that nobody has asked. 
 
 ## Tests
 
-`asking_a_few_slow_labs_by_name_gets_nobody_refused`, in the simulation. The probe is `probes/one_slow_lab_gets_everybody_refused.py`.
+`asking_a_few_slow_labs_by_name_gets_nobody_refused`, in the simulation. The probe is `checks/probes/overload/one_slow_lab_gets_everybody_refused.py`.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-A healthy lab on a link of 20 Mbit/s needed a second to send one reply. Its leaf called it `stalled` after 0.4 s, at every try (`probes/long_reply_passes_for_a_stall.py`).
+A healthy lab on a link of 20 Mbit/s needed a second to send one reply. Its leaf called it `stalled` after 0.4 s, at every try (`checks/probes/coverage/long_reply_passes_for_a_stall.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 The leader's port stopped taking connections. Every deposit was refused for as long as that lasted, and the leader's `/healthz` gave 200
-(`probes/leader_closed_port_stops_directory.py`).
+(`checks/probes/directory/leader_closed_port_stops_directory.py`).
 
 ## Cause
 

@@ -4,8 +4,8 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-With one replica down, every deposit waited for as long as the leader took to write a snapshot (`probes/snapshot_stalls_directory_with_one_down.py`).
-A gateway on a link of 4 Mbit/s never got through a directory of 10 MB, and refused every search (`probes/far_gateway_never_reads_directory.py`).
+With one replica down, every deposit waited for as long as the leader took to write a snapshot (`checks/probes/directory/snapshot_stalls_directory_with_one_down.py`).
+A gateway on a link of 4 Mbit/s never got through a directory of 10 MB, and refused every search (`checks/probes/coverage/far_gateway_never_reads_directory.py`).
 
 ## Cause
 

@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 The guide said to repeat every command after a restore of the directory. Repeating `revoke-certificate NAME` revoked the node's new key
-(`probes/repeated_revocation_hits_new_key.py`). After a restore of the administrator's folder, nodes that it had forgotten were renewed
-without their host names (`probes/renewal_drops_host_names.py`).
+(`checks/probes/access/repeated_revocation_hits_new_key.py`). After a restore of the administrator's folder, nodes that it had forgotten were renewed
+without their host names (`checks/probes/operating/renewal_drops_host_names.py`).
 
 ## Cause
 

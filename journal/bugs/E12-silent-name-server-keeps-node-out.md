@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-With the first of two name servers silent, or the first of a name's two addresses, a lab never reached its leaf, though other programs did (`probes/dead_name_server_keeps_lab_out.py`).
+With the first of two name servers silent, or the first of a name's two addresses, a lab never reached its leaf, though other programs did (`checks/probes/operating/dead_name_server_keeps_lab_out.py`).
 
 ## Cause
 

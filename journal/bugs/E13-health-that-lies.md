@@ -6,8 +6,8 @@ Found by the testers of 8bd944f.
 
 These are the other faults of E13, beside [the lost index folder](E13-lost-index-folder.md).
 
-1. After a rolling restart of the replicas, `status` called a mesh with dead nodes healthy (`probes/status_forgets_a_dead_gateway.py`).
-2. `/healthz` blamed a peer for the whole of a refill from that very peer (`probes/healthz_blames_a_peer_that_is_back.py`).
+1. After a rolling restart of the replicas, `status` called a mesh with dead nodes healthy (`checks/probes/operating/status_forgets_a_dead_gateway.py`).
+2. `/healthz` blamed a peer for the whole of a refill from that very peer (`checks/probes/operating/healthz_blames_a_peer_that_is_back.py`).
 3. `status` was content with a lab of two that refused deposits, because one node was down.
 4. It was content with certificates that were about to end.
 5. `cores_needed` was 5 to 18 times too high on thin links.

@@ -7,7 +7,7 @@ This is one of several faults of E13.
 ## How it showed
 
 Once `index/` was removed under a running node, every deposit got 503, for up to an hour, and for ever in a lab that was still empty.
-`probes/lost_index_folder_stops_deposits.py` shows it.
+`checks/probes/storage/lost_index_folder_stops_deposits.py` shows it.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-`probes/up_mesh_dies_after_a_year.py` and `probes/up_cannot_resume_after_revocation.py` show it.
+`checks/probes/operating/up_mesh_dies_after_a_year.py` and `checks/probes/operating/up_cannot_resume_after_revocation.py` show it.
 
 ## Cause
 

@@ -4,9 +4,9 @@ Found by the testers of 8bd944f.
 
 ## How it showed
 
-Once a policy had ever named 30,000 researchers it took no new name, although it was empty (`probes/old_names_forbid_a_new_block.py`).
+Once a policy had ever named 30,000 researchers it took no new name, although it was empty (`checks/probes/upgrades/old_names_forbid_a_new_block.py`).
 A log that had its 90 days deleted the searches that were made while the clock was further back than that, in the same call that
-saved them (`probes/search_log_loses_searches_when_clock_is_back.py`).
+saved them (`checks/probes/operating/search_log_loses_searches_when_clock_is_back.py`).
 
 ## Cause
 

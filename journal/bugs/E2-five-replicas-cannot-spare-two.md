@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 One of five replicas was down, and the leader was cut off from two more. The three that could reach each other never elected a leader, and
-every deposit was refused while the cut lasted (`probes/five_replicas_deadlock_with_two_faulty.py`).
+every deposit was refused while the cut lasted (`checks/probes/directory/five_replicas_deadlock_with_two_faulty.py`).
 
 ## Cause
 

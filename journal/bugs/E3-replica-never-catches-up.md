@@ -6,9 +6,9 @@ Found by the testers of 8bd944f.
 
 A replica that needed the leader's snapshot stayed out for good, in three ways:
 
-- On a link of 10 Mbit/s the transfer started over for ever (`probes/snapshot_for_dead_replica_blocks_its_heir.py`).
-- Under load each snapshot was too old when it arrived. After a few, the replica called itself healthy (`probes/replica_never_catches_up.py`).
-- One bit of the leader's file had decayed, and the leader sent it again and again (`probes/damaged_snapshot_blocks_catch_up.py`).
+- On a link of 10 Mbit/s the transfer started over for ever (`checks/probes/directory/snapshot_for_dead_replica_blocks_its_heir.py`).
+- Under load each snapshot was too old when it arrived. After a few, the replica called itself healthy (`checks/probes/directory/replica_never_catches_up.py`).
+- One bit of the leader's file had decayed, and the leader sent it again and again (`checks/probes/directory/damaged_snapshot_blocks_catch_up.py`).
 
 ## Cause
 

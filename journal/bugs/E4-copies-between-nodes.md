@@ -5,10 +5,10 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 1. A peer had no room for one large file. After its next restart, the node that held the file refused all deposits
-   (`probes/refused_file_shuts_lab_after_restart.py`).
+   (`checks/probes/storage/refused_file_shuts_lab_after_restart.py`).
 2. Over a healthy link of 10 Mbit/s, a large deposit was refused after 3 s, and copies of it then piled up
-   (`probes/slow_peer_link_refuses_deposit.py`).
-3. A node never refilled, because the peer that it asked first had a disk that hung (`probes/hung_peer_stops_refill.py`).
+   (`checks/probes/storage/slow_peer_link_refuses_deposit.py`).
+3. A node never refilled, because the peer that it asked first had a disk that hung (`checks/probes/storage/hung_peer_stops_refill.py`).
 
 ## Cause
 

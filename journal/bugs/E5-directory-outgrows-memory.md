@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 Every record stayed in each replica's memory and in every snapshot. At the target's 2.9 million deposits a day, 16 GB would have been full within two
-weeks, and after a month no replica would have accepted a snapshot (`probes/directory_outgrows_any_machine.py`). A lab's 1,048,577th deposit was
+weeks, and after a month no replica would have accepted a snapshot (`checks/probes/directory/directory_outgrows_any_machine.py`). A lab's 1,048,577th deposit was
 refused for good.
 
 ## Cause
@@ -29,7 +29,7 @@ looked records up by digest and by number, so all of them had to be at hand.
 `state/sealing_tests.rs` compares a state that seals with one that does not, over random changes, and takes a lab past the old limit.
 `tests/sealed_records.rs` has empty disks, kills during a fetch, damaged files, copies in either order, and a withdrawal stopped at each step. The directory's own tests
 have volumes of 4 records, so all its older fault tests now meet volumes too, and their copies of a disk include the new files.
-`probes/old_records_outlast_their_files.py` does the like with real processes and full volumes.
+`checks/probes/upgrades/old_records_outlast_their_files.py` does the like with real processes and full volumes.
 
 With 1.5 million records, the leader had 149 MB resident and a snapshot of 35 MB, which is what it had with one million. A year's size is still extrapolated.
 

@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 After 500,000 withdrawals the answer to one spectrum had 3 MB, and a batch that waited for a silent lab was refused where it had been partial. After
-7.7 million, every search was refused. One lab could bring that about alone. The probes are `probes/withdrawals_swell_every_answer.py` and
-`probes/one_lab_gets_every_search_refused.py`.
+7.7 million, every search was refused. One lab could bring that about alone. The probes are `checks/probes/floods/withdrawals_swell_every_answer.py` and
+`checks/probes/floods/one_lab_gets_every_search_refused.py`.
 
 ## Cause
 
@@ -26,7 +26,7 @@ search again. No run of our checkers retires 10,000 deposits, so they count an o
 ## Tests
 
 Those of `gateway/retired.rs` in `node` and of `retired.rs` in `api`. Tests with `omit` in their names cover the union of answers, the summary, the checkpoint, `follow` and Python.
-`probes/omitted_lists_keep_clients_right.py` runs `follow` and a resumed `identify` against a real mesh with omitted lists.
+`checks/probes/clients/omitted_lists_keep_clients_right.py` runs `follow` and a resumed `identify` against a real mesh with omitted lists.
 The index's test of exactness now gives its scope `[1, 3]` for `[3, 1]`, because a scope must be ascending.
 
 ## Cost

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A far lab with two weeks of deposits was covered 11 s after its restart, where 5 are promised. With a year of them, each `GET /v1/deposits` made it
-`stalled` for everybody. The probes are `probes/old_lab_restarts_slowly.py`, `probes/restart_rereads_every_record.py` and `probes/listing_deposits_stalls_lab.py`.
+`stalled` for everybody. The probes are `checks/probes/storage/old_lab_restarts_slowly.py`, `checks/probes/storage/restart_rereads_every_record.py` and `checks/probes/floods/listing_deposits_stalls_lab.py`.
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 A rebuild of the index that takes 0.9 s took 210 s beside one ordinary busy process, and the lab was missing meanwhile.
-`probes/rebuild_starves_on_a_busy_machine.py` and `probes/rebuild_starves_beside_busy_process.py` show it.
+`checks/probes/storage/rebuild_starves_on_a_busy_machine.py` and `checks/probes/storage/rebuild_starves_beside_busy_process.py` show it.
 
 ## Cause
 

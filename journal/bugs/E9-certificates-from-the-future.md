@@ -5,8 +5,8 @@ Found by the testers of 8bd944f.
 ## How it showed
 
 One `spectramesh status` with the clock a year ahead replaced the administrator's certificate with one that started next year
-(`probes/administrator_locked_out_after_clock_jump.py`). A registrar whose clock was a month ahead did the same to every node that
-renewed (`probes/renewal_installs_certificate_from_the_future.py`).
+(`checks/probes/operating/administrator_locked_out_after_clock_jump.py`). A registrar whose clock was a month ahead did the same to every node that
+renewed (`checks/probes/operating/renewal_installs_certificate_from_the_future.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the reviewer of an earlier fix.
 ## How it showed
 
 One query in eight was for a peptide with 20,000 replicates, with the widest standard options. Four such batches every 1.5 s cost another researcher
-the lab in a third to a half of their answers. `probes/bursts_within_the_allowance_block_lab.py` shows it.
+the lab in a third to a half of their answers. `checks/probes/floods/bursts_within_the_allowance_block_lab.py` shows it.
 
 ## Cause
 

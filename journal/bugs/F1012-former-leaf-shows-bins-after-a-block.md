@@ -17,4 +17,4 @@ A path on which the lab is down is not used if it knows of a weaker guard than t
 
 ## Tests
 
-`a_child_that_lost_a_lab_before_its_block_is_not_asked_for_it`, and `probes/first_block_after_a_move.py`.
+`a_child_that_lost_a_lab_before_its_block_is_not_asked_for_it`, and `checks/probes/access/first_block_after_a_move.py`.

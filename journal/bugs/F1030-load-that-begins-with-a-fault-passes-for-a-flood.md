@@ -33,4 +33,4 @@ A surge ends once the labs are 20 points busier than usual. A load beyond that g
 
 ## Tests
 
-These failed before the fix: `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` and `..._with_a_want_of_cpu_...` in the simulation, and `probes/load_that_began_with_a_fault_is_refused_after_it.py` on real processes.
+These failed before the fix: `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` and `..._with_a_want_of_cpu_...` in the simulation, and `checks/probes/overload/load_that_began_with_a_fault_is_refused_after_it.py` on real processes.

@@ -21,7 +21,7 @@ It does not wait if it has no lease to renew, and never for more than a second. 
 ## Tests
 
 `a_node_that_wants_a_lease_asks_its_peers_at_once` in `crates/lab/tests/new_link.rs`, and `only_a_lease_that_still_runs_holds_up_a_new_link` in `lab/machine/lease.rs`.
-Only `probes/new_link_leaves_lab_unproven.py` shows that a real node waits: 28 of 688 answers had `unproven` before, and none of 741 after.
+Only `checks/probes/coverage/new_link_leaves_lab_unproven.py` shows that a real node waits: 28 of 688 answers had `unproven` before, and none of 741 after.
 
 ## Cost
 

@@ -17,4 +17,4 @@ Binding early and accepting late was the other choice. Requests would then have 
 
 ## Test
 
-`warming_up` in `check/upgrade_rules.py`, which fails on the record of that first run.
+`warming_up` in `checks/promises/upgrade_rules.py`, which fails on the record of that first run.

@@ -5,7 +5,7 @@ Found by the promise check.
 ## How it showed
 
 This came with the fix of [F30](F30-restored-directory-obeys-revoked-keys.md), and was never in a release. In `check` (seed 4704, `lost_reply`), a lab was `behind` for 2.7 s just after
-the directory's majority had returned. `probes/lab_is_behind_as_the_directory_returns.py` showed it for 2.1 s, and not at 8bd944f.
+the directory's majority had returned. `checks/probes/coverage/lab_is_behind_as_the_directory_returns.py` showed it for 2.1 s, and not at 8bd944f.
 
 ## Cause
 

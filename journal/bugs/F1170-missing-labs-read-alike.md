@@ -16,5 +16,5 @@ Nobody recorded how a lab had gone. A lab's check-in had one line of text, and a
 
 ## Tests
 
-`probes/missing_labs_all_read_alike.py` stages each fault on real processes, and `probes/lab_of_an_old_release_reads_outdated.py` runs a lab of 0.2.0.
+`checks/probes/operating/missing_labs_all_read_alike.py` stages each fault on real processes, and `checks/probes/upgrades/lab_of_an_old_release_reads_outdated.py` runs a lab of 0.2.0.
 Without the fix they fail at once, since the commands do not exist. The rules have tests in `admin/src/diagnosis/`.

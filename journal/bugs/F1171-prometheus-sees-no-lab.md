@@ -12,4 +12,4 @@ Labs have no open port, so a remote Prometheus could scrape only gateways. Those
 
 ## Tests
 
-`probes/prometheus_names_a_failed_lab.py`, with a real Prometheus, and `cli/tests/operating/metrics.rs`.
+`checks/probes/operating/prometheus_names_a_failed_lab.py`, with a real Prometheus, and `cli/tests/operating/metrics.rs`.

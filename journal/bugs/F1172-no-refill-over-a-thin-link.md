@@ -16,4 +16,4 @@ Any part of a frame ends the silence. The whole frame has the 30 s of any chunk.
 
 ## Test
 
-The second half of `probes/missing_labs_all_read_alike.py`, which failed so without the fix.
+The second half of `checks/probes/operating/missing_labs_all_read_alike.py`, which failed so without the fix.

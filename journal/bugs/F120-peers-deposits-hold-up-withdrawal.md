@@ -5,7 +5,7 @@ Found by the promise check.
 ## How it showed
 
 In [the promise check](../promise-check.md), nodes looked for the files of deposits that a peer was still taking, as if the directory had lost them.
-`probes/peers_deposits_hold_up_withdrawal.py` shows what that can lead to. One node of a lab is 200 ms from the directory, and the other takes about 17 deposits a second.
+`checks/probes/removals/peers_deposits_hold_up_withdrawal.py` shows what that can lead to. One node of a lab is 200 ms from the directory, and the other takes about 17 deposits a second.
 A withdrawal at the first gets 503 after 8 s, which blames the directory. At rest it takes 1.6 s. 8bd944f has the bug too.
 
 ## Cause

@@ -14,4 +14,4 @@ Such a bundle counts as one refusal.
 
 ## Test
 
-`probes/refused_bundle_is_not_counted.py`, which counted one refusal of two without the fix.
+`checks/probes/operating/refused_bundle_is_not_counted.py`, which counted one refusal of two without the fix.

@@ -18,4 +18,4 @@ No node sends a request down a link that is too old for it. It closes the link i
 
 ## Test
 
-`python3 check --upgrade BINARY --mishaps`, which CI runs. It failed as above on seed 122004.
+`python3 -m checks.promises --upgrade BINARY --mishaps`, which CI runs. It failed as above on seed 122004.

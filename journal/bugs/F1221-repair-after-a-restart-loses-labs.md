@@ -19,4 +19,4 @@ We did not let every repair vouch. A lab of three would then need a peer twice, 
 
 ## Test
 
-`a_lab_of_another_era_that_has_outrun_its_repair_may_vouch_again`, and `probes/repair_after_a_directorys_restart_loses_labs.py`, which was seen to fail.
+`a_lab_of_another_era_that_has_outrun_its_repair_may_vouch_again`, and `checks/probes/coverage/repair_after_a_directorys_restart_loses_labs.py`, which was seen to fail.

@@ -33,7 +33,7 @@ and each election made answers `partial`. Another way was only thought through: 
 
 ## Tests
 
-`probes/two_frozen_machines_rule_lab_out.py` shows the first case. It failed before, and passes now. `crates/search/tests/changing_pins.rs` has the rules for the first wave, and
+`checks/probes/freshness/two_frozen_machines_rule_lab_out.py` shows the first case. It failed before, and passes now. `crates/search/tests/changing_pins.rs` has the rules for the first wave, and
 `simulation/changing_pins.rs` holds them to the oracle under faults. `crates/directory/src/tests/glances.rs` and the test in `glance.rs` have the read, with a leader that is cut off and replaced.
 `witnesses.rs` went with the rule that it tested. `a_gateway_that_hears_no_other_clock_rules_no_lab_out` forbade ruling a lab out on the directory's fresh word, which is sound.
 It is now `a_gateway_that_hears_from_nobody_rules_no_lab_out`, and stops the directory too.
@@ -59,7 +59,7 @@ The read of one round trip was followed through elections, changes of incarnatio
 | The majority was counted among the gateway's own addresses | By reading | `one_replicas_word_is_not_enough_and_a_lab_may_not_glance` |
 | The replicas' word could keep a view without the latest suspensions fresh for any time | By reading | None |
 | A request that named a new lab could get a 400, if it woke before the page was taken in | By reading | None |
-| A gateway that reached only one replica had `stale_members` for good | In 90 of 90 answers, and now in none | `probes/far_gateway_doubts_its_members.py` |
+| A gateway that reached only one replica had `stale_members` for good | In 90 of 90 answers, and now in none | `checks/probes/coverage/far_gateway_doubts_its_members.py` |
 | Two healthy gateways of eight gave up on the replicas' word too soon at a deadline of 500 ms | In all 30 of their answers, and now in none | The same |
 
 On real processes, six labs of one, two or three nodes deposited and withdrew all the time. The leader was stopped, parted from its followers and killed, the gateways were cut off, and all replicas restarted.

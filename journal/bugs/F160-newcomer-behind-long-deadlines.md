@@ -7,7 +7,7 @@ This is what the fix of [C6](C6-long-deadline.md) left.
 ## How it showed
 
 One researcher had a lab on a thin link to themselves, and flooded it with a long deadline. The first other researcher to come lacked the lab for 4 to 7 s in simulation, and for 16 s on one seed of four.
-A flood with the usual deadline cost a newcomer 1 to 2 s. `probes/newcomer_waits_behind_long_deadlines.py` shows it.
+A flood with the usual deadline cost a newcomer 1 to 2 s. `checks/probes/overload/newcomer_waits_behind_long_deadlines.py` shows it.
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the reviewer of an earlier fix.
 ## How it showed
 
 It was found in the review of [F145](F145-two-readings-of-one-file.md). Two nodes of a lab each held the same file without a record, one as it was read before an upgrade, and one as after.
-Both recorded it, and each kept its own peptides under that number for good. An answer then depended on which node gave it. `probes/two_readings_share_a_number.py` stages that race, and showed it in 3 of 7 runs.
+Both recorded it, and each kept its own peptides under that number for good. An answer then depended on which node gave it. `checks/probes/upgrades/two_readings_share_a_number.py` stages that race, and showed it in 3 of 7 runs.
 
 ## Cause
 

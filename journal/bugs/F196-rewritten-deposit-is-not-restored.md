@@ -7,7 +7,7 @@ It is what the fix of [F69](F69-restore-changes-old-peptides.md) left.
 ## How it showed
 
 The command of 8bd944f made four deposits, with `--fixed-modification` or `--identifications`. The mesh was upgraded, the lab's disk was wiped, and the same commands were run again.
-Two deposits were restored. The other two had the bare mass `+70.0419`, and got new numbers, while their old ones stayed lost. `probes/rewritten_deposit_is_not_restored.py` shows it.
+Two deposits were restored. The other two had the bare mass `+70.0419`, and got new numbers, while their old ones stayed lost. `checks/probes/upgrades/rewritten_deposit_is_not_restored.py` shows it.
 
 No number changed its content, and the command of 8bd944f then restored both at the upgraded lab.
 

@@ -40,9 +40,9 @@ From 40 ms, a heavy researcher's cut is not eased. If the idle labs' delay is ov
 ## Tests
 
 `a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault`, in the simulation, failed before the fix. `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` bounds the queue that an easing can make.
-`probes/heavy_researcher_is_refused_after_a_fault.py` now has no refusal from 4 s after the fault.
+`checks/probes/overload/heavy_researcher_is_refused_after_a_fault.py` now has no refusal from 4 s after the fault.
 
-These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `probes/new_load_is_refused_on_a_busy_host.py`.
+These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `checks/probes/overload/new_load_is_refused_on_a_busy_host.py`.
 
 ## Cost
 

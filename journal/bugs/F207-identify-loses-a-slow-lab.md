@@ -7,7 +7,7 @@ The fix of [C6](C6-long-deadline.md) caused this bug.
 ## How it showed
 
 One lab had a link of 1 Mbit/s, and another researcher sent two small batches a second. `identify` lacked the lab for 2,000 of 3,000 spectra, and the other researcher in 9 of 32 batches.
-Before that fix, neither lost anything. `probes/identify_loses_a_slow_lab_in_company.py` shows it.
+Before that fix, neither lost anything. `checks/probes/clients/identify_loses_a_slow_lab_in_company.py` shows it.
 
 ## Cause
 

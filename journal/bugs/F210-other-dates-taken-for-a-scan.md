@@ -7,7 +7,7 @@ It is what the fix of [F105](F105-date-taken-for-a-scan.md) left.
 ## How it showed
 
 In the third review of that fix. `deposit --identifications` put the row of scan 5 on a spectrum titled `2024.5.5 HeLa spectrum 17` or `HeLa.05.05.24 spectrum 17`, and that of scan 11 on
-`24.11.11 HeLa spectrum 17`, `2024.11.11.17.19.2` or `2024.11.11.1_HeLa`. `probes/some_dates_are_taken_for_scans.py` shows all five.
+`24.11.11 HeLa spectrum 17`, `2024.11.11.17.19.2` or `2024.11.11.1_HeLa`. `checks/probes/readers/some_dates_are_taken_for_scans.py` shows all five.
 
 The spectrum must fit the row's charge and mass, and be the only one that seems to have that scan. With two such titles, the command refused the row, even where one was the real scan.
 

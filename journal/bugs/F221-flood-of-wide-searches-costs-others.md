@@ -4,7 +4,7 @@ Found by the audit.
 
 ## How it showed
 
-`python3 -m audit.floods --scene nearly_costly` failed. One researcher sends 1,100 batches with a deadline of 60 s, and with the widest options that count as ordinary. Another sends 20 batches a second.
+`python3 -m checks.audit.floods --scene nearly_costly` failed. One researcher sends 1,100 batches with a deadline of 60 s, and with the widest options that count as ordinary. Another sends 20 batches a second.
 Of those, 74 of 423 were partial or refused at 8bd944f, and 73 of 420 at b6419d2. After the fixes of [C6](C6-long-deadline.md) and [F100](F100-bursts-within-the-allowance.md), it was 11 to 28 of 410. No hit was wrong, and each answer said what it lacked.
 
 ## Cause
@@ -22,7 +22,7 @@ In three runs the other researcher lost nothing, and waited at most 0.2 s. Of th
 
 ## Tests
 
-`a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does` has the rule, and `probes/nearly_costly_flood_costs_others.py` plays the scene.
+`a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does` has the rule, and `checks/probes/floods/nearly_costly_flood_costs_others.py` plays the scene.
 
 ## Cost
 

@@ -6,10 +6,10 @@ The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116
 
 ## How it showed
 
-`audit/all` failed on its three meshes with `--wan global`. After a majority of the replicas had been down for 13 s and restarted, answers had `stale_members` for another 5.0 to 6.6 s, where the audit's L3 allows 5.
+`checks/audit/all` failed on its three meshes with `--wan global`. After a majority of the replicas had been down for 13 s and restarted, answers had `stale_members` for another 5.0 to 6.6 s, where the audit's L3 allows 5.
 On its two local meshes that took at most 3.5 s. The probe measures 6.2 to 6.4 s, and 1.9 s at 8bd944f.
 
-`audit/chosen` and `audit/directed` failed in the same way. Most of their failures came after a crash of every node, which has another cause: [F340](F340-far-labs-late-after-a-blackout.md).
+`checks/audit/chosen` and `checks/audit/directed` failed in the same way. Most of their failures came after a crash of every node, which has another cause: [F340](F340-far-labs-late-after-a-blackout.md).
 
 ## Cause
 
@@ -24,7 +24,7 @@ That question was too weak, which was [F515](F515-expired-view-is-complete.md).
 
 ## Tests
 
-`a_majority_says_whether_a_lab_has_joined_even_after_a_restart` in `crates/directory/src/tests/glances.rs` has the rule, and `probes/far_directory_is_felt_after_its_restart.py` the time, which is now 2.7 to 2.9 s.
+`a_majority_says_whether_a_lab_has_joined_even_after_a_restart` in `crates/directory/src/tests/glances.rs` has the rule, and `checks/probes/coverage/far_directory_is_felt_after_its_restart.py` the time, which is now 2.7 to 2.9 s.
 
 ## Cost
 

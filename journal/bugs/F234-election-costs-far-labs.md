@@ -26,7 +26,7 @@ Followers could instead have named the deposits in their logs. That was not buil
 ## Tests
 
 `crates/search/tests/simulation/extended_pins.rs` holds searches and look-ups to the oracle under faults, and counts the second trips. `a_reply_names_a_pin_that_may_have_been_extended` has the lab's reply.
-In `probes/election_costs_far_labs.py`, none of 600 answers now lacks a lab. The run with 2,000 labs was not repeated.
+In `checks/probes/coverage/election_costs_far_labs.py`, none of 600 answers now lacks a lab. The run with 2,000 labs was not repeated.
 
 ## Cost
 

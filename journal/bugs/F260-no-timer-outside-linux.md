@@ -9,7 +9,7 @@ This bug is open. It is what the fix of [D13](D13-stopped-gateway-answers-late.m
 By reading. The wheel, the binary and the container are all for Linux, but the source has code for other Unix systems too, and there a gateway only looks at the clock before it writes.
 It does the same on Linux while `timer_create` fails, as under a `ulimit -i` that is used up.
 
-`probes/gateway_without_a_timer_answers_late.py` denies a gateway its timer, and holds it up after that look. It then answers 200 after its deadline.
+`checks/probes/deadlines/gateway_without_a_timer_answers_late.py` denies a gateway its timer, and holds it up after that look. It then answers 200 after its deadline.
 
 ## Cause
 

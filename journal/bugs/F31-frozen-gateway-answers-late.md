@@ -24,7 +24,7 @@ Only the client can tell. Ours drop an answer that comes after the deadline by t
 
 ## Tests
 
-`probes/frozen_gateway_answers_late.py` shows it, and is expected to fail. `python/tests/test_late_answers.py` shows that our clients drop late answers.
+`checks/probes/deadlines/frozen_gateway_answers_late.py` shows it, and is expected to fail. `python/tests/test_late_answers.py` shows that our clients drop late answers.
 
 ## Review
 

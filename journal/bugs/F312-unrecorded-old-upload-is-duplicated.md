@@ -6,7 +6,7 @@ It is what the fix of [F196](F196-rewritten-deposit-is-not-restored.md) left.
 
 ## How it showed
 
-`probes/unrecorded_old_upload_is_duplicated.py` uploads what the command of 8bd944f made of a library with `--fixed-modification`. The node's two peers die meanwhile, so there is no receipt, and then the node dies too.
+`checks/probes/upgrades/unrecorded_old_upload_is_duplicated.py` uploads what the command of 8bd944f made of a library with `--fixed-modification`. The node's two peers die meanwhile, so there is no receipt, and then the node dies too.
 The peers return, and today's command deposits the same file. When the first node is back, it finishes its upload, and the file is deposits 1 and 2, in two readings.
 
 Nothing is lost, and both are listed under the file's name, so the older reading can be withdrawn. But sending a file again is promised to add nothing.

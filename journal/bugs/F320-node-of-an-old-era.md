@@ -5,7 +5,7 @@ Found by the promise check.
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 6811. A node of a lab of three was cut off while the directory began a new era, and then reached its leaves 1.2 s before the directory.
-In that time, 12 answers called the lab `unproven`. `probes/node_of_an_old_era_hides_its_lab.py` had 140 such answers of 592, and none at 043e7ad.
+In that time, 12 answers called the lab `unproven`. `checks/probes/freshness/node_of_an_old_era_hides_its_lab.py` had 140 such answers of 592, and none at 043e7ad.
 
 ## Cause
 

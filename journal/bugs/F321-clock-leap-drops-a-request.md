@@ -5,7 +5,7 @@ Found by the promise check. It is as old as 8bd944f. Nothing was lost or wrong, 
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 6813, a gateway's monotonic clock leapt 30 s ahead. A batch was sent 7 ms later, on a connection that had been idle for under 2 s and was still open. It got a reset.
-`probes/clock_leap_drops_a_request.py` leaps ten times a second. 92 of 5,885 requests were dropped so, and 176 of 8,155 at 8bd944f.
+`checks/probes/deadlines/clock_leap_drops_a_request.py` leaps ten times a second. 92 of 5,885 requests were dropped so, and 176 of 8,155 at 8bd944f.
 
 ## Cause
 

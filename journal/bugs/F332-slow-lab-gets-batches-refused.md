@@ -25,7 +25,7 @@ The limit of a second came first, and alone it let in only a tenth of that. Endi
 ## Tests
 
 `a_batch_that_waits_for_a_slow_lab_keeps_its_turn_only_while_the_mesh_is_behind` and `batches_that_wait_for_a_slow_lab_get_none_of_the_next_ones_refused` have the rules.
-`probes/slow_lab_gets_wide_batches_refused.py` sends 7 and then 20 batches a second. Before the fix, 31 of 105 and 147 of 300 were refused. Now none is, and F221's probe still passes.
+`checks/probes/overload/slow_lab_gets_wide_batches_refused.py` sends 7 and then 20 batches a second. Before the fix, 31 of 105 and 147 of 300 were refused. Now none is, and F221's probe still passes.
 
 ## Cost
 

@@ -29,7 +29,7 @@ Excusing only delays that were not yet hopeless still let each stop begin a cut,
 ## Tests
 
 In `search/tests/overload/thin_links.rs`, `a_run_on_a_thin_link_has_the_lab_again_soon_after_a_stop` and `the_cut_for_a_surge_on_a_thin_link_ends_although_a_run_goes_on` fail without the fix.
-The simulated load can now have batches of fixed sizes, which no older test uses. The probe is `probes/run_loses_a_thin_lab_after_a_stop.py`.
+The simulated load can now have batches of fixed sizes, which no older test uses. The probe is `checks/probes/overload/run_loses_a_thin_lab_after_a_stop.py`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ That was chance: of 200 seeds, it fails on 9 without the reports and on 11 with 
 ## Tests
 
 `a_slow_lab_that_one_leaf_stops_hearing_is_not_called_stalled` in the simulation, and `a_lab_that_is_stalled_at_one_leaf_and_shed_at_the_other_is_overloaded`. Both fail without the fix.
-`probes/overloaded_lab_is_called_stalled.py` had 228 answers with `stalled`, and now has none.
+`checks/probes/overload/overloaded_lab_is_called_stalled.py` had 228 answers with `stalled`, and now has none.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by the audit. The fix of [F30](F30-restored-directory-obeys-revoked-keys.m
 ## How it showed
 
 The audit ends with a crash of every node. On its meshes with `--wan global`, labs were then `behind` or `unproven` for another 5.2 to 7.5 s, where its L3 allows 5. No answer was wrong, and nothing was lost.
-`probes/far_labs_are_late_after_a_blackout.py` has no load. It measured 4.9 to 5.6 s, and 3.1 to 3.7 s at 8bd944f.
+`checks/probes/coverage/far_labs_are_late_after_a_blackout.py` has no load. It measured 4.9 to 5.6 s, and 3.1 to 3.7 s at 8bd944f.
 It needs no crash of every node: at b9b7bcf, a lone lab that had restarted while the directory was down was `behind` for 5.7 s after the replicas had started.
 
 ## Cause

@@ -5,7 +5,7 @@ Found by a tester of the core. It is the mistake of A13, in a lab's policy.
 ## How it showed
 
 A curator sent `trust` to a paused node, gave up, and blocked the researcher at the lab's other node. When the first woke, it read the old request, and both nodes said `trusted`.
-A request that the network held up did the same to a block that had got 200. `probes/late_trust_undoes_a_block.py` stages both.
+A request that the network held up did the same to a block that had got 200. `checks/probes/access/late_trust_undoes_a_block.py` stages both.
 
 ## Cause
 

@@ -28,7 +28,7 @@ before the other was made. A command that undoes the one may then undo both.
 ## Tests
 
 `crates/directory/src/tests/uncommitted_tails.rs` stages such a backup, and tries a cursor of the lost history in all five places. It fails without the fix.
-`probes/restore_hides_deposits_from_a_gateway.py` is the tester's script.
+`checks/probes/freshness/restore_hides_deposits_from_a_gateway.py` is the tester's script.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by a tester of the core. No lab's disk went back, and a withdrawal by a re
 
 ## How it showed
 
-`probes/restore_renumbers_receipts.py` cuts the directory's leader off while a lab takes eight files. They get their receipts through the next leader. The directory is later restored
+`checks/probes/directory/restore_renumbers_receipts.py` cuts the directory's leader off while a lab takes eight files. They get their receipts through the next leader. The directory is later restored
 from a copy of the old leader's folder. Receipts `[2,6,4,3,9,5,7,8]` became `[2,5,3,4,7,6,8,9]`. A lab of three nodes also lacked all later deposits for 9 s, in answers that were `complete`.
 
 ## Cause

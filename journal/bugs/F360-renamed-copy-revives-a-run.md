@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 A run lay in the folder as mzML and as MGF. It was deposited from the mzML, and withdrawn. The mzML was archived, the MGF and its table were renamed,
-and `lab watch` deposited them. Without the withdrawal, that made a second deposit of the run (`probes/watch_revives_run_from_its_renamed_copy.py`).
+and `lab watch` deposited them. Without the withdrawal, that made a second deposit of the run (`checks/probes/watch/watch_revives_run_from_its_renamed_copy.py`).
 
 ## Cause
 

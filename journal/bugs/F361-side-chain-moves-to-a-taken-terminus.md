@@ -18,7 +18,7 @@ The sum of two TMT labels on a first H, S, T or Y is taken apart, as it was on K
 
 ## Tests
 
-`a_side_chains_mass_moves_to_a_terminus_that_is_taken` and the test after it in `original_rules.rs` give both readings. `probes/side_chain_moves_to_a_taken_terminus.py` is the first case.
+`a_side_chains_mass_moves_to_a_terminus_that_is_taken` and the test after it in `original_rules.rs` give both readings. `checks/probes/readers/side_chain_moves_to_a_taken_terminus.py` is the first case.
 
 ## Cost
 

@@ -6,7 +6,7 @@ Found by a tester of the clients.
 
 After a reboot, `lab watch` started on an empty mount point, and the share with the runs and the state's file came later. The first run that it judged
 was deposited a second time, with a table that it had passed over. If that run was withdrawn just before the share came, it was public again
-(`probes/watch_starts_before_its_share.py`).
+(`checks/probes/watch/watch_starts_before_its_share.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 `HeLa_1µg.mgf` was refused with a pepXML file that names it, with the advice to give it the name that it had. `lab watch` did not pair `Ölprobe.mgf` with `Ölprobe.tsv`
-(`probes/run_names_beyond_ascii_find_no_table.py`).
+(`checks/probes/readers/run_names_beyond_ascii_find_no_table.py`).
 
 ## Cause
 

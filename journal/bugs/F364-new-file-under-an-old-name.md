@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 `qc.mgf` was deposited with its table, and the folder was cleared. A new `qc.mgf` with its own peptides was then neither deposited nor named
-(`probes/watch_passes_over_a_new_file_in_silence.py`).
+(`checks/probes/watch/watch_passes_over_a_new_file_in_silence.py`).
 
 ## Cause
 

@@ -18,7 +18,7 @@ That also holds where the list is shorter than the sequence's, and for the lists
 
 ## Tests
 
-`a_rounded_mass_names_an_exact_one_that_unimod_lacks` in `original_rules.rs` gives both readings. `probes/blib_renames_an_unknown_modification.py` is the first case.
+`a_rounded_mass_names_an_exact_one_that_unimod_lacks` in `original_rules.rs` gives both readings. `checks/probes/readers/blib_renames_an_unknown_modification.py` is the first case.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 A new run took the name `qc.mgf`, and settled before the search engine had written `qc.tsv` again. `lab watch --skip-invalid` left out 4,990 matches of the old table,
-and saved the 10 whose masses agreed by chance. All 10 were wrong. `deposit` did the same (`probes/another_runs_table_is_deposited_in_part.py`).
+and saved the 10 whose masses agreed by chance. All 10 were wrong. `deposit` did the same (`checks/probes/readers/another_runs_table_is_deposited_in_part.py`).
 
 ## Cause
 

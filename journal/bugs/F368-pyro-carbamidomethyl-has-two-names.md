@@ -18,7 +18,7 @@ Therefore a lab counts the peptide under both names.
 ## Tests
 
 `a_first_cysteines_two_modifications_stay_two` in `original_rules.rs` gives both readings. `a_lookup_counts_a_peptide_under_its_former_name_too` is in `custody/old_deposits.rs`.
-`probes/pyro_carbamidomethyl_has_two_names.py` is the first case.
+`checks/probes/readers/pyro_carbamidomethyl_has_two_names.py` is the first case.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by a tester of the operator's tools.
 ## How it showed
 
 The directory and the administrator's folder were restored from one backup, while a lab that had joined since was down. The next lab to join got its id.
-Complete answers then gave one lab's spectra under the other's name, and a receipt's number changed. If the first lab had left, the newcomer counted as having left. `probes/two_labs_get_one_id.py` shows all three.
+Complete answers then gave one lab's spectra under the other's name, and a receipt's number changed. If the first lab had left, the newcomer counted as having left. `checks/probes/directory/two_labs_get_one_id.py` shows all three.
 
 ## Cause
 

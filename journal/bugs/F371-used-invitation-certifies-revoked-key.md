@@ -5,7 +5,7 @@ Found by a tester of the operator's tools.
 ## How it showed
 
 A lab's files were stolen, and its certificate was revoked by its file. The administrator's folder was then restored from a backup in which the invitation was unused.
-The thief ran `join` again, and could deposit and withdraw as that lab (`probes/used_invitation_certifies_revoked_key.py`).
+The thief ran `join` again, and could deposit and withdraw as that lab (`checks/probes/access/used_invitation_certifies_revoked_key.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-A lab joined with `--no-start`, and the directory was restored from an earlier backup. The lab's node then answered every deposit with 503, and `status` did not list it (`probes/restore_strands_a_new_lab.py`).
+A lab joined with `--no-start`, and the directory was restored from an earlier backup. The lab's node then answered every deposit with 503, and `status` did not list it (`checks/probes/directory/restore_strands_a_new_lab.py`).
 
 ## Cause
 

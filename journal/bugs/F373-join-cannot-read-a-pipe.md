@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-`deploy/compose.yaml` says to run `join /dev/stdin`. With a pipe there, it failed with "missing field `version`" (`probes/join_cannot_read_a_pipe.py`). Docker itself was not run.
+`deploy/compose.yaml` says to run `join /dev/stdin`. With a pipe there, it failed with "missing field `version`" (`checks/probes/operating/join_cannot_read_a_pipe.py`). Docker itself was not run.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the operator's tools. It is a sibling of [E14](E14-up-does-
 
 ## How it showed
 
-`up` waited 120 s for that gateway and gave up, although another was ready (`probes/up_cannot_resume_with_a_revoked_gateway.py`).
+`up` waited 120 s for that gateway and gave up, although another was ready (`checks/probes/operating/up_cannot_resume_with_a_revoked_gateway.py`).
 
 ## Cause
 

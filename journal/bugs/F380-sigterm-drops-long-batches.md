@@ -4,7 +4,7 @@ Found by the promise check, seed 7101.
 
 ## How it showed
 
-Four batches with deadlines of 3 to 25 s were closed without a status, exactly 2 s after the signal. `probes/sigterm_drops_long_batches.py` stages it with a lab on a thin link.
+Four batches with deadlines of 3 to 25 s were closed without a status, exactly 2 s after the signal. `checks/probes/deadlines/sigterm_drops_long_batches.py` stages it with a lab on a thin link.
 
 ## Cause
 

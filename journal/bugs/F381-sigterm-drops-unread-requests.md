@@ -4,7 +4,7 @@ Found by the promise check, seed 7101.
 
 ## How it showed
 
-A gateway got the signal just after a pause, and closed 276 batches without a status that had been sent whole before it. `probes/sigterm_drops_unread_requests.py` shows it, also without a pause.
+A gateway got the signal just after a pause, and closed 276 batches without a status that had been sent whole before it. `checks/probes/deadlines/sigterm_drops_unread_requests.py` shows it, also without a pause.
 
 ## Cause
 

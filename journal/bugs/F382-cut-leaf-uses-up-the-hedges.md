@@ -33,7 +33,7 @@ There were two.
 ## Tests
 
 `all_that_a_leaf_owed_goes_to_its_twin_once_it_has_withdrawn_the_route`, and `a_leaf_that_loses_its_labs_again_and_again_costs_no_batch_that_has_time_left` in the simulation.
-The probes are `probes/one_cut_leaf_costs_most_labs.py` and `probes/flapping_leaf_costs_healthy_labs.py`.
+The probes are `checks/probes/coverage/one_cut_leaf_costs_most_labs.py` and `checks/probes/coverage/flapping_leaf_costs_healthy_labs.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by the promise check, seed 7103. The fix of [D1](D1-clock-slip.md) left it
 ## How it showed
 
 For 1.2 to 1.7 s after a leaf woke from a freeze of its clocks, answers came after 0.05 s of 1 s and lacked its labs as `deadline`. Its twin was sound.
-`probes/slipped_clock_costs_healthy_labs.py` shows it, and the same for a leaf whose clock leaps ahead.
+`checks/probes/coverage/slipped_clock_costs_healthy_labs.py` shows it, and the same for a leaf whose clock leaps ahead.
 
 ## Cause
 

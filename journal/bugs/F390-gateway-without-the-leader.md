@@ -16,7 +16,7 @@ That of F234: the lab needs no second trip.
 
 ## Tests
 
-Those of F234. In `probes/gateway_without_the_leader_loses_far_labs.py`, none of 895 answers now lacks a lab.
+Those of F234. In `checks/probes/coverage/gateway_without_the_leader_loses_far_labs.py`, none of 895 answers now lacks a lab.
 
 ## Cost
 

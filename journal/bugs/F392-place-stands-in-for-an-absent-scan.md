@@ -19,7 +19,7 @@ if there are over nine titles to a number, as with a date, or if most have two d
 
 ## Tests
 
-`a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack` in `dated_titles.rs`, and `probes/place_stands_in_for_an_absent_scan.py`.
+`a_place_does_not_stand_in_for_a_scan_that_the_run_may_lack` in `dated_titles.rs`, and `checks/probes/readers/place_stands_in_for_an_absent_scan.py`.
 
 ## Cost
 

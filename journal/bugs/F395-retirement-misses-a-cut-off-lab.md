@@ -29,4 +29,4 @@ A curator's withdrawal has no such gap, because it is made at the lab.
 
 ## Tests
 
-`probes/retirement_reaches_no_node.py` shows it, and is expected to fail.
+`checks/probes/removals/retirement_reaches_no_node.py` shows it, and is expected to fail.

@@ -17,4 +17,4 @@ It went when the read moved beside the search. A lab now searches its latest sta
 
 ## Tests
 
-`probes/election_costs_far_labs_that_withdraw.py` ran once with each version. With 0.2.0, 13 answers lacked a healthy lab. It now passes. No test in a crate was written for this bug alone.
+`checks/probes/coverage/election_costs_far_labs_that_withdraw.py` ran once with each version. With 0.2.0, 13 answers lacked a healthy lab. It now passes. No test in a crate was written for this bug alone.

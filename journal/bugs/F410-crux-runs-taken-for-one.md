@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 It was seen in the code, and then staged. A table had the ids `target_0_…` and `target_1_…`. A match of the second run was saved on the first run's spectrum of
-the same scan and mass, without a word (`probes/crux_runs_are_taken_for_one.py`).
+the same scan and mass, without a word (`checks/probes/readers/crux_runs_are_taken_for_one.py`).
 
 ## Cause
 

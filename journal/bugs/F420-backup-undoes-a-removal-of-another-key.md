@@ -21,7 +21,7 @@ Ignoring liftings that the gateway already holds would not do. A gateway that wa
 
 ## Tests
 
-`crates/directory/src/tests/emptied_disks.rs` fails without the fix. `probes/backup_undoes_a_later_removal.py` shows it on a whole mesh.
+`crates/directory/src/tests/emptied_disks.rs` fails without the fix. `checks/probes/removals/backup_undoes_a_later_removal.py` shows it on a whole mesh.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by the author of the fix of [F367](F367-python-and-page-misread-mzml.md), 
 
 ## How it showed
 
-The commands read an mzML whose arrays have zstd. Python and the page named each of its spectra as a problem (`probes/python_cannot_read_zstd_arrays.py`).
+The commands read an mzML whose arrays have zstd. Python and the page named each of its spectra as a problem (`checks/probes/clients/python_cannot_read_zstd_arrays.py`).
 The page also showed `�` for each letter of an id that is in Latin-1.
 
 ## Cause

@@ -6,7 +6,7 @@ Found by a tester of the clients' fixes.
 
 `x.mgf` was deposited, withdrawn and renamed `y.mgf`. Then `y.mzML` was put beside it, and `lab watch` deposited that. Without the withdrawal,
 it was a second deposit of the run
-(`probes/watch_revives_renamed_run_in_another_format.py`).
+(`checks/probes/watch/watch_revives_renamed_run_in_another_format.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes. The fix of [F360](F360-renamed-copy-rev
 ## How it showed
 
 `qc.mgf` was deposited and cleared away. A new run waited as `qc.mzML`, was renamed, and got its table. It was left for good, as "deposit 1 already"
-(`probes/watch_takes_a_new_run_for_a_copy.py`).
+(`checks/probes/watch/watch_takes_a_new_run_for_a_copy.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 An older Crux numbers its runs in a column. A match of the second run was saved on the first run's spectrum of the same scan and mass
-(`probes/crux_file_idx_is_ignored.py`).
+(`checks/probes/readers/crux_file_idx_is_ignored.py`).
 
 ## Cause
 

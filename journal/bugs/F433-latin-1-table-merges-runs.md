@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 A table that Excel had saved named the runs `Äl` and `Öl`. A match of one was saved on the other's spectrum, and `HeLa_1µg` was not found at all
-(`probes/latin1_table_merges_two_runs.py`).
+(`checks/probes/readers/latin1_table_merges_two_runs.py`).
 
 ## Cause
 

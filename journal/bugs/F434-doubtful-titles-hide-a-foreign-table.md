@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 With titles such as `well17.1.1` and `--skip-invalid`, another run's table gave a deposit of 3 wrong peptides, and 1,497 matches were left out
-(`probes/doubtful_titles_hide_another_runs_table.py`).
+(`checks/probes/readers/doubtful_titles_hide_another_runs_table.py`).
 
 ## Cause
 

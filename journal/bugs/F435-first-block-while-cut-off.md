@@ -4,7 +4,7 @@ Found by the promise check, seed 7105. This bug is open.
 
 ## How it showed
 
-A lab was covered for researchers whom it had blocked 10 s before, in searches for which it had no precursor. `probes/first_block_while_cut_off.py` stages that: the lab is `stalled` for a precursor that it holds,
+A lab was covered for researchers whom it had blocked 10 s before, in searches for which it had no precursor. `checks/probes/access/first_block_while_cut_off.py` stages that: the lab is `stalled` for a precursor that it holds,
 and covered for one that it lacks. A lab that blocked the researcher before the cut is `stalled` for both. No hit is given away.
 
 The frozen list excepts this from ACC-6. [C12](C12-unknown-guard.md) took the exception out of `privacy.md`, but mended only the nodes that had never heard from the lab.

@@ -16,7 +16,7 @@ F312's fix was undone, for this and for [F446](F446-mark-gives-up-a-receipt.md).
 
 ## Tests
 
-`probes/superseding_refuses_a_valid_deposit.py`. There is no test in a crate, since the code is gone.
+`checks/probes/removals/superseding_refuses_a_valid_deposit.py`. There is no test in a crate, since the code is gone.
 
 ## Cost
 

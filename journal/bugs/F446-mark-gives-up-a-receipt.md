@@ -17,7 +17,7 @@ F312's fix was undone.
 
 ## Tests
 
-`probes/superseding_drops_a_deposit_with_a_receipt.py`. There is no test in a crate, since the code is gone.
+`checks/probes/removals/superseding_drops_a_deposit_with_a_receipt.py`. There is no test in a crate, since the code is gone.
 
 ## Cost
 

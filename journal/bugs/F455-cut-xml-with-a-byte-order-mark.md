@@ -18,7 +18,7 @@ Neither counts the mark (`Tracked` in `formats/src/xml.rs`).
 
 ## Tests
 
-`a_byte_order_mark_does_not_make_a_cut_malformed` in `damage.rs`, and `probes/cut_xml_with_a_bom_is_malformed.py`.
+`a_byte_order_mark_does_not_make_a_cut_malformed` in `damage.rs`, and `checks/probes/readers/cut_xml_with_a_bom_is_malformed.py`.
 
 ## Cost
 

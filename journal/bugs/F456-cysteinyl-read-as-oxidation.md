@@ -19,7 +19,7 @@ These two shifts come first again (`ROUTINE_SHIFTS` in `peptide/unimod.rs`).
 
 ## Tests
 
-`a_routine_shift_needs_no_sign` in `original_rules.rs`, and `probes/comets_cysteinyl_is_read_as_oxidation.py`.
+`a_routine_shift_needs_no_sign` in `original_rules.rs`, and `checks/probes/readers/comets_cysteinyl_is_read_as_oxidation.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Titles of another form still count for nothing, so that a merged file does not b
 
 ## Tests
 
-`the_early_cycles_of_a_sciex_run_are_found_by_their_places` in `dated_titles.rs`, and `probes/early_sciex_titles_refuse_their_places.py`.
+`the_early_cycles_of_a_sciex_run_are_found_by_their_places` in `dated_titles.rs`, and `checks/probes/readers/early_sciex_titles_refuse_their_places.py`.
 
 ## Cost
 

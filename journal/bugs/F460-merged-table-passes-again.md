@@ -4,7 +4,7 @@ Found by a tester of the clients' fixes. The fix of [F440](F440-chimeric-table-i
 
 ## How it showed
 
-A table held four runs and did not name them. With `--skip-invalid` it was deposited, and 9 spectra got another run's peptide (`probes/merged_table_passes_again.py`).
+A table held four runs and did not name them. With `--skip-invalid` it was deposited, and 9 spectra got another run's peptide (`checks/probes/readers/merged_table_passes_again.py`).
 
 ## Cause
 

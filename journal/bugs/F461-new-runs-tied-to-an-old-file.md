@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes. The fix of [F430](F430-renamed-run-in-a
 ## How it showed
 
 Each day's run came as `qc.mzML`, beside yesterday's `qc.mgf`, and was then renamed. Once Monday's was withdrawn, every later one was left as withdrawn.
-Even without that, a new run that had lain beside an old one was left as its copy (`probes/watch_ties_new_runs_to_an_old_file.py`).
+Even without that, a new run that had lain beside an old one was left as its copy (`checks/probes/watch/watch_ties_new_runs_to_an_old_file.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 A withdrawn run was renamed, and got another format, which was deposited. Its own file could not be read just then, or it had waited without a table
-and was deleted after the conversion. Without the withdrawal, the latter made a second deposit (`probes/watch_revives_run_that_it_did_not_read.py`).
+and was deleted after the conversion. Without the withdrawal, the latter made a second deposit (`checks/probes/watch/watch_revives_run_that_it_did_not_read.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the clients' fixes. The fix of [F433](F433-latin-1-table-me
 
 ## How it showed
 
-The name of the file `HeLa_1µg.mgf` and its table were both Latin-1. The deposit was refused, since none of the table's runs had that name (`probes/latin1_file_name_finds_no_run.py`).
+The name of the file `HeLa_1µg.mgf` and its table were both Latin-1. The deposit was refused, since none of the table's runs had that name (`checks/probes/readers/latin1_file_name_finds_no_run.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F383](F383-slipped-leaf-costs-healthy-labs.md).
 ## How it showed
 
 A leaf's clock leapt by 1 s twelve times, under 100 batches a second with a deadline of 1 s. Eight batches lacked its labs as `deadline`, though its twin was sound.
-Leaps of 2 s cost nothing. `probes/leap_ends_requests_in_silence.py` shows it.
+Leaps of 2 s cost nothing. `checks/probes/deadlines/leap_ends_requests_in_silence.py` shows it.
 
 ## Cause
 

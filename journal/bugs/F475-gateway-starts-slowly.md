@@ -16,7 +16,7 @@ It goes through them once for the page.
 
 ## Tests
 
-`probes/gateway_starts_slowly_after_many_group_changes.py` fails without the fix. Only the time differs, so the crate has no new test, and F420's still has the rule.
+`checks/probes/access/gateway_starts_slowly_after_many_group_changes.py` fails without the fix. Only the time differs, so the crate has no new test, and F420's still has the rule.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 A run is deposited, and leaves the folder. Then a copy in another format comes, and gets a new name and another table. It is a second deposit.
-If the run was withdrawn, and the copy has never had one of its names in the folder, it is searchable again (`probes/watch_takes_a_late_copy_for_a_new_run.py`).
+If the run was withdrawn, and the copy has never had one of its names in the folder, it is searchable again (`checks/probes/watch/watch_takes_a_late_copy_for_a_new_run.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), o
 ## How it shows
 
 A new `qc.mzML` lies beside an old `qc.mgf` that has no scan numbers, and is then renamed. If the old run is withdrawn, the new one is left as withdrawn,
-and so are later ones that come the same way (`probes/watch_ties_runs_without_scan_numbers.py`). Without a withdrawal it can be left as a repeat.
+and so are later ones that come the same way (`checks/probes/watch/watch_ties_runs_without_scan_numbers.py`). Without a withdrawal it can be left as a repeat.
 Each is named, and `deposit` publishes it.
 
 ## Cause
@@ -24,4 +24,4 @@ Two runs that do have the same precursors are [F501](F501-runs-with-the-same-pre
 
 ## Fix
 
-[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_ties_runs_without_scan_numbers.py` fails with release 0.2.0, and passes now.
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `checks/probes/watch/watch_ties_runs_without_scan_numbers.py` fails with release 0.2.0, and passes now.

@@ -6,7 +6,7 @@ Found by the developer who fixed [F461](F461-new-runs-tied-to-an-old-file.md), w
 
 A converter both numbers the scans anew and moves most precursors by more than 0.0001 m/z. Its copy lies beside the run, and is then renamed and
 gets its own table. It is a second deposit. It revives a withdrawn run if it has never had the name under which that was sent
-(`probes/watch_takes_an_altered_copy_for_a_new_run.py`).
+(`checks/probes/watch/watch_takes_an_altered_copy_for_a_new_run.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the developer of the fix of [F460](F460-merged-table-passes-again.md). 
 ## How it showed
 
 A table without a run column had 1,844 rows of the run and 1,529 of another. With `--skip-invalid` it was deposited, and 2 of 1,837 spectra got the other run's peptide
-(`probes/two_unnamed_runs_pass_as_one.py`).
+(`checks/probes/readers/two_unnamed_runs_pass_as_one.py`).
 
 ## Cause
 

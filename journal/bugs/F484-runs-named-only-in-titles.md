@@ -5,7 +5,7 @@ Found by a tester of the clients' fixes.
 ## How it showed
 
 A table had the rows `runA.1.1.2` and `runB.2.2.2`, and no run column. The peptide of `runB` was saved on the spectrum `runA.2.2.2`, which had the same mass, without a warning
-(`probes/runs_named_only_in_titles_are_merged.py`).
+(`checks/probes/readers/runs_named_only_in_titles_are_merged.py`).
 
 ## Cause
 

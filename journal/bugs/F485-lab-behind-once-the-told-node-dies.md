@@ -16,7 +16,7 @@ The second fix of F450 has replaced the first. Every node of the lab is sent the
 
 ## Tests
 
-`a_notice_from_any_link_reaches_every_neighbour_and_every_node_of_its_lab_alone` in `crates/node/src/aggregator/notice_tests.rs`, and `probes/lab_is_behind_once_the_told_node_dies.py`.
+`a_notice_from_any_link_reaches_every_neighbour_and_every_node_of_its_lab_alone` in `crates/node/src/aggregator/notice_tests.rs`, and `checks/probes/coverage/lab_is_behind_once_the_told_node_dies.py`.
 
 ## Cost
 

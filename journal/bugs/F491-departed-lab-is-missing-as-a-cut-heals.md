@@ -16,7 +16,7 @@ That of F515: for an expired view, the replicas must also know of no later remov
 
 ## Tests
 
-Those of F515. `probes/departed_lab_is_missing_as_a_cut_heals.py` now finds no such answer among 1,080.
+Those of F515. `checks/probes/removals/departed_lab_is_missing_as_a_cut_heals.py` now finds no such answer among 1,080.
 
 ## Cost
 

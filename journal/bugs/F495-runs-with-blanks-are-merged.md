@@ -5,7 +5,7 @@ Found by a tester of the fix of [F484](F484-runs-named-only-in-titles.md), which
 ## How it showed
 
 A table named the runs `HeLa 1` and `HeLa 2` only in its titles. A row of the second that fitted the mass of the same scan in the first was saved there, without a warning. So it was for USIs, and for runs that differ only in their folders
-(`probes/runs_with_blanks_or_usis_are_merged.py`).
+(`checks/probes/readers/runs_with_blanks_or_usis_are_merged.py`).
 
 ## Cause
 

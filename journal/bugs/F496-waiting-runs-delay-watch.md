@@ -17,7 +17,7 @@ With 4,000 waiting runs, the deposit now comes after 0.6 s, and 7 MB are written
 
 ## Tests
 
-`runs_that_wait_for_their_tables_are_saved_together` in `watch/copies.rs`, and `probes/waiting_runs_delay_watch_quadratically.py`.
+`runs_that_wait_for_their_tables_are_saved_together` in `watch/copies.rs`, and `checks/probes/watch/waiting_runs_delay_watch_quadratically.py`.
 
 ## Cost
 

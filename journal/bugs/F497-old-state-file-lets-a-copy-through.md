@@ -18,7 +18,7 @@ file, as it always was. A file that has been gzipped since is known by its conte
 
 ## Tests
 
-`the_labs_name_for_a_deposit_of_version_1_tells_a_copy_from_a_changed_file` in `watch/state/tests.rs`, and `probes/first_state_file_lets_a_copy_through.py`.
+`the_labs_name_for_a_deposit_of_version_1_tells_a_copy_from_a_changed_file` in `watch/state/tests.rs`, and `checks/probes/watch/first_state_file_lets_a_copy_through.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by the developer who fixed [F480](F480-late-copy-taken-for-a-new-run.md), 
 ## How it shows
 
 A converter changes the heights of the strongest peaks: it centroids profiles, adds isotopes up, or rounds to whole percents. Its copy is deposited, even if the run
-was withdrawn, unless a name or a neighbour ties it to the run (`probes/watch_takes_a_reprocessed_copy_for_a_new_run.py`).
+was withdrawn, unless a name or a neighbour ties it to the run (`checks/probes/watch/watch_takes_a_reprocessed_copy_for_a_new_run.py`).
 
 The same holds where the fingerprint has too little to go by: for spectra with under 8 peaks, for an excerpt of about a hundredth of a run, and for a run that left the folder before
 this release saw it. And a copy of a live run is a second deposit if it has more or fewer spectra ([F570](F570-watch-leaves-a-run-that-was-never-deposited.md)).
@@ -23,4 +23,4 @@ The order of the precursors would outlast such a converter. It is not used for t
 
 ## Fix
 
-[The watcher asks](../watcher-asks.md). After a withdrawal, a file is held unless it was measured later, whatever its peaks. A copy of a live run is held for its peptides, within the limits that the journal states. `probes/watch_takes_a_reprocessed_copy_for_a_new_run.py` fails with release 0.2.0, and passes now.
+[The watcher asks](../watcher-asks.md). After a withdrawal, a file is held unless it was measured later, whatever its peaks. A copy of a live run is held for its peptides, within the limits that the journal states. `checks/probes/watch/watch_takes_a_reprocessed_copy_for_a_new_run.py` fails with release 0.2.0, and passes now.

@@ -5,7 +5,7 @@ Found by the developer who tried to fix [F481](F481-runs-without-scan-numbers-st
 ## How it shows
 
 A new `qc.mgf` lies beside an old `qc.mzML`, and is then renamed. The two have most of their precursors in common, as runs of a targeted method do, or large ones with coarse precursors.
-The new run is left as a repeat, or as withdrawn if the old one is (`probes/watch_ties_runs_with_the_same_precursors.py`). It is named, and `deposit` publishes it.
+The new run is left as a repeat, or as withdrawn if the old one is (`checks/probes/watch/watch_ties_runs_with_the_same_precursors.py`). It is named, and `deposit` publishes it.
 
 ## Cause
 
@@ -18,4 +18,4 @@ The peaks are now compared, but cannot decide alone. Of 32 real runs whose isoto
 
 ## Fix
 
-[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_ties_runs_with_the_same_precursors.py` fails with release 0.2.0, and passes now.
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `checks/probes/watch/watch_ties_runs_with_the_same_precursors.py` fails with release 0.2.0, and passes now.

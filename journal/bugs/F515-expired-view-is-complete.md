@@ -23,7 +23,7 @@ A view under 8 s old kept the weaker question, which was [F581](F581-thawed-gate
 
 `a_majority_says_whether_anything_was_removed_or_reinstated_even_after_a_restart` and `a_replica_that_has_yet_to_apply_a_removal_does_not_call_a_census_current` in `directory`,
 and `an_expired_view_is_fresh_only_if_it_is_whole_and_nothing_was_removed_since` in `node`.
-`probes/expired_view_is_complete_as_a_cut_heals.py` now finds no such hit in 774 answers. F233's probe still passes, with 1.5 to 1.9 s.
+`checks/probes/freshness/expired_view_is_complete_as_a_cut_heals.py` now finds no such hit in 774 answers. F233's probe still passes, with 1.5 to 1.9 s.
 
 ## Cost
 

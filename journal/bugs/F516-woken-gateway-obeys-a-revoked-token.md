@@ -18,7 +18,7 @@ That did not hold for a busy gateway, which was [F580](F580-busy-gateway-wakes.m
 
 ## Tests
 
-`a_token_that_is_revoked_during_a_search_gets_no_answer_however_short_that_is` has the first rule, and `probes/woken_gateway_obeys_a_revoked_token.py` both.
+`a_token_that_is_revoked_during_a_search_gets_no_answer_however_short_that_is` has the first rule, and `checks/probes/access/woken_gateway_obeys_a_revoked_token.py` both.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Otherwise those nodes are down or cut off, which is [F395](F395-retirement-misse
 
 ## Tests
 
-`the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` in the directory's `notices.rs` tests the wait, and `probes/retirement_just_before_an_outage.py` the command.
+`the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice` in the directory's `notices.rs` tests the wait, and `checks/probes/removals/retirement_just_before_an_outage.py` the command.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by a tester of the core.
 
 ## How it showed
 
-One regional aggregator's syncs hung. A leaf's certificate was revoked, and later a gateway's. The gateway went on getting every lab's hits through that regional (`probes/hung_disk_keeps_a_revoked_gateway_in.py`).
+One regional aggregator's syncs hung. A leaf's certificate was revoked, and later a gateway's. The gateway went on getting every lab's hits through that regional (`checks/probes/access/hung_disk_keeps_a_revoked_gateway_in.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the core.
 
 ## How it showed
 
-In a lab of two, one node's syncs hung. A deposit got no status at either node, and both gave 200 at `/healthz` (`probes/hung_disk_holds_deposits_in_silence.py`). Nothing was lost.
+In a lab of two, one node's syncs hung. A deposit got no status at either node, and both gave 200 at `/healthz` (`checks/probes/storage/hung_disk_holds_deposits_in_silence.py`). Nothing was lost.
 
 ## Cause
 

@@ -16,7 +16,7 @@ Each request for peaks waits for a read of the directory that began after it cam
 
 ## Tests
 
-`only_a_later_read_renews_the_view_and_it_is_awaited_although_a_glance_has_failed` in `node` has the wait, and `probes/withdrawn_peaks_are_shown.py` the refusal.
+`only_a_later_read_renews_the_view_and_it_is_awaited_although_a_glance_has_failed` in `node` has the wait, and `checks/probes/removals/withdrawn_peaks_are_shown.py` the refusal.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-`run7.mgf` came while the lab was down, and its table came before the lab was back. The run was named as "sent with other files", and never deposited (`probes/watch_drops_mgf_run_after_outage.py`).
+`run7.mgf` came while the lab was down, and its table came before the lab was back. The run was named as "sent with other files", and never deposited (`checks/probes/watch/watch_drops_mgf_run_after_outage.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 MS-GF+ writes a protein as `XXX_name(pre=K,post=A)`, and has no column for decoys. Its decoys were saved as real peptides, without a warning. So was a library's decoy
-whose description had a comma or a slash, such as "heat shock protein, mitochondrial" (`probes/msgf_decoys_are_deposited.py`).
+whose description had a comma or a slash, such as "heat shock protein, mitochondrial" (`checks/probes/readers/msgf_decoys_are_deposited.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 A table had `Peptide`, and a `Modified Peptide` that was blank for unmodified ones, but no `Assigned Modifications`. Only the modified peptides were deposited
-(`probes/blank_modified_peptide_drops_match.py`).
+(`checks/probes/readers/blank_modified_peptide_drops_match.py`).
 
 ## Cause
 

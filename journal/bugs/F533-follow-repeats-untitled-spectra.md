@@ -4,7 +4,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-A spectrum was put before others that had no `TITLE`, and their old matches were printed again (`probes/follow_repeats_matches_of_untitled_spectra.py`).
+A spectrum was put before others that had no `TITLE`, and their old matches were printed again (`checks/probes/clients/follow_repeats_matches_of_untitled_spectra.py`).
 
 ## Cause
 

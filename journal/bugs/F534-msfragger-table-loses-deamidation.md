@@ -4,7 +4,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-The table has a bare `peptide`, and `3N(0.984016)` in `modification_info`. The bare peptide was within 4 Da of its precursor, and was saved (`probes/msfragger_tsv_loses_deamidation.py`).
+The table has a bare `peptide`, and `3N(0.984016)` in `modification_info`. The bare peptide was within 4 Da of its precursor, and was saved (`checks/probes/readers/msfragger_tsv_loses_deamidation.py`).
 
 ## Cause
 

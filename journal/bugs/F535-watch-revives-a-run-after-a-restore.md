@@ -4,7 +4,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-A run was withdrawn while `lab watch` ran. The lab and the directory went back to a backup from before the deposit, and the next start of `lab watch` deposited the run again (`probes/watch_revives_withdrawn_run_after_restore.py`).
+A run was withdrawn while `lab watch` ran. The lab and the directory went back to a backup from before the deposit, and the next start of `lab watch` deposited the run again (`checks/probes/watch/watch_revives_withdrawn_run_after_restore.py`).
 
 ## Cause
 

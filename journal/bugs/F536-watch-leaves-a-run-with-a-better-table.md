@@ -4,7 +4,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-A run was tried with Comet's table while the lab was down, and then Percolator's came. The run was never deposited, although all its files lay in the folder (`probes/watch_drops_run_when_better_table_comes_in_outage.py`).
+A run was tried with Comet's table while the lab was down, and then Percolator's came. The run was never deposited, although all its files lay in the folder (`checks/probes/watch/watch_drops_run_when_better_table_comes_in_outage.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the clients.
 ## How it showed
 
 A pepXML with probabilities had `runA.1017.1017.2` and `runB.1017.1017.2`. Only the better was deposited, and the other counted as not identified
-(`probes/estimate_drops_spectra_of_one_scan_number.py`).
+(`checks/probes/clients/estimate_drops_spectra_of_one_scan_number.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the operator's tools.
 ## How it showed
 
 A backup took `snapshot`, the replica saved a new one and cut its log, and the backup then took `log`. All replicas started healthy on it, without up to 20,000 entries from before the backup.
-A token got 401, and a researcher in a blocked group got hits (`probes/running_backup_loses_its_log.py`).
+A token got 401, and a researcher in a blocked group got hits (`checks/probes/storage/running_backup_loses_its_log.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-In a mesh with generated spectra, a lab took a real deposit. `nodes/lab-0000` was removed, and the next `up` emptied `data/lab-0000`, with the only copy of that deposit (`probes/up_erases_a_lab_whose_keys_are_gone.py`).
+In a mesh with generated spectra, a lab took a real deposit. `nodes/lab-0000` was removed, and the next `up` emptied `data/lab-0000`, with the only copy of that deposit (`checks/probes/operating/up_erases_a_lab_whose_keys_are_gone.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-All replicas began again on empty disks. One token was then revoked and one replaced, and a backup was restored. Both got answers again, although every gateway had run throughout (`probes/backup_revives_a_token_revoked_on_empty_disks.py`).
+All replicas began again on empty disks. One token was then revoked and one replaced, and a backup was restored. Both got answers again, although every gateway had run throughout (`checks/probes/access/backup_revives_a_token_revoked_on_empty_disks.py`).
 
 ## Cause
 

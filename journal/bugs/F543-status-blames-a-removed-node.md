@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-A lab went from two nodes to one. The last report of the node that went said that it reached no peer, and `status` exited with 2 for that (`probes/status_blames_a_removed_node.py`).
+A lab went from two nodes to one. The last report of the node that went said that it reached no peer, and `status` exited with 2 for that (`checks/probes/operating/status_blames_a_removed_node.py`).
 
 ## Cause
 

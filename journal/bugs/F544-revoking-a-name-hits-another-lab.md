@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-Two labs each called their node `server`. `revoke-certificate server` made both `unreachable` for good (`probes/revoking_a_name_hits_another_lab.py`).
+Two labs each called their node `server`. `revoke-certificate server` made both `unreachable` for good (`checks/probes/access/revoking_a_name_hits_another_lab.py`).
 
 ## Cause
 

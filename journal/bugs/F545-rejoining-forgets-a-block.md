@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-A lab of one node lost the disk with its keys and its policy, kept its data, and joined again with the same folders. A researcher whom it had blocked got hits (`probes/rejoining_forgets_a_block.py`).
+A lab of one node lost the disk with its keys and its policy, kept its data, and joined again with the same folders. A researcher whom it had blocked got hits (`checks/probes/access/rejoining_forgets_a_block.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-A lab joined after the backups, and was down when both were restored. `admin revoke-lab` said that no lab had that name. When the lab started, it made itself a member and gave hits (`probes/forgotten_lab_cannot_be_revoked.py`).
+A lab joined after the backups, and was down when both were restored. `admin revoke-lab` said that no lab had that name. When the lab started, it made itself a member and gave hits (`checks/probes/access/forgotten_lab_cannot_be_revoked.py`).
 
 ## Cause
 

@@ -18,7 +18,7 @@ The rule now covers both (`Fanout::record`).
 ## Tests
 
 `a_lab_that_is_shed_behind_the_twin_of_a_silent_aggregator_is_overloaded` fails without the fix.
-`probes/silent_regional_calls_overloaded_lab_stalled.py` had 6 to 11 answers with `stalled`, and now has none.
+`checks/probes/overload/silent_regional_calls_overloaded_lab_stalled.py` had 6 to 11 answers with `stalled`, and now has none.
 
 ## Cost
 

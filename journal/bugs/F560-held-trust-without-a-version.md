@@ -18,4 +18,4 @@ That promise was given up. [The journal](../names-and-all-clears.md#loosening-a-
 
 ## Tests
 
-`probes/held_trust_without_a_version_undoes_a_block.py` fails with release 0.2.0. `only_a_change_that_could_allow_somebody_more_loosens` has the rule.
+`checks/probes/access/held_trust_without_a_version_undoes_a_block.py` fails with release 0.2.0. `only_a_change_that_could_allow_somebody_more_loosens` has the rule.

@@ -27,6 +27,6 @@ A node that was emptied under 0.2.0, or whose keys come from a backup older than
 
 ## Tests
 
-`probes/departed_lab_rejoins_a_lone_directory.py`, unchanged, failed before the fix. `a_departure_outlasts_the_ledger_and_binds_no_other_lab` and `a_departure_that_only_the_ledger_has_is_saved_again` test the files.
+`checks/probes/removals/departed_lab_rejoins_a_lone_directory.py`, unchanged, failed before the fix. `a_departure_outlasts_the_ledger_and_binds_no_other_lab` and `a_departure_that_only_the_ledger_has_is_saved_again` test the files.
 
 Tried by somebody who did not write it: a lab that left under 0.2.0 got its mark after the upgrade, and stayed away once emptied. So did a lab of two nodes that were killed just after its leaving. A new lab in the same folder took deposits.

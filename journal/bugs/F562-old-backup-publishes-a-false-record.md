@@ -48,4 +48,4 @@ keeps its files and names the number, and its operator settles it by the receipt
 
 - `they_do_so_too_if_the_earlier_release_wrote_those_tails`, in the lab's simulation, passes with an operator who goes by the receipts.
 - `a_record_that_a_deposed_leader_published_takes_no_receipts_number` stages it, also with a ledger that names no era.
-- `probes/old_backup_publishes_a_false_record.py` does so with the earlier binary in `SPECTRAMESH_OLD`.
+- `checks/probes/upgrades/old_backup_publishes_a_false_record.py` does so with the earlier binary in `SPECTRAMESH_OLD`.

@@ -35,4 +35,4 @@ more ions than strangers do, 7% pass. With `--skip-ion-check` all do. A column c
 
 ## Tests
 
-`probes/a_few_foreign_rows_pass.py`, which fails with 0.2.0, and `no_row_of_a_run_that_a_table_mixes_in_is_saved` in `formats/tests/formats/checks.rs`.
+`checks/probes/readers/a_few_foreign_rows_pass.py`, which fails with 0.2.0, and `no_row_of_a_run_that_a_table_mixes_in_is_saved` in `formats/tests/formats/checks.rs`.

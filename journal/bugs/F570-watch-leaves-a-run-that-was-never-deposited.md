@@ -5,7 +5,7 @@ Found by a tester of the fix of [F480](F480-late-copy-taken-for-a-new-run.md), w
 ## How it showed
 
 A merged MGF of two runs was deposited with the table of one. Then the other came with its own table, and was left as "deposit N already".
-So was a merged file or a library of which 60% was from a deposited run (`probes/watch_leaves_a_run_that_was_never_deposited.py`).
+So was a merged file or a library of which 60% was from a deposited run (`checks/probes/watch/watch_leaves_a_run_that_was_never_deposited.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F480](F480-late-copy-taken-for-a-new-run.md), w
 ## How it showed
 
 A withdrawn library of 61 spectra had 11 reference spectra. A new library with those and 90 others was left as withdrawn. So was the update of a live library that had them
-(`probes/watch_holds_back_files_that_share_standards.py`).
+(`checks/probes/watch/watch_holds_back_files_that_share_standards.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F483](F483-two-unnamed-runs-pass-as-one.md), wh
 ## How it showed
 
 Two runs were merged without titles, and 10 of their 400 spectra were filtered out. The table was refused even with `--skip-invalid`: "it seems to hold several runs"
-(`probes/own_table_of_a_merged_file_is_refused.py`).
+(`checks/probes/readers/own_table_of_a_merged_file_is_refused.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F495](F495-runs-with-blanks-are-merged.md), whi
 ## How it showed
 
 A table joined two searches of one run, with the titles `run.17.17.2` and `run.raw scan=17`, or a USI. The second form's rows were problems, or the table was refused
-(`probes/one_run_in_two_forms_of_title.py`).
+(`checks/probes/readers/one_run_in_two_forms_of_title.py`).
 
 ## Cause
 

@@ -20,7 +20,7 @@ Until then, a batch waits for a read for up to two fifths of its time. An answer
 
 ## Tests
 
-`an_expired_view_serves_nobody_until_the_gateway_has_tried_for_a_while_to_renew_it` in `node`, and `probes/busy_gateway_wakes_and_shows_peaks.py`.
+`an_expired_view_serves_nobody_until_the_gateway_has_tried_for_a_while_to_renew_it` in `node`, and `checks/probes/access/busy_gateway_wakes_and_shows_peaks.py`.
 
 ## Cost
 

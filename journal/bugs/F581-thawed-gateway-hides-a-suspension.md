@@ -18,7 +18,7 @@ A replica could have overlooked the removals that it has held for only a few sec
 
 ## Tests
 
-`a_view_that_seems_young_is_fresh_only_if_nothing_was_removed_since` in `node`, and `probes/thawed_gateway_hides_a_suspension.py`.
+`a_view_that_seems_young_is_fresh_only_if_nothing_was_removed_since` in `node`, and `checks/probes/access/thawed_gateway_hides_a_suspension.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ That of F583. The wait that the leaf reports for held requests leaves the pause 
 
 ## Tests
 
-Those of F583, and `probes/woken_leaf_refuses_long_deadlines.py`.
+Those of F583, and `checks/probes/overload/woken_leaf_refuses_long_deadlines.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F481](F481-runs-without-scan-numbers-stay-tied.
 ## How it showed
 
 A converter picks the peaks anew, calibrates the precursors by 3 ppm, sorts by them, and writes no scans. Its copy lies beside the run, and is then renamed and gets a table.
-It was a second deposit, and made a withdrawn run searchable again (`probes/watch_revives_run_from_a_sorted_copy.py`).
+It was a second deposit, and made a withdrawn run searchable again (`checks/probes/watch/watch_revives_run_from_a_sorted_copy.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by the developer who fixed [F535](F535-watch-revives-a-run-after-a-restore
 ## How it showed
 
 The receipt of a run was lost, and `lab watch` was stopped before it tried again. The curator withdrew the deposit. The lab and the directory went back to a backup from before it, and the curator repeated the withdrawal by digest.
-The next start of `lab watch` deposited the run again (`probes/watch_revives_a_run_whose_receipt_was_lost.py`).
+The next start of `lab watch` deposited the run again (`checks/probes/watch/watch_revives_a_run_whose_receipt_was_lost.py`).
 
 ## Cause
 
@@ -35,4 +35,4 @@ The withdrawal must be repeated, as the guide says, and with all 64 digits: afte
 With the 12 digits that `lab deposits` shows, the repeated `withdraw` warned and exited with 0, and the run came back. The ledger keeps only whole digests.
 
 A short digest that names nothing is now an error. That alone would record nothing, so `lab watch` also [holds](../watcher-asks.md#uploads-without-an-answer) an unanswered upload
-that the lab does not list, if the directory has restarted since. `probes/watch_revives_a_run_withdrawn_by_a_short_digest.py` demands both. It fails with release 0.2.0, and passes now.
+that the lab does not list, if the directory has restarted since. `checks/probes/watch/watch_revives_a_run_withdrawn_by_a_short_digest.py` demands both. It fails with release 0.2.0, and passes now.

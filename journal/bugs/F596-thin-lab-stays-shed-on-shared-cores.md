@@ -13,4 +13,4 @@ It was not traced by itself. We take it for [F636](F636-thin-lab-stays-shed-afte
 
 ## Tests
 
-F636's test stands for both. `probes/thin_lab_stays_shed_on_shared_cores.py` then had every batch good in six scenes of six, three of them on cores that builds shared too.
+F636's test stands for both. `checks/probes/overload/thin_lab_stays_shed_on_shared_cores.py` then had every batch good in six scenes of six, three of them on cores that builds shared too.

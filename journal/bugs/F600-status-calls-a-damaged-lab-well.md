@@ -4,7 +4,7 @@ Found by a tester of the fix of [F543](F543-status-blames-a-removed-node.md), wh
 
 ## How it showed
 
-A damaged lab was cut off from the directory for 8 s. `status` showed it as `ok` and exited with 0, while answers said `damaged` (`probes/status_calls_a_damaged_lab_well.py`).
+A damaged lab was cut off from the directory for 8 s. `status` showed it as `ok` and exited with 0, while answers said `damaged` (`checks/probes/operating/status_calls_a_damaged_lab_well.py`).
 
 ## Cause
 

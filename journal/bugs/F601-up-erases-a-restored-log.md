@@ -4,7 +4,7 @@ Found by a tester of the fix of [F541](F541-up-erases-a-lab-whose-keys-are-gone.
 
 ## How it showed
 
-A lab with generated spectra lost its keys and its data. Its `log/` was put back from a backup, and `up` emptied it (`probes/up_erases_a_restored_log.py`).
+A lab with generated spectra lost its keys and its data. Its `log/` was put back from a backup, and `up` emptied it (`checks/probes/operating/up_erases_a_restored_log.py`).
 
 ## Cause
 

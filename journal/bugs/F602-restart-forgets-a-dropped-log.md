@@ -4,7 +4,7 @@ Found by a tester of the fix of [F540](F540-running-copy-loses-its-log.md), whic
 
 ## How it showed
 
-A backup with a damaged snapshot was restored, and the replicas waited for `admin recover`. One was restarted, and the directory then served without its records (`probes/restart_forgets_a_dropped_log.py`).
+A backup with a damaged snapshot was restored, and the replicas waited for `admin recover`. One was restarted, and the directory then served without its records (`checks/probes/storage/restart_forgets_a_dropped_log.py`).
 
 ## Cause
 

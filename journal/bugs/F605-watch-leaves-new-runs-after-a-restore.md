@@ -5,7 +5,7 @@ Found by a tester of the fix of [F535](F535-watch-revives-a-run-after-a-restore.
 ## How it showed
 
 Several libraries had the same 11 reference spectra. The mesh went back to a backup, and forgot one of them. Each new library was then left as forgotten, although a live one had those spectra
-(`probes/watch_leaves_new_runs_after_a_restore.py`).
+(`checks/probes/watch/watch_leaves_new_runs_after_a_restore.py`).
 
 ## Cause
 

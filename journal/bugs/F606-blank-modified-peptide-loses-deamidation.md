@@ -5,7 +5,7 @@ Found by a tester of the fix of [F532](F532-blank-modified-peptide-drops-match.m
 ## How it showed
 
 A row had a plain peptide, a blank modified one, and `3N(0.984016)` in `modification_info`. It was saved as the unmodified peptide
-(`probes/blank_modified_peptide_loses_deamidation.py`).
+(`checks/probes/readers/blank_modified_peptide_loses_deamidation.py`).
 
 ## Cause
 

@@ -29,4 +29,4 @@ would find as many entries in the file but other ones, then the restore changes 
 ## Tests
 
 `a_number_keeps_its_entries_even_after_the_directory_was_restored` and `a_digest_that_was_taken_from_the_log_outlasts_the_disk` in `custody/old_deposits.rs` each have a deposit with as many
-entries as its file gives, but another peptide. `formats/tests/formats/revision.rs` fails when a reader changes. `probes/deposit_of_an_earlier_build_is_not_restored.py` has the tester's scene.
+entries as its file gives, but another peptide. `formats/tests/formats/revision.rs` fails when a reader changes. `checks/probes/upgrades/deposit_of_an_earlier_build_is_not_restored.py` has the tester's scene.

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F531](F531-decoys-with-a-comma-are-deposited.md
 ## How it showed
 
 Entries with the proteins `rev_b0002 thrA;b0001 thrL` or `rev_P1 kinase, P02769 albumin` were counted among the decoys
-(`probes/shared_target_is_taken_for_a_decoy.py`).
+(`checks/probes/readers/shared_target_is_taken_for_a_decoy.py`).
 
 ## Cause
 

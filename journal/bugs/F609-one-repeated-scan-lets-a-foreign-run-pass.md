@@ -5,7 +5,7 @@ Found by a tester of the fix of [F572](F572-own-table-of-a-merged-file-is-refuse
 ## How it showed
 
 A run of 202 spectra had one scan number twice. Its table had 101 rows of another run, and one of them was saved on the wrong spectrum
-(`probes/one_repeated_scan_lets_a_foreign_run_pass.py`).
+(`checks/probes/readers/one_repeated_scan_lets_a_foreign_run_pass.py`).
 
 ## Cause
 

@@ -22,4 +22,4 @@ These fixes were worked through, and none was built.
 
 ## Fix
 
-[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `probes/watch_holds_back_standards_of_a_large_library.py` fails with release 0.2.0, and passes now.
+[The watcher asks](../watcher-asks.md). Such a file is held, and is deposited once `lab approve` has answered. `checks/probes/watch/watch_holds_back_standards_of_a_large_library.py` fails with release 0.2.0, and passes now.

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F571](F571-withdrawal-holds-back-other-files.md
 ## How it showed
 
 A live library had 40 spectra of a run without peptides, so `--skip-invalid` left them out. The run was withdrawn. `lab watch` then deposited a new library with those 40 and 60 others,
-and the withdrawn spectra were found again (`probes/watch_takes_skipped_entries_for_published.py`).
+and the withdrawn spectra were found again (`checks/probes/watch/watch_takes_skipped_entries_for_published.py`).
 
 ## Cause
 

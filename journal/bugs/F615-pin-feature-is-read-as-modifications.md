@@ -5,7 +5,7 @@ Found by a tester of the fix of [F534](F534-msfragger-table-loses-deamidation.md
 ## How it showed
 
 A PIN whose first column was `PSMId` or `id`, and whose `ptm` was `0.0`, was refused
-(`probes/remarks_on_modifications_are_refused.py`).
+(`checks/probes/readers/remarks_on_modifications_are_refused.py`).
 
 ## Cause
 

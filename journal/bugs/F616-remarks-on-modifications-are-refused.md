@@ -5,7 +5,7 @@ Found by a tester of the fix of [F534](F534-msfragger-table-loses-deamidation.md
 ## How it showed
 
 The column had `FALSE`, `Carbamidomethylation` for a fixed modification, or `M57(Oxidation)` or `Oxidation,M2` beside a sequence that showed the oxidation
-(`probes/remarks_on_modifications_are_refused.py`).
+(`checks/probes/readers/remarks_on_modifications_are_refused.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F484](F484-runs-named-only-in-titles.md), which
 ## How it showed
 
 `a.mgf` had the titles `a.17.17.2` and `b.18.18.2`, and its table had `a.raw scan=17` and `b.raw scan=18`. The rows of `b` were problems
-(`probes/own_rows_are_taken_for_another_runs.py`).
+(`checks/probes/readers/own_rows_are_taken_for_another_runs.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by a tester of the fix of [F566](F566-three-more-forms-of-titled-runs.md),
 ## How it showed
 
 A table had `mzspec:PXD000001:a:scan:17` and `File:"D:\data\a.raw", NativeID:"scan=18"`. They were taken for two runs
-(`probes/own_rows_are_taken_for_another_runs.py`).
+(`checks/probes/readers/own_rows_are_taken_for_another_runs.py`).
 
 ## Cause
 

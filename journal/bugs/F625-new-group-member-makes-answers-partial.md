@@ -17,4 +17,4 @@ It went when the read moved beside the search. A read that comes while the labs 
 
 ## Tests
 
-`probes/new_group_member_makes_answers_partial.py` ran once with each version. With 0.2.0, 73 of 768 answers had `stale_members`, and now none of 913. No test in a crate was written for this bug alone.
+`checks/probes/access/new_group_member_makes_answers_partial.py` ran once with each version. With 0.2.0, 73 of 768 answers had `stale_members`, and now none of 913. No test in a crate was written for this bug alone.

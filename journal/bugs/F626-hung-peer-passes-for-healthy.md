@@ -18,4 +18,4 @@ The comparison waits in `while_disk_works`, as an offer does. So a trial write b
 
 ## Tests
 
-`probes/hung_peer_passes_for_healthy_after_a_withdrawal.py` fails with release 0.2.0.
+`checks/probes/removals/hung_peer_passes_for_healthy_after_a_withdrawal.py` fails with release 0.2.0.

@@ -4,7 +4,7 @@ Found by a tester of the fix of [F580](F580-busy-gateway-wakes.md), which left i
 
 ## How it showed
 
-Gateways on `global` were paused for 11 s, while a lab was suspended and a researcher was removed from a group. About 10 of the 96 batches just after the waking had hits that they should not have had (`probes/woken_gateway_searches_for_a_former_group_member.py`).
+Gateways on `global` were paused for 11 s, while a lab was suspended and a researcher was removed from a group. About 10 of the 96 batches just after the waking had hits that they should not have had (`checks/probes/access/woken_gateway_searches_for_a_former_group_member.py`).
 
 ## Cause
 

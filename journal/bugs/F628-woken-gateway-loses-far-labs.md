@@ -17,4 +17,4 @@ It went when the read moved beside the search. A batch still waits for the wakin
 
 ## Tests
 
-`probes/woken_gateway_loses_far_labs.py` ran once with each version. With 0.2.0, on two cores, 20 batches of 192 lacked a lab. Now, on four, 1 did, which is within what was seen at rest. No test in a crate was written for this bug alone.
+`checks/probes/coverage/woken_gateway_loses_far_labs.py` ran once with each version. With 0.2.0, on two cores, 20 batches of 192 lacked a lab. Now, on four, 1 did, which is within what was seen at rest. No test in a crate was written for this bug alone.

@@ -20,4 +20,4 @@ That also ends F601's cost: a filling that was interrupted is now finished even 
 ## Tests
 
 `a_filling_that_left_nothing_but_part_of_the_log_is_finished`, in `operating/lost_keys.rs`, was seen to fail without the fix. The two tests beside it show that a real deposit is still never erased.
-`probes/up_cannot_resume_an_earlier_filling.py` passes unchanged.
+`checks/probes/operating/up_cannot_resume_an_earlier_filling.py` passes unchanged.

@@ -19,6 +19,6 @@ A ping whose pong may have stood behind a reply, or in a pause, can only shorten
 ## Tests
 
 `replies_on_a_thin_uplink_do_not_pass_for_a_longer_route` in `leaf/holding/tests.rs` fails without the fix.
-`probes/thin_lab_stays_shed_after_its_leaves_pause.py` lost the lab after 5 wakings of 15 just before the fix, and after none of 25 with it.
+`checks/probes/overload/thin_lab_stays_shed_after_its_leaves_pause.py` lost the lab after 5 wakings of 15 just before the fix, and after none of 25 with it.
 
 In simulation, a link that takes 330 ms for a batch, to a lab that takes 80 ms more to search it, still lost a few batches in the sixth second after one pause of four. The probe's link takes 300 ms.

@@ -23,5 +23,5 @@ Two fixes came before it, and both failed on 30,000 deposits:
 
 ## Tests
 
-`probes/old_lab_restarts_slowly.py` could not be staged with release 0.2.0, because `up` gave up. It passes with the fix. The rule has two tests of its own in `mesh/readiness.rs`.
-`probes/up_gives_up_on_a_lab_that_is_recording.py` also wants the mesh up within 300 s, which it often is not. It is unchanged, and now belongs to F741.
+`checks/probes/storage/old_lab_restarts_slowly.py` could not be staged with release 0.2.0, because `up` gave up. It passes with the fix. The rule has two tests of its own in `mesh/readiness.rs`.
+`checks/probes/operating/up_gives_up_on_a_lab_that_is_recording.py` also wants the mesh up within 300 s, which it often is not. It is unchanged, and now belongs to F741.

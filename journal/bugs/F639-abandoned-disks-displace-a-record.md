@@ -20,4 +20,4 @@ The lab is `damaged` until its operator runs `spectramesh lab settle` ([two-hist
 
 - `disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has` stages the scene in 24 worlds of the lab's simulation.
 - `an_operator_chooses_between_histories_of_which_neither_knows_the_other` and two more tests there vary it.
-- `probes/two_histories_dispute_a_number.py` settles a dispute each way on real processes, in labs of one and three nodes.
+- `checks/probes/directory/two_histories_dispute_a_number.py` settles a dispute each way on real processes, in labs of one and three nodes.

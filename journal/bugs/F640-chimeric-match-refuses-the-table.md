@@ -17,4 +17,4 @@ A match now finds its spectrum anywhere in an isolation window of 25 m/z to each
 
 ## Tests
 
-`probes/chimeric_match_refuses_the_table.py`, which fails with 0.2.0, and `the_further_matches_of_a_spectrum_are_listed_and_do_not_count_against_its_table`.
+`checks/probes/readers/chimeric_match_refuses_the_table.py`, which fails with 0.2.0, and `the_further_matches_of_a_spectrum_are_listed_and_do_not_count_against_its_table`.

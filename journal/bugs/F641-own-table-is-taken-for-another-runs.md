@@ -20,4 +20,4 @@ Both rules are deleted. A table is refused only if fewer than half of its matche
 
 ## Tests
 
-`probes/own_table_of_unknown_masses_is_refused.py` and `probes/own_table_of_a_thinly_merged_file_is_refused.py`, which fail with 0.2.0, and `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`.
+`checks/probes/readers/own_table_of_unknown_masses_is_refused.py` and `checks/probes/readers/own_table_of_a_thinly_merged_file_is_refused.py`, which fail with 0.2.0, and `a_runs_own_table_is_not_refused_for_a_few_faulty_rows`.

@@ -26,5 +26,5 @@ A target whose name has only letters is still taken for part of the description 
 
 ## Tests
 
-`probes/decoy_with_a_gene_name_is_deposited.py` and `probes/target_after_a_comma_and_a_blank_is_dropped.py`, which fail with 0.2.0, and
+`checks/probes/readers/decoy_with_a_gene_name_is_deposited.py` and `checks/probes/readers/target_after_a_comma_and_a_blank_is_dropped.py`, which fail with 0.2.0, and
 `what_may_be_an_accession_after_a_decoys_description_is_a_problem_until_the_separator_is_named`.

@@ -21,7 +21,7 @@ Every column of modifications is looked at, whether it is read or not. If it nam
 
 ## Tests
 
-`a_deamidation_that_only_a_list_has_is_not_passed_over` and `a_sites_probability_is_no_deamidation` in `formats/tests/formats/table_rows.rs`, and `probes/listed_deamidation_is_still_lost.py`.
+`a_deamidation_that_only_a_list_has_is_not_passed_over` and `a_sites_probability_is_no_deamidation` in `formats/tests/formats/table_rows.rs`, and `checks/probes/readers/listed_deamidation_is_still_lost.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A row also needs its own run if a title of the file has one of the table's runs 
 
 ## Tests
 
-`a_merged_file_takes_no_row_of_a_run_that_it_lacks_in_any_form_of_title` in `formats/tests/formats/merged_runs.rs`, and `probes/merged_file_takes_a_row_of_a_run_that_it_lacks.py`.
+`a_merged_file_takes_no_row_of_a_run_that_it_lacks_in_any_form_of_title` in `formats/tests/formats/merged_runs.rs`, and `checks/probes/readers/merged_file_takes_a_row_of_a_run_that_it_lacks.py`.
 
 ## Cost
 

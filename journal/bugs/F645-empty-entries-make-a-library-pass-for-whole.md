@@ -18,7 +18,7 @@ A fingerprint also counts all the entries that it was taken of, and that count i
 
 ## Tests
 
-`entries_without_peaks_do_not_make_up_for_those_that_were_left_out` in `watch/state/tests.rs`, and `probes/watch_takes_a_library_with_empty_entries_for_whole.py`.
+`entries_without_peaks_do_not_make_up_for_those_that_were_left_out` in `watch/state/tests.rs`, and `checks/probes/watch/watch_takes_a_library_with_empty_entries_for_whole.py`.
 
 ## Cost
 

@@ -18,4 +18,4 @@ and instructions may follow an end. That is the command's rule. Each document al
 
 ## Tests
 
-`probes/page_takes_a_cut_mzml_among_others.py`, and `test_the_page_reads_every_mzml_of_a_concatenated_file`, which joins whole and cut files in both orders, plain and indexed, in pieces of five sizes.
+`checks/probes/clients/page_takes_a_cut_mzml_among_others.py`, and `test_the_page_reads_every_mzml_of_a_concatenated_file`, which joins whole and cut files in both orders, plain and indexed, in pieces of five sizes.

@@ -20,4 +20,4 @@ No cell is searched for words any more. A row with a cell of modifications that 
 
 ## Tests
 
-`probes/true_row_is_refused_for_a_deamidation.py`, which fails with 0.2.0, and `a_remark_on_a_complete_sequence_is_no_fault`.
+`checks/probes/readers/true_row_is_refused_for_a_deamidation.py`, which fails with 0.2.0, and `a_remark_on_a_complete_sequence_is_no_fault`.

@@ -21,4 +21,4 @@ No cell is searched for words any more. A row with a cell of modifications that 
 
 ## Tests
 
-`probes/deamidation_is_lost_in_other_notations.py`, which fails with 0.2.0, `a_modification_that_only_an_unread_cell_has_is_not_passed_over` and `a_list_adds_what_the_sequence_lacks`.
+`checks/probes/readers/deamidation_is_lost_in_other_notations.py`, which fails with 0.2.0, `a_modification_that_only_an_unread_cell_has_is_not_passed_over` and `a_list_adds_what_the_sequence_lacks`.

@@ -18,4 +18,4 @@ Found by a tester of the fix of [F643](F643-listed-deamidation-is-still-lost.md)
 
 ## Tests
 
-`probes/site_probability_is_read_as_a_mass.py`, which fails with 0.2.0, and `a_number_in_a_list_does_not_replace_a_name`.
+`checks/probes/readers/site_probability_is_read_as_a_mass.py`, which fails with 0.2.0, and `a_number_in_a_list_does_not_replace_a_name`.

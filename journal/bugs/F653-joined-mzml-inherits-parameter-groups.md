@@ -20,6 +20,6 @@ after the last end tag, were passed over in silence, and are now errors. Python 
 
 ## Tests
 
-The four `joined*.mzML` in `testdata/odd-files`, to which all three readers are held, and `probes/joined_mzml_inherits_parameter_groups.py`. 0.2.0 misreads three of the four.
+The four `joined*.mzML` in `testdata/odd-files`, to which all three readers are held, and `checks/probes/readers/joined_mzml_inherits_parameter_groups.py`. 0.2.0 misreads three of the four.
 
 Tried by somebody who did not write it: ten joins of real files, whole, gzipped, cut in the index or with a tail. The command, Python and the page agreed on each. One was wrong in all three, which is [F803](F803-mzml-after-an-mgf-is-passed-over.md).

@@ -17,4 +17,4 @@ If the file's titles have one of the table's runs, a spectrum whose title names 
 
 ## Tests
 
-`probes/merged_file_named_after_a_run_that_it_lacks.py`, which fails with 0.2.0, and `a_merged_file_takes_no_row_of_a_run_that_it_lacks_and_is_named_after`.
+`checks/probes/readers/merged_file_named_after_a_run_that_it_lacks.py`, which fails with 0.2.0, and `a_merged_file_takes_no_row_of_a_run_that_it_lacks_and_is_named_after`.

@@ -5,7 +5,7 @@ Found by the reviewer of an earlier fix.
 ## How it showed
 
 A library was deposited before the fixes of [B1](B1-modification-on-the-wrong-residue.md) and B15. Its lab lost its only disk, and the curator sent the file again.
-The deposit kept its number, but `VDGSS[Phospho]PEK` had become `VDGS[Phospho]SPEK` (`probes/restore_changes_an_old_deposits_peptides.py`). The new peptide is the right one,
+The deposit kept its number, but `VDGSS[Phospho]PEK` had become `VDGS[Phospho]SPEK` (`checks/probes/upgrades/restore_changes_an_old_deposits_peptides.py`). The new peptide is the right one,
 yet a number must never change its content.
 
 ## Cause

@@ -16,4 +16,4 @@ The shift is C4H6, by which no two residues differ, and a winning decoy's margin
 
 ## Tests
 
-`no_substitution_makes_a_relative_into_a_decoy` in `identify/tests/variants.rs`, and `relatives_are_not_decoys` in `probes/identification.py`, which fails with 0.2.0.
+`no_substitution_makes_a_relative_into_a_decoy` in `identify/tests/variants.rs`, and `relatives_are_not_decoys` in `checks/probes/clients/identification.py`, which fails with 0.2.0.

@@ -15,7 +15,7 @@ These changes come within 20 ppm of an isotope step, and the spectrum keeps half
 
 ## Tests
 
-`a_variant_does_not_pass_for_the_peptide_that_is_held` in `identify/tests/variants.rs`. `variant_is_not_an_isotope` and `other_variants_are_refused` in `probes/identification.py` fail with 0.2.0.
+`a_variant_does_not_pass_for_the_peptide_that_is_held` in `identify/tests/variants.rs`. `variant_is_not_an_isotope` and `other_variants_are_refused` in `checks/probes/clients/identification.py` fail with 0.2.0.
 
 ## Cost
 

@@ -13,7 +13,7 @@ was found in the head. A PIN's decoy is the matched peptide less the shift, whic
 
 ## Tests
 
-Those in `modifications.rs`, and `test_a_decoy_in_the_pin_has_its_spectrums_mass` in `python/tests/test_identify.py`. `probes/mztab_has_one_phosphate.py` and `mztab_keeps_its_rate` in `probes/identification.py` fail with 0.2.0.
+Those in `modifications.rs`, and `test_a_decoy_in_the_pin_has_its_spectrums_mass` in `python/tests/test_identify.py`. `checks/probes/clients/mztab_has_one_phosphate.py` and `mztab_keeps_its_rate` in `checks/probes/clients/identification.py` fail with 0.2.0.
 
 ## Cost
 

@@ -14,6 +14,6 @@ Any partial answer counted as a result.
 
 ## Tests
 
-`a_command_that_no_lab_answered_fails` in `cli/tests/federation/identify.rs`, and `no_lab_is_no_success` in `probes/identification.py`, which fails with 0.2.0.
+`a_command_that_no_lab_answered_fails` in `cli/tests/federation/identify.rs`, and `no_lab_is_no_success` in `checks/probes/clients/identification.py`, which fails with 0.2.0.
 
 Tried by somebody who did not write it: a search with no new deposits, a second round of `follow --once`, and a look-up that finds nothing still exit with 0. A search that excludes every lab exits with 3.

@@ -1,6 +1,6 @@
 # F740: a replica that starts can tell a revoked key its status
 
-Found by `probes/old_mesh_is_upgraded.py` on a busy machine. Release 0.2.0 has it.
+Found by `checks/probes/upgrades/old_mesh_is_upgraded.py` on a busy machine. Release 0.2.0 has it.
 
 ## How it shows
 

@@ -17,4 +17,4 @@ None has been tried. Generate fewer and larger deposits.
 
 ## Tests
 
-`probes/up_gives_up_on_a_lab_that_is_recording.py` is expected to fail, since it waits only 300 s. `old_lab_restarts_slowly.py` and `restart_rereads_every_record.py` have the same 300 s to be staged, and come close to it.
+`checks/probes/operating/up_gives_up_on_a_lab_that_is_recording.py` is expected to fail, since it waits only 300 s. `old_lab_restarts_slowly.py` and `restart_rereads_every_record.py` have the same 300 s to be staged, and come close to it.

@@ -21,7 +21,7 @@ on its own clock (`lab/serving/clock_witness.rs`). For requests on that link it 
 ## Tests
 
 `nothing_from_before_a_freeze_counts` in `lab/machine/lease.rs` has the rule for both kinds of knowledge, and `clock_witness.rs` tests how a freeze is seen.
-`probes/frozen_lab_vouches_for_old_pin.py` freezes a real node, and fails without the fix. No probe freezes a node of three.
+`checks/probes/freshness/frozen_lab_vouches_for_old_pin.py` freezes a real node, and fails without the fix. No probe freezes a node of three.
 
 ## Cost
 

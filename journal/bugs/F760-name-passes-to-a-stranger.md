@@ -15,7 +15,7 @@ A name is given once. The log's new command refuses a name that the directory ha
 
 ## Tests
 
-`probes/revoked_name_passes_its_rights_on.py` fails with release 0.2.0. The directory's `state/researcher_tests.rs` has names that 0.2.0 revoked, two administrators, and restores.
+`checks/probes/access/revoked_name_passes_its_rights_on.py` fails with release 0.2.0. The directory's `state/researcher_tests.rs` has names that 0.2.0 revoked, two administrators, and restores.
 `a_name_stays_taken_for_an_administrator_whose_folder_and_backup_both_lack_it` restores real processes.
 
 ## What is left

@@ -14,5 +14,5 @@ A lab counted as well if some gateway had a route to it, and if the lab had not 
 
 ## Tests
 
-`probes/status_misses_a_lab_that_every_answer_lacks.py` and `probes/status_misses_a_gateway_that_lacks_a_region.py` fail with release 0.2.0.
+`checks/probes/operating/status_misses_a_lab_that_every_answer_lacks.py` and `checks/probes/operating/status_misses_a_gateway_that_lacks_a_region.py` fail with release 0.2.0.
 `one_gateway_that_covers_a_lab_does_not_speak_for_the_others` has the rule, and `a_roll_call_has_nothing_from_before_it_was_asked_for` its freshness.

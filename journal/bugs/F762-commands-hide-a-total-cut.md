@@ -14,4 +14,4 @@ Each names the nodes that have not confirmed it, and exits with 3 unless the rem
 
 ## Tests
 
-All four scenes of `probes/commands_hide_a_total_cut.py` fail without the fix. `a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_others_have_heard` has the rule for a retirement.
+All four scenes of `checks/probes/clients/commands_hide_a_total_cut.py` fail without the fix. `a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_others_have_heard` has the rule for a retirement.

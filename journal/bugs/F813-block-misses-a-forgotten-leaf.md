@@ -17,6 +17,6 @@ A forgotten gateway still cannot be named, and need not be for long. Its view ex
 
 ## Tests
 
-`probes/block_misses_a_forgotten_leaf.py`.
+`checks/probes/access/block_misses_a_forgotten_leaf.py`.
 
 Tried by somebody who did not write it: the probe holds. In a sound mesh whose replicas had just restarted, a first block named no node, and exited with 0 after 2.5 s.

@@ -30,5 +30,5 @@ a lab that must vouch is asked about a count in `as_of` that the view lacks. It 
 
 ## Tests
 
-`probes/as_of_own_counts_is_behind.py` is the staging above. With the fix, none of 1,089 labs was `behind`, in one run of a debug build. `a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more` has the rule.
+`checks/probes/freshness/as_of_own_counts_is_behind.py` is the staging above. With the fix, none of 1,089 labs was `behind`, in one run of a debug build. `a_labs_word_overtakes_a_shorter_one_unless_that_has_retired_more` has the rule.
 `a_labs_word_overtakes_one_that_has_named_the_same_retirement` and `without_a_directory_the_lab_says_whether_it_has_the_count_of_as_of` have the two later rules, and each fails without its own.

@@ -17,5 +17,5 @@ It reads its limits, warns, and refuses the deposit that would not fit. [A lab's
 
 ## Tests
 
-`probes/full_memory_takes_a_lab_down.py` is the staging above. Its half with `ulimit -d` passed in our one run without the fix, and the half that kills failed.
-`probes/full_lab_says_so_and_recovers.py` has the warnings, nodes of unequal size, a rebuild, one file that is too large, and a limit that is lowered. The rules have tests in `lab/memory/`.
+`checks/probes/storage/full_memory_takes_a_lab_down.py` is the staging above. Its half with `ulimit -d` passed in our one run without the fix, and the half that kills failed.
+`checks/probes/storage/full_lab_says_so_and_recovers.py` has the warnings, nodes of unequal size, a rebuild, one file that is too large, and a limit that is lowered. The rules have tests in `lab/memory/`.

@@ -5,7 +5,7 @@ Found by the reviewer of an earlier fix.
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). A lab with 250,000 records kept sending names for deposits that it did not have. Another lab's record then took 1.04 s,
-and 0.03 s without that (`probes/lab_searches_its_whole_history.py`).
+and 0.03 s without that (`checks/probes/freshness/lab_searches_its_whole_history.py`).
 
 ## Cause
 

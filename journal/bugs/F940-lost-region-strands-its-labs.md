@@ -16,5 +16,5 @@ Aggregators register, and each node chooses its parents from what it has learnt:
 
 ## Tests
 
-`probes/lost_region_strands_its_labs.py` is the first case. `lab_without_leaves_is_covered_in_time.py` holds five kinds of loss to 15 s, and `lab_at_other_leaves_keeps_its_secrets.py` checks what the other leaves may see.
+`checks/probes/coverage/lost_region_strands_its_labs.py` is the first case. `lab_without_leaves_is_covered_in_time.py` holds five kinds of loss to 15 s, and `lab_at_other_leaves_keeps_its_secrets.py` checks what the other leaves may see.
 `directory/src/tree/tests.rs` has the rules, on a clock of their own.

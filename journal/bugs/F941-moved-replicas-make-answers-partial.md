@@ -16,4 +16,4 @@ Replicas tell each other and every node where they are, and nodes save that: see
 
 ## Tests
 
-`probes/gateway_with_one_replica_is_never_complete.py` is the first case. In `changes_of_the_tree_cost_no_coverage.py` every replica and aggregator moves, onto an empty disk.
+`checks/probes/coverage/gateway_with_one_replica_is_never_complete.py` is the first case. In `changes_of_the_tree_cost_no_coverage.py` every replica and aggregator moves, onto an empty disk.

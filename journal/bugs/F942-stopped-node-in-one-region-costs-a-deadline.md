@@ -1,6 +1,6 @@
 # F942: A lab with nodes in two regions can miss a deadline when one node stops
 
-Found when `probes/node_in_one_region_stalls.py`, the probe of D11, failed once. It is fixed, and was older than the tree that heals. It costs only coverage, and the answer names the lab.
+Found when `checks/probes/coverage/node_in_one_region_stalls.py`, the probe of D11, failed once. It is fixed, and was older than the tree that heals. It costs only coverage, and the answer names the lab.
 
 ## How it shows
 
@@ -8,7 +8,7 @@ One of a lab's three nodes dials one region, and the other two dial another. The
 
 To see it, raise the probe's `STOPS` to 24, and run ten copies on a busy machine. Of 9,600 batches, 70 lacked the lab before the tree's change and 65 after it. The probe as it stands failed in 2 of 13 runs after the change, and in none of 12 before.
 
-`probes/node_in_one_region_stops_often.py` has the longer scene, at one gateway.
+`checks/probes/coverage/node_in_one_region_stops_often.py` has the longer scene, at one gateway.
 
 ## Cause
 

@@ -6,7 +6,7 @@ Found by the reviewer of an earlier fix.
 
 It was found in the review of [D10](D10-withdrawals-hid-a-healthy-lab.md) and [E6](E6-answers-repeated-every-withdrawal.md). A lab had retired 150,000 deposits, and refused every request.
 If it said that it was ahead, each search took 12.7 ms of the gateway's CPU, against 4.3 ms. If it said that it was behind, it was sent 15 MB during 400 searches,
-over links that all batches share. The probe is `probes/one_lab_says_that_it_differs.py`.
+over links that all batches share. The probe is `checks/probes/operating/one_lab_says_that_it_differs.py`.
 
 ## Cause
 

@@ -16,4 +16,4 @@ A researcher is heavy from 600 spectra in about ten seconds, and heavy researche
 
 ## Tests
 
-The four tests in `search/tests/overload/whole_runs.rs` failed before the fix, with 9 to 45% good. The probe is `probes/whole_runs_shut_out_single_spectra.py`.
+The four tests in `search/tests/overload/whole_runs.rs` failed before the fix, with 9 to 45% good. The probe is `checks/probes/overload/whole_runs_shut_out_single_spectra.py`.

@@ -16,4 +16,4 @@ Each line to an aggregator has a cut, as each lab has. [The journal](../congeste
 
 ## Tests
 
-The two tests in `search/tests/overload/congested_lines.rs` failed before the fix. The probe is `probes/congested_region_sets_everybodys_wait.py`.
+The two tests in `search/tests/overload/congested_lines.rs` failed before the fix. The probe is `checks/probes/overload/congested_region_sets_everybodys_wait.py`.

@@ -18,4 +18,4 @@ A batch carries only the peaks that the score reads, in gzip. After a late answe
 
 ## Tests
 
-`probes/run_fails_on_a_home_uplink.py` is the scene above. Without the fix it failed again, after 40 s and 45 MB. With it, it takes 0.5 s; 4.8 s at 2 Mbit/s, and 29 s at 0.5 Mbit/s. `a_thin_line_is_kept_busy_and_costs_no_lab` has lines that are too thin even for one trimmed batch.
+`checks/probes/clients/run_fails_on_a_home_uplink.py` is the scene above. Without the fix it failed again, after 40 s and 45 MB. With it, it takes 0.5 s; 4.8 s at 2 Mbit/s, and 29 s at 0.5 Mbit/s. `a_thin_line_is_kept_busy_and_costs_no_lab` has lines that are too thin even for one trimmed batch.

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each bug: how it showed, its cause, the fix, its tests and what it cost. The bugs from A1 to E15 were reproduced at 8bd944f, and those with an F were found while
-they were being fixed. The ids have gaps. [The known issues](../../docs/known-issues.md) say what a user would see of the open ones, and [the probes](../../probes) stage them.
+they were being fixed. The ids have gaps. [The known issues](../../docs/known-issues.md) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
 
 ## Open
 

@@ -1,1 +1,0 @@
-"""Removals across restores, cuts and full disks: see audit/README.md."""

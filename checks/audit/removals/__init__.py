@@ -1,0 +1,1 @@
+"""Removals across restores, cuts and full disks: see checks/audit/README.md."""

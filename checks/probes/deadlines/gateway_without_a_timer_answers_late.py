@@ -1,0 +1,42 @@
+"""promises.md: every answer arrives by its deadline, or is refused. Other systems than Linux have no timer for one thread, and there a gateway only looks
+at the clock before it writes. Here a gateway is denied its timer, which leads to the same code, and is held up right after that look. Needs `cc`."""
+import subprocess, sys, time
+sys.dont_write_bytecode = True
+from checks.probes.kits.scene import noise, staged, until
+
+SHIM = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+static __thread int is_about_to_look;
+int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+    is_about_to_look = 1;
+    errno = ENOSYS;
+    return -1;
+}
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int outcome = ((int (*)(clockid_t, struct timespec *))dlsym(RTLD_NEXT, "clock_gettime"))(clock, now);
+    if (is_about_to_look && unlink(getenv("HOLD_UP")) == 0) usleep(1500000);
+    is_about_to_look = 0;
+    return outcome;
+}
+"""
+with staged("--labs", 1) as mesh:
+    (source := mesh.folder / "shim.c").write_text(SHIM)
+    if subprocess.run(f"cc -shared -fPIC -o '{source.with_suffix('.so')}' '{source}' -ldl", shell=True).returncode:
+        sys.exit(2)
+    gateway, switch = mesh.nodes("gateway")[0], mesh.folder / "hold-up"
+    mesh.kill(gateway)
+    time.sleep(0.5)
+    gateway["argv"] = ["env", f"LD_PRELOAD={source.with_suffix('.so')}", f"HOLD_UP={switch}", *gateway["argv"]]
+    mesh.restart(gateway)
+    until("the gateway answers", lambda: mesh.search(noise(1))[0] == 200)
+    switch.touch()
+    began = time.monotonic()
+    status, took = mesh.search(noise(1), deadline_ms=1000)[0], time.monotonic() - began
+    until("the gateway was held up", lambda: not switch.exists(), 1)
+    print(f"status {status} after {took:.2f} s")
+sys.exit(status == 200 and took > 1)

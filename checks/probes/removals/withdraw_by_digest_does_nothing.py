@@ -1,0 +1,35 @@
+"""withdrawal.md: `spectramesh withdraw DIGEST` "only warns if the lab has forgotten the deposit", and otherwise withdraws it or fails.
+The command trusts `GET /v1/deposits`, which a node answers from memory however long it has been cut off. So at such a node it exits with 0
+for a deposit that has a receipt, and the deposit stays in every answer. Give `control` as an argument to cut nothing."""
+import subprocess, sys, time
+sys.dont_write_bytecode = True
+import admitted_faults
+from checks.probes.kits.scene import BINARY, entry, staged, until
+from checks.probes.kits.lab_faults import Link, at_node, config, reconfigure, start, stop, until_healthy, url
+
+with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
+    nodes, links = mesh.nodes("lab"), []
+    cut, own = nodes[0], lambda node: config(node)["role"]["lab"]
+    stop(mesh, *nodes)
+    for node in nodes:
+        for address in own(cut)["peers"] + own(cut)["leaves"] + config(cut)["directory"] if node is cut else [own(cut)["peer_listen"]]:
+            links.append(Link(address))
+            reconfigure(node, f'"{address}"', f'"{links[-1].address}"')
+        start(mesh, node)
+    until_healthy(*nodes)
+    if "control" not in sys.argv:  # It would otherwise dial the addresses that aggregators and replicas have registered.
+        admitted_faults.set_faults(mesh, admitted_faults.cut([cut], mesh.nodes("aggregator") + mesh.nodes("directory")))
+        time.sleep(0.2)
+    for link in links if "control" not in sys.argv else []:
+        link.close()
+    status, receipt = at_node(mesh, nodes[1], "/v1/deposits?name=patient-7.mgf", entry("PEPTIDEWWK"))
+    assert status == 201
+    until("the deposit is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
+    time.sleep(12)
+
+    command = [BINARY, "withdraw", receipt["digest"], "--yes", "--url", ",".join(map(url, nodes)), "--token", mesh.layout["labs"][0]["token"]]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=70)
+    print("withdraw exits with", done.returncode, repr(done.stdout + done.stderr))
+    time.sleep(12)
+    print("12 s later:", found := mesh.ask("PEPTIDEWWK"))
+sys.exit(done.returncode == 0 and bool(found[0]))

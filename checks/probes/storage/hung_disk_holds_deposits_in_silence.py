@@ -1,0 +1,42 @@
+"""SAV-2 ("A full or failing disk refuses it with 503"), LIV-6. In a lab of two, one node's disk hangs: a preloaded library holds its syncs.
+A deposit of one spectrum at the other node, which is sound, must get a status within a minute, as must one at that node itself.
+The node must say that its disk hangs, and take deposits again with it. Needs cc."""
+import os, signal, sys
+sys.dont_write_bytecode = True
+from checks.probes.kits.hung_disk import with_disk_that_can_hang
+from checks.probes.kits.lab_faults import at_node, health, until_healthy
+from checks.probes.kits.scene import entry, judge, staged, until
+
+
+def stage(hangs, at_faulty=False):
+    with staged("--labs", 1, "--lab-replicas", 2) as mesh:
+        sound, faulty = mesh.nodes("lab")
+        flag = with_disk_that_can_hang(mesh, faulty)
+        until_healthy(sound, faulty)
+        until("the lab takes a deposit", lambda: mesh.deposit(0, entry("PEPTIDEWWK")) == 201)
+        flag.touch() if hangs else os.kill(faulty["pid"], signal.SIGSTOP)
+        try:
+            if at_node(mesh, faulty if at_faulty else sound, "/v1/deposits", entry("LVNELTEFAK"), timeout=60)[0] != 503:
+                return f"no 503 in 60 s; /healthz gives {health(sound)[0]} and {health(faulty)[0]}, and `status` exits with {mesh.run('status').returncode}"
+            if hangs and "disk hangs" not in health(faulty)[1]:
+                return f"/healthz gives {health(faulty)}"
+        finally:
+            flag.unlink(missing_ok=True)
+            os.kill(faulty["pid"], signal.SIGCONT)
+        until_healthy(sound, faulty)
+        until("the deposit is saved", lambda: mesh.deposit(0, entry("LVNELTEFAK")) in (200, 201))
+
+
+def peers_disk_hangs():
+    return stage(True)
+
+
+def own_disk_hangs():
+    return stage(True, at_faulty=True)
+
+
+def control_peer_is_paused():
+    return stage(False)
+
+
+judge(peers_disk_hangs, own_disk_hangs, control_peer_is_paused)

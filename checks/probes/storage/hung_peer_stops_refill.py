@@ -1,0 +1,23 @@
+"""deposits.md: a node that has missed deposits "refills from its peers by itself", and promises.md lets one node of a lab have a bad disk.
+If the disk of the peer that it asks first hangs, that peer sends `Working` for ever. The node never asks its other peer, which has the file,
+and indexes nothing that comes later. Give `control` as an argument to kill that peer instead."""
+import os, sys, time
+sys.dont_write_bytecode = True
+from pathlib import Path
+from checks.probes.kits.scene import entry, staged, until
+from checks.probes.kits.lab_faults import at_node, config, health, start, stop, within
+
+with staged("--labs", 1, "--lab-replicas", 3) as mesh:
+    late, *others = mesh.nodes("lab")
+    hung, good = sorted(others, key=lambda node: config(late)["role"]["lab"]["peers"].index(config(node)["role"]["lab"]["peer_listen"]))
+    stop(mesh, late)
+    assert at_node(mesh, good, "/v1/deposits?name=one.mgf", entry("PEPTIDEWWK"))[0] == 201
+    time.sleep(1)
+    if "control" in sys.argv:
+        stop(mesh, hung)
+    else:
+        (file,) = Path(hung["data_dir"], "log").iterdir()
+        file.unlink(), os.mkfifo(file)  # Reading it blocks, as on a dead file server.
+    start(mesh, late)
+    print("refilled within 90 s:", has_refilled := within(90, lambda: health(late)[0] == 200), health(late))
+sys.exit(not has_refilled)

@@ -1,0 +1,45 @@
+"""directory.md: a replica that lacks a file "serves all other records meanwhile". The directory is restored from a backup that lacks a file of one lab's records,
+and that lab is down. The gateway holds a later retirement of that lab, which it must give back before it reads the directory."""
+import shutil, sys, time
+from pathlib import Path
+sys.dont_write_bytecode = True
+from checks.probes.kits.scene import entry, judge, staged, until
+from checks.probes.kits.long_service import AsLab, leader_of, one_more, page, record, stop
+
+OTHERS = 16
+
+
+def restored_without_a_file():
+    with staged("--labs", OTHERS + 2) as mesh:
+        (down, _, *others), replicas = mesh.nodes("lab"), mesh.nodes("directory")
+        for node in (down, *others):
+            stop(mesh, node)
+        record([AsLab(down, leader_of(mesh))], 1, 1100)
+        callers = [AsLab(node, leader_of(mesh)) for node in others]
+        record(callers, 1, 320_000 // OTHERS, name=0)
+        for _ in range(22_000 // OTHERS):  # so that a snapshot is taken
+            one_more(callers)
+        folder, backup = Path(replicas[0]["data_dir"]), Path(replicas[0]["data_dir"] + ".backup")
+        digest = (folder / "records/0/0").read_bytes()[55:87]
+        until("no snapshot has the first record", lambda: (folder / "snapshot").exists() and digest not in (folder / "snapshot").read_bytes())
+        shutil.copytree(folder, backup, ignore=shutil.ignore_patterns("*draft"))
+        (backup / "records/0/0").unlink()
+        until("a deposit is retired", lambda: not mesh.run("admin", "retire", down["lab"], 5, "--yes").returncode)
+        time.sleep(5)  # so that the gateways hear of it
+        for node in replicas:
+            stop(mesh, node)
+            shutil.rmtree(node["data_dir"])
+            shutil.copytree(backup, node["data_dir"])
+        for node in replicas:
+            mesh.restart(node)
+        until("another lab takes a deposit", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201, 60)
+        for node in mesh.nodes("gateway"):
+            stop(mesh, node)
+            mesh.restart(node)
+        time.sleep(15)
+        if not all(page(node, "/healthz") for node in mesh.nodes("gateway")):
+            return "a gateway that starts cannot read the directory, and searches no lab"
+
+
+if __name__ == "__main__":
+    judge(restored_without_a_file)

@@ -1,0 +1,157 @@
+"""What any release stored opens whole in every later one: nothing is lost or revived, and the answers are the same.
+
+testdata/releases/ has a small mesh that each release has really written, with what its clients saw then. To add one, once a release is made:
+
+    SPECTRAMESH=the/released/binary python3 -m checks.probes.upgrades.released_folders_open_whole --record NAME
+"""
+import json
+import subprocess
+import sys
+import tarfile
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from checks.probes.kits.client_kit import mgf, need, peptide_number, spectrum_of, within  # noqa: E402
+from checks.probes.kits.scene import BINARY, call, staged, until  # noqa: E402
+
+ARCHIVES = Path(__file__).resolve().parents[3] / "testdata" / "releases"
+# `up` writes these again, and they name the folder that they were made in.
+LEFT_OUT = {"node.toml", "node.log", "mesh.json", "example.mgf"}
+LABS = PLAIN, CLOSED, SUSPENDED, LEFT, REVOKED = range(5)
+FILES, WITHDRAWN, RETIRED = 5, 2, 3  # A file's number is that of its deposit.
+
+
+def peptides(lab, file):
+    return [peptide_number(lab * 30 + file * 3 + place) for place in range(3)]
+
+
+def deposit(mesh, lab, file):
+    return mesh.at_lab(lab, f"/v1/deposits?name=run-{file}.mgf", "".join(mgf(peptide, SEQ=peptide) for peptide in peptides(lab, file)).encode())
+
+
+def name_of(lab):
+    return f"lab-{lab:04}"
+
+
+def admin(mesh, *words):
+    need(f"`admin {words[0]}` works: {(done := mesh.run('admin', *words)).stderr}", done.returncode == 0)
+    return done.stdout.strip()
+
+
+def make_history(mesh, can_withdraw):
+    """Returns the researchers' tokens. The first release had no withdrawals, policies, groups or suspensions."""
+    tokens = {name: admin(mesh, "add-researcher", name) for name in ("ada", "bo", "gone", "renewed")}
+    for lab in LABS:
+        for file in range(1, FILES + 1):
+            until("a deposit is saved", lambda lab=lab, file=file: (deposit(mesh, lab, file)[1] or {}).get("deposit") == file)
+        admin(mesh, "retire", name_of(lab), RETIRED, *["--yes"] * can_withdraw)
+    if can_withdraw:
+        need("the deposits are withdrawn", all(mesh.at_lab(lab, f"/v1/deposits/{WITHDRAWN}", method="DELETE")[0] == 200 for lab in LABS))
+        admin(mesh, "add-to-group", "consortium", "ada", "bo")
+        admin(mesh, "remove-from-group", "consortium", "bo")
+        policies = {PLAIN: {"researchers": {"bo": "blocked"}, "daily_budget": 900_000}, CLOSED: {"everyone": "blocked", "groups": {"consortium": "standard"}}}
+        need("the policies are saved", all(mesh.at_lab(lab, "/v1/policy", json.dumps(it).encode(), "PATCH")[0] in (200, 202) for lab, it in policies.items()))
+        admin(mesh, "suspend-lab", name_of(SUSPENDED))
+        need("a lab leaves", mesh.at_lab(LEFT, "/v1/membership", method="DELETE")[0] == 200)
+    admin(mesh, "revoke-lab", name_of(REVOKED))
+    admin(mesh, "revoke-researcher", "gone")
+    replace = ["--replace"] * ("--replace" in mesh.run("admin", "add-researcher", "--help").stdout)
+    return {**tokens, "replaced": tokens["renewed"], "renewed": admin(mesh, "add-researcher", "renewed", *replace)}
+
+
+def search(mesh, gateway, token):
+    spectra = [spectrum_of(peptide) for lab in LABS for file in range(1, FILES + 1) for peptide in peptides(lab, file)]
+    status, answer = call(gateway + "/v1/search", token, json.dumps({"spectra": spectra, "deadline_ms": 5000}).encode())
+    if status != 200:
+        return {"status": status}
+    fields = "lab", "deposit", "index", "peptide", "charge", "precursor_mz", "score", "matched_peaks"
+    hits = [[[hit[field] for field in fields] for hit in result["hits"]] for result in answer["results"]]
+    return {"hits": hits, **{part: answer["coverage"].get(part, {}) for part in ("covered", "missing", "retired")}}
+
+
+def observe(mesh, tokens, can_withdraw):
+    """Only fields that every release gives. Later ones have added more."""
+    pick = lambda rows, *fields: [[row.get(field) or None for field in fields] for row in rows]
+    seen = {f"search by {name} at gateway {place}": search(mesh, gateway, token)
+            for name, token in tokens.items() for place, gateway in enumerate(mesh.layout["gateways"])}
+    for lab in (PLAIN, CLOSED, SUSPENDED):
+        for node in (node for node in mesh.nodes("lab") if node["lab"] == name_of(lab)):
+            get = lambda path, node=node, lab=lab: call(node["status_url"] + path, mesh.layout["labs"][lab]["token"])[1] or {}
+            rows = get("/v1/deposits").get("deposits", [])
+            seen[f"deposits at {node['name']}"] = pick(rows, "deposit", "digest", "spectra")
+            seen[f"names at {node['name']}"] = pick((row for row in rows if row["deposit"] != RETIRED), "name")
+            kept = {path.stem for path in Path(node["data_dir"], "log").glob("*.deposit")}
+            seen[f"files at {node['name']}"] = [row["deposit"] for row in rows if row["digest"] in kept and row["deposit"] != RETIRED]
+            if can_withdraw:
+                seen[f"policy at {node['name']}"] = pick([get("/v1/policy")], "everyone", "researchers", "groups", "daily_budget")
+    status = json.loads(mesh.run("status", "--json").stdout)
+    seen["members"] = pick(status["labs"] or [], "name", "contact", "deposits", "retired", "revoked", "has_left", "suspended")
+    # The labs would give back what the directory had lost, but `status` would then warn.
+    seen["researchers, and any warning"] = pick([status], "researchers", "warning")
+    if can_withdraw:
+        seen["groups"] = mesh.run("admin", "groups").stdout
+    return seen
+
+
+def record(name):
+    can_withdraw = subprocess.run([BINARY, "withdraw", "--help"], capture_output=True).returncode == 0
+    with tempfile.TemporaryDirectory() as folder:
+        with staged("--labs", len(LABS), "--lab-replicas", 2, "--spectra-per-lab", 0, "--researchers", 1, folder=folder) as mesh:
+            tokens = make_history(mesh, can_withdraw)
+            # By then every change holds, and what was withdrawn is erased. A node of the first release hears of a retirement only when it is searched.
+            within(35, lambda: not observe(mesh, tokens, can_withdraw))
+            seen = observe(mesh, tokens, can_withdraw)
+            changes = {key: (seen[key], again) for key, again in observe(mesh, tokens, can_withdraw).items() if again != seen[key]}
+            need(f"the mesh answers steadily: {changes}", not changes)
+            need("no lab is missing by chance", set(seen["search by ada at gateway 0"]["missing"].values()) <= {"suspended"})
+            need("the deposits are found", {hit[1] for hits in seen["search by ada at gateway 0"]["hits"] for hit in hits} >= {1, FILES})
+        Path(folder, "seen.json").write_text(json.dumps({"tokens": tokens, "can_withdraw": can_withdraw, "seen": seen}))
+        with tarfile.open(ARCHIVES / f"{name}.tar.xz", "x:xz") as archive:
+            archive.add(folder, ".", filter=lambda member: None if Path(member.name).name in LEFT_OUT else member)
+
+
+def faults_of_a_start(mesh, tokens, can_withdraw, seen):
+    now, revived = {}, set()
+
+    def is_as_before():
+        now.update(observe(mesh, tokens, can_withdraw))
+        found = lambda answer: {tuple(hit[:2]) for hits in answer.get("hits", []) for hit in hits}
+        searches = [key for key in seen if key.startswith("search") and "hits" in now[key]]
+        revived.update(key for key in searches if "hits" not in seen[key] or found(now[key]) - found(seen[key]))
+        return now == seen
+
+    within(60, is_as_before)
+    yield from (f"the {key} found what it must not" for key in revived)
+    yield from (f"{key}: {seen[key]!s:.500} has become {now[key]!s:.500}" for key in seen if seen[key] != now[key])
+
+
+def faults_in_use(mesh, can_withdraw):
+    """An old file keeps its number, a removed one stays removed, and a new one gets the next number."""
+    for file in range(1, FILES + 2):
+        status, receipt = until("the lab answers", lambda file=file: (reply := deposit(mesh, PLAIN, file))[0] not in (0, 503) and reply)
+        due = 409 if file == RETIRED or file == WITHDRAWN and can_withdraw else 201 if file > FILES else 200
+        if status != due or status != 409 and receipt["deposit"] != file:
+            yield f"file {file} got {status} {receipt}"
+
+
+def faults_of(archive):
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "--directory", folder], check=True)
+        then, faults = json.loads(Path(folder, "seen.json").read_text()), []
+        for is_converted in (False, True):
+            with staged(folder=folder) as mesh:
+                faults += faults_of_a_start(mesh, **then)
+                faults += faults_in_use(mesh, then["can_withdraw"]) if is_converted else []
+        print(f"{archive.name}:", "\n  ".join(faults[:20]) or "holds", flush=True)
+        return faults
+
+
+if sys.argv[1:2] == ["--record"]:
+    record(sys.argv[2])
+else:
+    need("the folders of four releases or more are there", len(paths := sorted(ARCHIVES.glob("*.tar.xz"))) >= 4)
+    with ThreadPoolExecutor(4) as pool:
+        sys.exit(any(list(pool.map(faults_of, paths))))

@@ -1,0 +1,1 @@
+"""The promise check: see README.md."""

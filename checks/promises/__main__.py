@@ -1,0 +1,242 @@
+"""Records all that clients send and get while nodes fail under load, and holds the record to promises.md.
+
+    SPECTRAMESH=target/release/spectramesh python3 -m checks.promises --seed 1 --seconds 300
+
+Exits with 0 if no promise was broken, 1 if one was, and 2 if the check itself failed. README.md has more.
+"""
+import argparse
+import json
+import multiprocessing
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from pathlib import Path
+from types import SimpleNamespace
+
+sys.dont_write_bytecode = True
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+from . import contexts, curators, data, inspector, load, planted, repairs, verdict
+from .episodes import DRAWN
+from .history import History
+from .mesh import Mesh
+from .mishaps import Mishaps
+from .scenes import REGIONAL, STAGED
+from .wire import Record
+
+SHARES = [0.25, 0.7, 0.9]
+# Each part takes about 300 s, and together they play every episode.
+PARTS = {
+    1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up"],
+    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks"],
+    3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
+}
+DRILLED_PARTS = (1, 3)  # The other keeps the default settings.
+# The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
+SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
+assert sorted(sum(PARTS.values(), [])) == sorted({*DRAWN, *STAGED})
+
+
+def episodes(options):
+    """All that were asked for by name or by part, and then more until the time is up. A lab leaves only once, and last."""
+    rng, until = random.Random(f"episodes {options.seed}"), time.time() + options.seconds
+    named = options.only or PARTS.get(options.part, [])
+    pack = [name for name in named or DRAWN + STAGED if name != "leaving"]
+    deck, owed = [], len(pack) if named else 0
+    while owed > 0 or pack and time.time() < until:
+        deck, owed = deck or rng.sample(pack, len(pack)), owed - 1
+        yield deck.pop(), rng.choice(options.share or SHARES)
+    if "leaving" in named:
+        yield "leaving", rng.choice(options.share or SHARES)
+
+
+def find_limit(shared):
+    """The highest rate, in steps of 30%, at which 95% of the main load's batches are complete within a second."""
+    rate, passed, misses = 20, 10, 0
+    while misses < 2 and rate < 5000:
+        shared.rate.value = rate
+        time.sleep(0.7)
+        offered, good = shared.offered.value, shared.good.value
+        time.sleep(2)
+        offered, good = shared.offered.value - offered, shared.good.value - good
+        if good >= 0.95 * offered - 3 and offered >= 1.6 * rate - 10:
+            passed, rate, misses = rate, rate * 1.3, 0
+        else:
+            misses += 1
+    return passed
+
+
+def watch_health(mesh, record, shared, name):
+    said = None
+    while not shared.done.value:
+        outcome = mesh.health(name)
+        if said != (said := (outcome["status"], outcome["status"] != 200 and str(outcome["body"])[:130])):
+            record.note("health", node=name, status=outcome["status"], text=outcome["body"])
+        time.sleep(0.2 if mesh.nodes[name]["role"] == "directory" else 1)
+
+
+def close(mesh, faults, record, shared, options):
+    """Everything crashes once more. What is found afterwards was on a disk."""
+    faults.blackout()
+    faults.await_health()
+    time.sleep(12)
+    for lab, nodes in faults.labs.items():
+        if nodes[0] not in faults.departed:
+            faults.look_at_last(lab)
+    client = load.Client(mesh.layout, shared, options.dir / "record", options.seed, "sweep")
+    names = [f"{options.seed}.{client.labs[slot // 2]}.{slot % 2}.{number}" for slot, sent in enumerate(shared.sent) for number in range(sent + 1)]
+    for first in range(0, len(names), 200):
+        client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": {}}, time.time())
+        client.run({})
+        if mesh.layout["has_contexts"]:
+            scope = {"where": contexts.FILTERS[first // 200 % 2]}
+            client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": scope}, time.time())
+            client.run({})
+    for name in mesh.nodes:
+        faults.revive(name)
+
+
+def run(options):
+    cores, folder = sorted(os.sched_getaffinity(0)), options.dir / "record"
+    split = options.mesh_cores or max(1, len(cores) // 2)
+    folder.mkdir(parents=True)
+    flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *repairs.DRILL_FLAGS * options.drills, *options.flags]
+    mesh, workers = Mesh(os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh")), options.dir, options.labs, cores[:split], flags), []
+    raw = multiprocessing.RawValue
+    shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1), leaver=raw("i", -1),
+                             offered=multiprocessing.Value("q"), good=multiprocessing.Value("q"), sent=multiprocessing.RawArray("i", 2 * options.labs))
+    try:
+        os.sched_setaffinity(0, cores[split:] or cores)
+        mesh.arrange(options.tls)
+        mesh.layout["has_contexts"] = not options.short
+        mesh.layout["is_upgraded"] = bool(options.upgrade)
+        mesh.layout["has_drills"] = options.drills
+        data.pool_texts(), data.queries()
+        record = Record(folder, "log-faults")
+        record.note_thread_errors()
+        record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
+        faults = Mishaps(mesh, record, shared, options.seed, 0)
+        faults.next_binary = options.upgrade
+        if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
+            raise RuntimeError("the mesh did not become healthy")
+        if not all(mesh.has_odds(name) for name in mesh.nodes):
+            raise RuntimeError("disk.c was not loaded, so no disk would fail")
+        for place, (lab, about) in enumerate(mesh.layout["labs"].items()):
+            size = options.large_lab if place == 2 and options.large_lab else options.spectra_per_lab
+            send = lambda: faults.operator.send(lab, about["nodes"][0], f"{options.seed}.{lab}.bulk{size}", "new", timeout=300)
+            if not (receipt := faults.wait(10, lambda: (outcome := send())["status"] in (200, 201) and outcome["body"])):
+                raise RuntimeError(f"{lab} did not take its first deposit")
+            faults.intruders.digests[lab] = receipt["digest"]
+        time.sleep(6)
+        jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
+        jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s)]
+        jobs += [(inspector.inspect, mesh.layout, shared, folder, {name: mesh.nodes[name]["data_dir"] for name in mesh.named("lab")})]
+        workers = [multiprocessing.Process(target=job[0], args=job[1:], daemon=True) for job in jobs + [(load.watchdog, shared, folder, core) for core in cores]]
+        record.note("load", share=9, pressed=True)
+        for worker in workers:
+            worker.start()
+        for name in mesh.nodes:
+            threading.Thread(target=watch_health, args=(mesh, record, shared, name), daemon=True).start()
+        for name in mesh.named("gateway"):
+            threading.Thread(target=repairs.watch, args=(mesh, record, shared, name), daemon=True).start()
+        _, revoke = faults.intruders.enter()
+        revoke()  # These keys are tried throughout every episode.
+        faults.limit = options.rate or find_limit(shared)
+        record.note("limit", batches_per_s=faults.limit)
+        print(f"the mesh carries {faults.limit:.0f} batches a second", flush=True)
+        faults.load(SHARES[0])
+        time.sleep(6)
+        for episode, share in episodes(options):
+            faults.play(episode, share)
+        faults.load(SHARES[0])
+        time.sleep(4)
+        shared.stop.value = True
+        give_up = time.time() + 45
+        for worker in workers:
+            worker.join(max(0, give_up - time.time()))
+        shared.done.value = True
+        for worker in workers:
+            worker.join(70)
+            if worker.exitcode != 0:
+                record.note("own_error", what=f"a client ended with {worker.exitcode}" if worker.exitcode else "a client did not end")
+        close(mesh, faults, record, shared, options)
+    finally:
+        shared.stop.value = shared.done.value = True
+        for worker in workers:
+            if worker.is_alive():
+                worker.kill()
+        mesh.stop()
+        os.sched_setaffinity(0, cores)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, help="of faults and the calms between them; by default 300, or just enough for --part or --only")
+    parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
+    parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
+    parser.add_argument("--upgrade", type=os.path.abspath, metavar="BINARY", help="as --short, but upgrade the mesh to the binary that `python3 -m checks.next_level` builds")
+    parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
+    parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1 and 3")
+    parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
+    parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
+    parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
+    parser.add_argument("--keep-failure-in", type=Path, help="after a violation, move the record and the nodes' logs here")
+    parser.add_argument("--judge", action="store_true", help="only judge the record in --dir")
+    parser.add_argument("--wan", default="lan")
+    parser.add_argument("--labs", type=int, default=12, help="with one, two and three nodes in turn")
+    parser.add_argument("--fan-out", type=int, default=6)
+    parser.add_argument("--spectra-per-lab", type=int, default=20000, help="at the start")
+    parser.add_argument("--large-lab", type=int, help="the spectra of one lab of three nodes; from 800000 it has a fragment index")
+    parser.add_argument("--deposits-per-s", type=float, default=5, help="at each lab, withdrawals and repeats included")
+    parser.add_argument("--mesh-cores", type=int, help="the nodes get this many of the cores, by default half, and the clients the others")
+    parser.add_argument("--rate", type=float, help="the mesh's limit in batches a second; by default it is measured")
+    parser.add_argument("--share", type=float, action="append", help=f"of the limit, drawn for each episode; by default {SHARES}")
+    parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED, *REGIONAL}), help="play only these episodes, each at least once")
+    parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
+    options = parser.parse_args()
+    if options.wan == "lan" and set(options.only or ()) & set(REGIONAL):
+        parser.error("a region can be lost only if there are several: add --wan global")
+    if options.mishaps and not options.upgrade:
+        parser.error("--mishaps needs --upgrade")
+    if options.drills is None:
+        options.drills = options.short or options.part in DRILLED_PARTS
+    if options.upgrade:
+        options.short, options.only, options.share = True, ["upgrade_mishaps" if options.mishaps else "upgrade"], options.share or [0.7]
+    if options.short:
+        options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
+    options.seconds = options.seconds or (0 if options.part or options.only else 300)
+    is_scratch, options.dir = not options.dir, (options.dir or Path(tempfile.mkdtemp(prefix="check-"))).resolve()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    if not options.judge:
+        run(options)
+    history = History(options.dir / "record")
+    summary = verdict.judge(history, options.dir / "violations.txt")
+    summary["planted"], summary["caught"] = planted.plant(history)
+    print(json.dumps(summary))
+    is_broken = summary["violations"] or summary["violations that rest on timing"] and not options.short
+    status = 2 if summary["own_failures"] or summary["caught"] < summary["planted"] else int(bool(is_broken))
+    if status and options.keep_failure_in:
+        options.keep_failure_in.mkdir(parents=True, exist_ok=True)
+        for name in ("violations.txt", "record", "logs"):
+            shutil.move(options.dir / name, options.keep_failure_in)
+        print("the record is in", options.keep_failure_in, file=sys.stderr)
+        if is_scratch:
+            shutil.rmtree(options.dir)
+        return status
+    shutil.rmtree(options.dir) if is_scratch and not status else print("the record is in", options.dir, file=sys.stderr)
+    return status
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)

@@ -1,0 +1,112 @@
+"""The contexts that curators give, the filters that researchers use, and the rules for both."""
+import random
+import re
+from collections import defaultdict
+
+import numpy as np
+
+from . import data
+
+FRESH = 10
+# The spellings in one tuple mean the same.
+VALUES = {
+    "organism": [("human", "Homo sapiens", "NCBITaxon:9606"), ("mouse", "Mus musculus"), ("sea serpent", "Sea Serpent")],
+    "country": [("Kenya", "KE"), ("Uganda", "UG")],
+    "origin": [("clinical",), ("synthetic",)],
+}
+MEANING = {spelling: spellings[0] for values in VALUES.values() for spellings in values for spelling in spellings}
+FILTERS = [
+    {"organism": ["human"]},
+    {"organism": ["Mus musculus", "sea serpent"]},
+    {"country": ["KE"], "origin": ["clinical"]},
+    {"organism": ["NCBITaxon:9606"], "country": ["Kenya", "Uganda"], "origin": ["synthetic"]},
+]
+TAG = re.compile(rb"tag-([A-Z]{16})-")
+
+
+def context_of(name, version=0):
+    """Its `dataset` names the deposit and the version, so that a stale one shows, and one on a disk can be found."""
+    rng = random.Random(f"context {name} {version}")
+    fields = {field: rng.choice(rng.choice(values)) for field, values in VALUES.items() if rng.random() < 0.85}
+    return {} if rng.random() < 0.1 else {**fields, "dataset": f"tag-{data.marker(name)[1][:16]}-{version}"}
+
+
+def matches(context, where):
+    return all(MEANING.get(context.get(field)) in map(MEANING.get, values) for field, values in where.items())
+
+
+class Contexts:
+    """Which contexts each deposit may have had, and when."""
+
+    def __init__(self, h):
+        self.oracle, self.corrections = h.oracle, defaultdict(list)
+        self.first = {deposit: context_of(name) for deposit, name in h.names.items()}
+        for each in sorted(h.of("correction"), key=lambda each: each["began"]):
+            self.corrections[each["lab"], each["number"]].append(each)
+        self.matched_at_first = [np.array([matches(self.first[deposit], where) for deposit in h.oracle.deposits]) for where in FILTERS]
+
+    def possible(self, deposit, start, end):
+        """A deposit's corrections are sent one after another. One that failed may take effect, until a later one is confirmed."""
+        found = [self.first.get(deposit)]
+        for each in self.corrections.get(deposit, ()):
+            if each["began"] <= end:
+                found = [each["context"]] + ([] if each["status"] == 200 and each["got"] + FRESH < start else found)
+        return found
+
+    def matching(self, ask):
+        """The deposits that the filter must keep, and those that it may keep."""
+        where = ask["scope"]["where"]
+        must, may = (self.matched_at_first[FILTERS.index(where)].copy() for _ in range(2))
+        for deposit in self.corrections:
+            verdicts = [matches(context, where) for context in self.possible(deposit, ask["began"], ask["got"])]
+            must[self.oracle.place[deposit]], may[self.oracle.place[deposit]] = all(verdicts), any(verdicts)
+        return must, may
+
+    def chosen(self, must, may, hits):
+        """A deposit in doubt that has no hit changes no top k, so the hits show all that matters of the lab's choice."""
+        kept = must.copy()
+        places = [self.oracle.place[deposit] for hit in hits if (deposit := (hit["lab"], hit["deposit"])) in self.oracle.place]
+        kept[places] = may[places]
+        return kept
+
+
+def counts(h, ask, live):
+    given = {row["lab"]: row["spectra"] for row in ask["body"]["labs"]}
+    least, most = (dict(h.oracle.holders(ask["peptide"], live & kept)) for kept in h.contexts.matching(ask))
+    if any(not least.get(lab, 0) <= given.get(lab, 0) <= most.get(lab, 0) for lab in h.labs):
+        yield "CON-1", "a wrong count", ask["got"], f"{ask['peptide']}: {given}, not from {least} to {most}"
+
+
+def shown(h, ask):
+    body, got, where = ask["body"], ask["got"], ask["scope"].get("where")
+    given = {(lab, int(number)): context for lab, contexts in body.get("deposits", {}).items() for number, context in contexts.items()}
+    if not (where or ask["scope"].get("context")):
+        if given:
+            yield "CON-5", "contexts came unasked", got, str(given)[:200]
+        return
+    used = {(hit["lab"], hit["deposit"]) for result in body.get("results", ()) for hit in result["hits"]}
+    for row in body.get("labs", ()):
+        used |= {(row["lab"], int(number)) for number in row.get("by_context", ())}
+        if "by_context" not in row:  # A count of deposits that have no context is not divided, and `{}` says so.
+            used |= {deposit for deposit, context in given.items() if deposit[0] == row["lab"] and not context}
+        if (where or "by_context" in row) and sum(row.get("by_context", {}).values()) != row["spectra"]:
+            yield "CON-1", "a count is not divided among its contexts", got, str(row)
+    # ACC-1 forbids hits and counts for a blocked researcher, so this forbids contexts too.
+    if leaked := given.keys() - used:
+        yield "CON-5", "a context came without a hit", got, f"{sorted(leaked)[:9]}, to researcher {ask['researcher']}"
+    if where and (bare := [deposit for deposit in used if not matches(given.get(deposit, {}), where)]):
+        yield "CON-1", "a hit does not show a context that matches", got, f"{bare[0]} shows {given.get(bare[0])} for {where}"
+    for deposit, context in given.items():
+        if context not in (possible := h.contexts.possible(deposit, ask["began"], got)):
+            yield "CON-2", "a stale or wrong context", got, f"{deposit} shows {context}, not one of {possible[:3]}"
+
+
+def lasting(h):
+    for listing in h.of("listing") if h.contexts else ():
+        for row in listing["body"]["deposits"] if listing["final"] and listing["status"] == 200 else ():
+            context, at = row.get("context") or {}, listing["got"]
+            if row.get("withdrawn") and context:
+                yield "CON-4", "a withdrawn deposit has a context at the end", at, f"{listing['node']} lists {row}"
+            possible = h.contexts.possible((listing["lab"], row["deposit"]), listing["began"], at)
+            if not (row.get("withdrawn") or row.get("retired")) and context not in possible:
+                yield "CON-3", "a context is lost or old at the end", at, f"{listing['node']} lists {row}, not one of {possible[:3]}"

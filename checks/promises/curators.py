@@ -1,0 +1,155 @@
+"""Curators: they deposit, send old files again, withdraw, correct contexts, and change their labs' policies."""
+import itertools
+import json
+import random
+import threading
+import time
+from urllib.parse import urlencode
+
+from . import data
+from .contexts import context_of
+from .load import WATCHED
+from .wire import Record, call
+
+UNDER_WAY = 6  # For each of a lab's two curators. A lab takes 32 uploads at once.
+
+
+class Curator:
+    def __init__(self, layout, record):
+        self.layout, self.record, self.waiting = layout, record, []
+
+    def at(self, lab, node, *request, **more):
+        method, path, *body = request
+        self.waiting.append(node)
+        outcome = call(self.layout["urls"][node], method, path, self.layout["labs"][lab]["token"], *body, **more)
+        self.waiting.remove(node)
+        return {"lab": lab, "node": node, **outcome}
+
+    def send(self, lab, node, name, why, timeout=60):
+        body = data.deposit_bytes(name)
+        query = urlencode({"name": name, **(context_of(name) if self.layout["has_contexts"] else {})})
+        outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout)
+        if isinstance(outcome["body"], dict):
+            outcome["body"].pop("warnings", None)
+        self.record.note("deposit", name=name, why=why, timeout=timeout, **outcome)
+        return outcome
+
+    def withdrawal(self, lab, node, name, receipt, why="withdraw"):
+        digest = receipt["digest"] if why == "withdraw" else "0" * 64
+        outcome = self.at(lab, node, "DELETE", f"/v1/deposits/{receipt['deposit']}", headers={"If-Match": f'"{digest}"'})
+        self.record.note("withdrawal", name=name, number=receipt["deposit"], digest=digest, why=why, **outcome)
+        return outcome
+
+    def listing(self, lab, node, final=False):
+        outcome = self.at(lab, node, "GET", "/v1/deposits", timeout=20)
+        self.record.note("listing", final=final, **outcome)
+        return outcome["body"]["deposits"] if outcome["status"] == 200 else None
+
+
+class Worker(Curator):
+    def __init__(self, layout, record, shared, seed, lab, number):
+        super().__init__(layout, record)
+        self.shared, self.seed, self.lab, self.number = shared, seed, lab, number
+        self.nodes, self.rng = layout["labs"][lab]["nodes"], random.Random(f"{seed} {lab} {number}")
+        self.saved, self.gone, self.lock = [], [], threading.Lock()
+
+    def node(self):
+        """Any node, unless requests are piling up at it: a paused node must not stop the deposits at its peers."""
+        return self.rng.choice([node for node in self.nodes if self.waiting.count(node) < 2] or self.nodes)
+
+    def is_over(self):
+        return self.shared.stop.value or self.shared.leaver.value == list(self.layout["labs"]).index(self.lab)
+
+    def until(self, attempt, *statuses):
+        while not self.shared.done.value:
+            if (outcome := attempt(self.node()))["status"] in statuses:
+                return outcome
+            time.sleep(0.3)
+
+    def withdraw(self, name, receipt):
+        if self.rng.random() < 0.05:
+            self.withdrawal(self.lab, self.node(), name, receipt, "wrong digest")
+            self.saved.append((name, receipt))
+        else:
+            self.until(lambda node: self.withdrawal(self.lab, node, name, receipt), 200, 204)
+            self.gone.append(name)
+            if self.rng.random() < 0.3:
+                self.send(self.lab, self.node(), name, "withdrawn")
+
+    def deposit(self):
+        rng, slot = self.rng, list(self.layout["labs"]).index(self.lab) * 2 + self.number
+        with self.lock:
+            self.shared.sent[slot] += 1
+            name, fate = f"{self.seed}.{self.lab}.{self.number}.{self.shared.sent[slot]}", rng.random()
+        if fate < 0.04:  # The curator hangs up, and never asks again.
+            return self.send(self.lab, self.node(), name, "abandoned", timeout=rng.uniform(0.002, 0.05))
+        twin = threading.Thread(target=self.send, args=(self.lab, self.node(), name, "twin")) if fate < 0.15 else threading.Thread()
+        twin.start()
+        outcome = self.until(lambda node: self.send(self.lab, node, name, "new"), 200, 201, 400, 409)
+        twin.join()
+        if outcome and outcome["status"] < 300:
+            self.saved.append((name, outcome["body"]))
+
+    def choose(self):
+        rng, draw = self.rng, self.rng.random()
+        if draw < 0.14 and self.saved:
+            return self.withdraw, *self.saved.pop(rng.choice([-1, rng.randrange(len(self.saved))]))
+        if draw < 0.20 and self.saved:
+            return self.send, self.lab, self.node(), rng.choice(self.saved)[0], "again"
+        if draw < 0.23 and self.gone:
+            return self.send, self.lab, self.node(), rng.choice(self.gone), "withdrawn"
+        return (self.listing, self.lab, self.node()) if draw < 0.24 else (self.deposit,)
+
+    def work(self, rate):
+        """Open loop, up to a limit on what is under way."""
+        threads = []
+        while not self.is_over():
+            time.sleep(self.rng.expovariate(rate))
+            if len(threads := [thread for thread in threads if thread.is_alive()]) < UNDER_WAY:
+                act, *arguments = self.choose()
+                threads.append(threading.Thread(target=act, args=arguments))
+                threads[-1].start()
+        for thread in threads:
+            thread.join()
+
+    def correction(self, node, name, receipt, context):
+        outcome = self.at(self.lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"'})
+        self.record.note("correction", name=name, number=receipt["deposit"], context=context, **outcome)
+
+    def correct(self):
+        """One at a time, at any node, and often of the same few deposits. One that fails is not repeated."""
+        rng = random.Random(f"corrections {self.seed} {self.lab} {self.number}")
+        for version in itertools.takewhile(lambda _: not self.is_over(), itertools.count(1)):
+            if saved := list(self.saved):
+                name, receipt = rng.choice(rng.choice([saved[:4], saved[-1:], saved]))
+                self.correction(rng.choice(self.nodes), name, receipt, context_of(name, version))
+            time.sleep(min(5, rng.expovariate(0.7)))
+
+    def change_policy(self, node, change, may_loosen):
+        """If the version cannot be read, that is the outcome."""
+        if may_loosen:
+            if (version := self.at(self.lab, node, "GET", "/v1/policy/version"))["status"] != 200:
+                return version
+            change = {**change, "based_on": version["body"]}
+        return self.at(self.lab, node, "PATCH", "/v1/policy", json.dumps(change))
+
+    def govern(self):
+        while not self.is_over():
+            researcher, permission = self.rng.choice(WATCHED), self.rng.choice(["blocked", "blocked", "standard", "trusted", None])
+            outcome = self.change_policy(self.node(), {"researchers": {f"researcher-{researcher:04}": permission}}, may_loosen=permission != "blocked")
+            self.record.note("policy", researcher=researcher, permission=permission or "trusted", asked=permission, **outcome)
+            time.sleep(min(12, self.rng.expovariate(0.4)))
+
+
+def curate(layout, shared, folder, seed, rate):
+    record, threads = Record(folder, "log-curators"), []
+    record.note_thread_errors()
+    for place, lab in enumerate(layout["labs"]):
+        workers = [Worker(layout, record, shared, seed, lab, number) for number in (0, 1)]
+        threads += [threading.Thread(target=worker.work, args=(rate / 2,)) for worker in workers]
+        threads += [threading.Thread(target=worker.correct) for worker in workers if layout["has_contexts"]]
+        threads += [threading.Thread(target=Worker(layout, record, shared, seed, lab, 2).govern)] * (place % 2)
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()

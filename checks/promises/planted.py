@@ -1,0 +1,228 @@
+"""Shows that the checker can fail: plants breaches in the real record, one at a time, and expects each under its promise."""
+import copy
+from collections import Counter
+
+from . import contexts, data, verdict
+from .history import NEVER
+
+
+def first_hits(ask, is_filtered=False):
+    assert ("where" in ask["scope"]) == is_filtered  # A wrong hit is EXA-1 without a filter, and CON-1 with one.
+    return next(result["hits"] for result in ask["body"]["results"] if len(result["hits"]) > 3)
+
+
+def swap_a_tie(h, ask):
+    hits = first_hits(ask)
+    at = next(at for at in range(len(hits) - 1) if hits[at]["score"] == hits[at + 1]["score"])
+    hits[at], hits[at + 1] = hits[at + 1], hits[at]
+
+
+def skip_a_repair(h, ask):
+    """As if the guess had been the best hit's score."""
+    hits = first_hits(ask)
+    assert hits[-1]["score"] < hits[0]["score"]
+    hits[:] = [hit for hit in hits if hit["score"] == hits[0]["score"]]
+
+
+def keep_a_missing_labs_hits(h, ask):
+    about, lab = ask["body"]["coverage"], first_hits(ask)[0]["lab"]
+    del about["covered"][lab]
+    about["missing"][lab], ask["body"]["status"] = "deadline", "partial"
+
+
+def miscount(h, ask):
+    assert "where" not in ask["scope"]
+    ask["body"]["labs"][0]["spectra"] += 1
+
+
+def lose(reason):
+    def forge(h, ask):
+        assert ask["stream"] not in ("watched", "in_context")  # A lab may truly decline these.
+        assert not h.faults(ask["began"] - 6, ask["got"]) and not ask["scope"] and ask["deadline_ms"] >= 1000 and not h.in_outage(ask["began"] - 20, ask["got"])
+        ask["body"]["coverage"]["missing"][ask["body"]["coverage"]["covered"].popitem()[0]] = reason
+    return forge
+
+
+def go_stale(h, ask):
+    assert not ask["scope"]
+    lab = next(iter(ask["body"]["coverage"]["covered"]))
+    ask["body"]["coverage"]["covered"][lab] = max(each["body"]["deposit"] for each in h.receipts if each["lab"] == lab and each["got"] < ask["began"] - 10) - 1
+
+
+def revive(h, ask):
+    assert not ask["scope"]
+    lab, number = next((lab, number) for lab, numbers in ask["body"]["coverage"]["retired"].items() for number in numbers
+                       if h.removed[lab].get(number, NEVER) < ask["began"] - 10 and number <= ask["body"]["coverage"]["covered"].get(lab, 0))
+    ask["body"]["coverage"]["retired"][lab].remove(number)
+
+
+def answer_the_blocked(h, ask):
+    lab = next(lab for lab in h.labs if h.permissions(lab, ask["researcher"], ask["began"], ask["got"]) == {"blocked"})
+    ask["body"]["coverage"]["covered"][lab] = 1
+    first_hits(ask)[0]["lab"] = lab
+
+
+def cover_the_departed(h, ask):
+    h.left = {next(iter(ask["body"]["coverage"]["covered"])): ask["began"] - 11}
+
+
+def ignore_the_unconfirmed(h, ask):
+    about = ask["body"]["coverage"]
+    assert not ask["scope"] and not about.get("stale_members")
+    assert any(1 not in about.get("retired", {}).get(lab, ()) for lab in about["covered"])
+    h.unconfirmed = {lab: {1: (ask["began"] - 11, NEVER)} for lab in h.labs}
+
+
+def give_up_early_under_load(h, ask):
+    assert ask["got"] - ask["began"] < 0.5
+    lose("deadline")(h, ask)
+    h.is_light = lambda start, end: False
+
+
+def drop_at_sigterm_after_a_pause(h, ask):
+    at, nodes = ask["sent"] + 0.01, [ask["gateway"]]
+    faults = [{"kind": "pause", "nodes": nodes, "start": at - 1, "end": at}, {"kind": "term", "nodes": nodes, "start": at, "end": at + 1, "restarts": True}]
+    h.faults = lambda start, end: faults
+    ask.update(status=None, error="closed", received=0, reader=None, got=at + 0.01)
+
+
+IN_ANSWERS = [
+    ("EXA-1", lambda h, ask: first_hits(ask)[0].update(score=round(first_hits(ask)[0]["score"] + 1e-6, 6))),
+    ("EXA-1", lambda h, ask: first_hits(ask).pop()),
+    ("EXA-1", lambda h, ask: first_hits(ask).__setitem__(1, first_hits(ask)[0])),
+    ("EXA-1", swap_a_tie), ("EXA-1", skip_a_repair), ("EXA-1", keep_a_missing_labs_hits),
+    ("EXA-3", lambda h, ask: ask["body"]["results"].pop()),
+    ("EXA-4", lambda h, ask: ask["scope"]["as_of"].update({next(iter(ask["body"]["coverage"]["covered"])): 0})),
+    ("EXA-6", miscount),
+    ("COV-1", lambda h, ask: ask["body"]["coverage"]["covered"].popitem()),
+    ("COV-2", lambda h, ask: (ask["body"]["coverage"]["missing"].copy().popitem(), ask["body"].update(status="complete"))),
+    ("COV-3", lambda h, ask: ask["body"]["coverage"]["retired"][next(iter(ask["body"]["coverage"]["covered"]))].append(1)),
+    ("COV-4", lose("excluded")), ("COV-5", lose("invalid")), ("LIV-1", lose("behind")), ("ACC-4", lose("declined")),
+    ("REM-7", cover_the_departed), ("REM-2", ignore_the_unconfirmed),
+    ("LIV-1", give_up_early_under_load), ("OPS-2", drop_at_sigterm_after_a_pause),
+    ("TIM-1", lambda h, ask: ask.update(handshake=ask["deadline_ms"] / 1000 + 0.2, reader=None)),
+    ("FRE-1", go_stale), ("REM-2", revive), ("ACC-1", answer_the_blocked),
+    ("TIM-1", lambda h, ask: ask.update(got=ask["sent"] + ask["deadline_ms"] / 1000 + 0.0005, reader=None)),
+    ("TIM-2", lambda h, ask: (lose("")(h, ask), ask.update(status=None, error="closed", received=0, reader=None))),
+    ("TIM-3", lambda h, ask: ask.update(status=503, type="application/problem+json", body={"detail": "full"}, retry_after=None)),
+]
+
+
+def another_receipt(h, **changes):
+    real = next(each for each in h.receipts if each["body"]["deposit"] in h.removed[each["lab"]])
+    return {"deposit": h.of("deposit") + [{**real, "status": 200, "body": {**real["body"], **changes.pop("body", {})}, **changes}]}
+
+
+IN_DEPOSITS = [
+    ("SAV-4", lambda h: another_receipt(h, body={"deposit": 1})),
+    ("SAV-6", lambda h: another_receipt(h, body={"spectra": 0})),
+    ("REM-3", lambda h: another_receipt(h, began=h.receipts[-1]["got"] + 99, got=h.receipts[-1]["got"] + 99)),
+    ("SAV-1", lambda h: {"final": [{**each, "files": each["files"][9:]} for each in h.of("final")]}),
+    ("REM-4", lambda h: {"final": [{**each, "files": list(h.digests)} for each in h.of("final")]}),
+    ("LIV-6", lambda h: {"death": h.of("death") + [{"at": h.zero, "node": "any", "code": -6}]}),
+]
+
+
+def afterwards(h):
+    """A time long after the run, when no fault excuses anything."""
+    return max(fault["end"] for fault in h.of("fault")) + 200
+
+
+def use_a_revoked_key(kind, role, restarting=False):
+    def forge(h):
+        key, at = next(each["key"] for each in h.of("revocation") if each["kind"] == kind), afterwards(h)
+        node = next((name for name, its in h.roles.items() if its == role), "directory")
+        restart = {"kind": "kill", "nodes": [node], "start": at - 999 * (role == "lab") - 1, "end": at - 0.1, "firm": None}
+        return {"trial": h.of("trial") + [{"key": key, "node": node, "began": at, "at": at, "worked": True}], "fault": h.of("fault") + [restart] * restarting}
+    return forge
+
+
+def alone(h, event, behind_a_firewall=False, status=200):
+    """A reply from a node of a lab of two, whose peer is out of reach."""
+    real, at = next(each for each in h.of("withdrawal") if len(h.labs[each["lab"]]) == 2 and each["status"] == 200 and each["lab"] not in h.leaving), afterwards(h)
+    (peer,) = h.labs[real["lab"]] - {real["node"]}
+    fault = {"kind": "split" if behind_a_firewall else "kill", "nodes": [peer], "peer_links": [(real["node"], peer)] * behind_a_firewall,
+             "start": at - 2, "end": at + 2, "firm": (at - 1, at + 1)}
+    reply = {**real, "event": event, "number": 10 ** 6, "began": at, "got": at, "status": status}
+    if event == "deposit":
+        reply.update(name="planted", why="new", body={"lab": real["lab"], "deposit": 1, "digest": "planted", "spectra": 1})
+    return {event: h.of(event) + [reply], "fault": h.of("fault") + [fault]}
+
+
+def keep_withdrawn(where):
+    def forge(h):
+        real, at = next(each for each in h.of("withdrawal") if each["status"] == 200), afterwards(h)
+        kept = {"files": {real["digest"]}, "markers": {data.marker(real["name"])[1][:16]}}
+        kept["contexts"] = kept["markers"]
+        return {"inspection": h.of("inspection") + [{"node": real["node"], "began": at, "at": at, "files": (), "markers": (), where: kept[where]}]}
+    return forge
+
+
+IN_DEPOSITS += [
+    ("REM-8", use_a_revoked_key("token", "gateway")), ("REM-8", use_a_revoked_key("administrator's key", None)),
+    ("REM-8", use_a_revoked_key("lab's key", "directory", restarting=True)), ("REM-8", use_a_revoked_key("lab's key", "lab", restarting=True)),
+    ("REM-1", lambda h: alone(h, "withdrawal")), ("REM-1", lambda h: alone(h, "withdrawal", behind_a_firewall=True)),
+    ("REM-7", lambda h: alone(h, "departure")), ("REM-7", lambda h: alone(h, "departure", status=500)), ("SAV-2", lambda h: alone(h, "deposit", behind_a_firewall=True)),
+    ("REM-4", keep_withdrawn("files")), ("REM-4", keep_withdrawn("markers")),
+    ("SAV-2", lambda h: {"second_process": h.of("second_process") + [{"at": h.zero, "node": "any", "serves": True}]}),
+    ("SEC-5", lambda h: {"memory": h.of("memory") + [{"at": h.zero, "grown_mb": {min(h.replicas): 401}}]}),
+]
+
+
+def a_context(ask):
+    return next((lab, number, context) for lab, shown in ask["body"]["deposits"].items() for number, context in shown.items())
+
+
+def miss_a_correction(h, ask):
+    lab, number, _ = a_context(ask)
+    correction = {"began": ask["began"] - 12, "got": ask["began"] - 11, "status": 200, "context": {"dataset": "planted"}}
+    h.contexts = copy.copy(h.contexts)
+    h.contexts.corrections = {**h.contexts.corrections, (lab, int(number)): [correction]}
+
+
+def lose_a_filtered_hit(h, ask):
+    hit = first_hits(ask, is_filtered=True).pop(0)
+    assert (hit["lab"], hit["deposit"]) not in h.contexts.corrections
+
+
+def show_a_context_to_the_blocked(h, ask):
+    lab = next(lab for lab, reason in ask["body"]["coverage"]["missing"].items() if reason == "declined")
+    ask["body"]["deposits"][lab] = {"1": contexts.context_of(h.names[lab, 1])}
+
+
+def forget_contexts(h):
+    bare = lambda listing: {**listing, "body": {"deposits": [{**row, "context": {}} for row in listing["body"]["deposits"]]}}
+    return {"listing": [bare(listing) if listing["status"] == 200 else listing for listing in h.of("listing")]}
+
+
+CONTEXTS_IN_ANSWERS = [
+    ("CON-1", lose_a_filtered_hit), ("CON-2", miss_a_correction), ("CON-5", show_a_context_to_the_blocked),
+    ("CON-1", lambda h, ask: a_context(ask)[2].pop(next(iter(ask["scope"]["where"])))),
+    ("CON-1", lambda h, ask: (ask["scope"]["where"], ask["body"]["labs"][3], ask["body"]["labs"].clear())),
+]
+CONTEXTS_IN_DEPOSITS = [("CON-3", forget_contexts), ("CON-4", keep_withdrawn("contexts"))]
+
+
+def plant(h):
+    """(planted, caught). A forgery for which the record has no fit answer counts as missed."""
+    waiting, outcomes, count = IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts), [], lambda breaches: Counter(breach[0] for breach in breaches)
+    for ask in (ask for path in sorted(h.folder.glob("search-side-*"))[:6] for ask in verdict.searches(path)):
+        if ask["status"] == 200 and ask["kind"] != "bad" and ask["length"] < 50000 and waiting:
+            for promise, forge in list(waiting):
+                try:
+                    forge(changed := copy.copy(h), forged := copy.deepcopy(ask))
+                except (AssertionError, KeyError, IndexError, StopIteration, ValueError):
+                    continue
+                waiting.remove((promise, forge))
+                outcomes.append((promise, count(verdict.check_search(changed, forged, Counter()))[promise] > count(verdict.check_search(h, ask, Counter()))[promise]))
+    outcomes += [(promise, False) for promise, _ in waiting]
+    before = count(breach for check in verdict.CHECKS for breach in check(h))
+    for promise, forge in IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts):
+        forged = copy.copy(h)
+        forged.events = {**h.events, **forge(h)}
+        forged.index()
+        outcomes.append((promise, count(breach for check in verdict.CHECKS for breach in check(forged))[promise] > before[promise]))
+    for promise, is_caught in outcomes:
+        if not is_caught:
+            print("the checker missed a planted breach of", promise)
+    return len(outcomes), sum(is_caught for _, is_caught in outcomes)

@@ -1,0 +1,1 @@
+"""What `checks/run` is made of."""

@@ -1,7 +1,0 @@
-#!/usr/bin/env python3
-"""As frozen_hub_rules_lab_out.py, but the lab is on the frozen machine too, so no clock in the mesh shows the lost time."""
-import sys
-sys.dont_write_bytecode = True
-from frozen_hub_rules_lab_out import freeze
-
-sys.exit(freeze(("directory", "lab", "aggregator", "gateway")))

@@ -1,1 +1,0 @@
-"""What `probes/run` is made of."""
