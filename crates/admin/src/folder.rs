@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::files::{files_in, is_present, other_owner_of, read_text, read_toml, write_toml};
-use crate::registrar;
+use crate::{lab_ids, moved_replicas};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,7 +93,7 @@ impl AdminFolder {
     }
 
     fn at(path: &Path, settings: Settings) -> AdminFolder {
-        let replicas = crate::tree::known_replicas(path, &settings.directory);
+        let replicas = moved_replicas::known_replicas(path, &settings.directory);
         AdminFolder { path: path.to_owned(), settings, replicas }
     }
 
@@ -189,7 +189,7 @@ impl AdminFolder {
             "no lab is named {name}; if it joined after the backups that were restored, and the \
              name is spelt right, repeat the command with --forgotten"
         );
-        let id = registrar::id_for(name, &roster, &certified);
+        let id = lab_ids::id_for(name, &roster, &certified);
         let lab = NewLab { id, name: name.to_owned(), contact: String::new() };
         Ok(directory.add_labs(vec![lab]).await?)
     }

@@ -1,7 +1,6 @@
 //! The one process that holds the authority's key and listens: it honours invitations and renews
 //! certificates. Searches and deposits never need it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +14,12 @@ use tokio::sync::Mutex;
 use crate::calls_under_way::CallsUnderWay;
 use crate::files::{is_present, read_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
+use crate::lab_ids::id_for;
 use crate::{Act, ActLog, AdminFolder};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
-/// `up` and earlier releases count their labs from 0.
-const FIRST_DRAWN_ID: u32 = 1 << 16;
 
 pub(crate) const ALREADY_USED: &str = "the invitation has been used; ask for another";
 
@@ -169,27 +167,6 @@ fn serial_for(guest: &Identity) -> u64 {
     let hash = blake3::derive_key("spectramesh invited node 1", &guest.serial.to_le_bytes());
     // 63 bits, like any other serial number.
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer")) >> 1
-}
-
-/// The ids that a new lab may get, in order. They depend on its name alone, since the next free number
-/// may belong to a lab that both the directory and the folder have forgotten.
-fn ids_for(lab: &str) -> impl Iterator<Item = LabId> {
-    let mut stream = blake3::Hasher::new().update(lab.as_bytes()).finalize_xof();
-    let numbers = std::iter::repeat_with(move || {
-        let mut bytes = [0; 4];
-        stream.fill(&mut bytes);
-        u32::from_le_bytes(bytes)
-    });
-    numbers.filter(|&number| number >= FIRST_DRAWN_ID).map(LabId)
-}
-
-/// The id of a lab that the `roster` lacks. A directory from a backup may not know all labs that were
-/// `certified`, and two labs must never share an id.
-pub(crate) fn id_for(lab: &str, roster: &Roster, certified: &[(LabId, String)]) -> LabId {
-    let ids = roster.labs.iter().map(|lab| lab.id).chain(certified.iter().map(|(id, _)| *id));
-    let taken: BTreeSet<_> = ids.collect();
-    let earlier_id = certified.iter().find(|(_, name)| name == lab).map(|(id, _)| *id);
-    earlier_id.or_else(|| ids_for(lab).find(|id| !taken.contains(id))).expect("the ids never end")
 }
 
 /// A member keeps its id when another of its nodes joins.

@@ -1,25 +1,14 @@
 //! The administrator's part in the tree: following moved replicas, and draining aggregators.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use directory::tree::{Chart, DrainState};
-use directory::{OwnAddresses, Replicas};
 
 use crate::AdminFolder;
+use crate::moved_replicas::FILE;
 
-const FILE: &str = "replicas.json";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-
-/// The folder can learn it all again, so a file that cannot be read is left aside.
-pub(crate) fn known_replicas(folder: &Path, listed: &[String]) -> Replicas {
-    let (replicas, saved) = (Replicas::from(listed), std::fs::read(folder.join(FILE)));
-    replicas.learn(
-        &serde_json::from_slice::<OwnAddresses>(&saved.unwrap_or_default()).unwrap_or_default(),
-    );
-    replicas
-}
 
 impl AdminFolder {
     /// Says whether a replica is at an address that was not known. A failure to save that stops

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DepositContexts, OmittedList};
+use crate::DepositContexts;
 
 /// The exact top k of each query spectrum, over the labs and deposits that `coverage` lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -215,4 +215,13 @@ pub struct Hit {
     /// The Universal Spectrum Identifier, where the lab's file gave one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub usi: Option<String>,
+}
+
+/// What an answer says in place of a lab's list of retired deposits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OmittedList {
+    /// How many of the lab's deposits 1 to N are retired, and were not searched.
+    pub count: usize,
+    /// It changes whenever the lab's list does.
+    pub version: String,
 }

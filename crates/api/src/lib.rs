@@ -21,7 +21,9 @@ mod request;
 mod retired;
 mod search_log;
 
-pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
+pub use answer::{
+    Coverage, DeclineCause, Declined, Hit, OmittedList, SearchAnswer, SpectrumResult, Status,
+};
 pub use body::parse_search;
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
@@ -49,5 +51,5 @@ pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
-pub use retired::{MAX_LISTED_RETIREMENTS, OmittedList, RetiredList, RetiredRequest};
+pub use retired::{MAX_LISTED_RETIREMENTS, RetiredList, RetiredRequest};
 pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow};

@@ -11,15 +11,6 @@ use crate::Coverage;
 /// An answer lists at most so many retired deposits, and all of them if there are no more.
 pub const MAX_LISTED_RETIREMENTS: usize = 10_000;
 
-/// What an answer says in place of a lab's list of retired deposits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct OmittedList {
-    /// How many of the lab's deposits 1 to N are retired, and were not searched.
-    pub count: usize,
-    /// It changes whenever the lab's list does.
-    pub version: String,
-}
-
 /// A lab, and the `version` that an answer's `retired_omitted` gives for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -90,6 +81,7 @@ impl Coverage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::OmittedList;
 
     fn listing(covered: u32, retired: &[u32]) -> Coverage {
         let retired = [("hill".to_owned(), retired.to_vec())].into();

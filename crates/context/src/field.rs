@@ -5,8 +5,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::vocabulary::alternatives;
-
 const MAX_VALUE_BYTES: usize = 120;
 const ORIGINS: [&str; 6] =
     ["clinical", "environmental", "cultured", "synthetic", "consensus", "predicted"];
@@ -113,4 +111,9 @@ impl fmt::Display for Field {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.pad(self.name())
     }
+}
+
+/// A value such as `human | mouse` is both.
+pub(crate) fn alternatives(value: &str) -> impl Iterator<Item = &str> {
+    value.split('|').map(str::trim)
 }

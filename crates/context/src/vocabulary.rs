@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use celes::{Country, LookupTable};
 
+use crate::field::alternatives;
 use crate::{DepositContext, Field};
 
 /// From each folded spelling to the name for which it stands.
@@ -39,11 +40,6 @@ fn fold(spelling: &str) -> String {
     let plain = deunicode::deunicode(spelling).to_ascii_lowercase();
     let sign = if plain.ends_with('-') { "-" } else { "" };
     plain.replace([' ', '-', '_', '.', ':', '\''], "") + sign
-}
-
-/// A value such as `human | mouse` is both.
-pub(crate) fn alternatives(value: &str) -> impl Iterator<Item = &str> {
-    value.split('|').map(str::trim)
 }
 
 /// Whether it is like `NCBITaxon:9606` or `NCIT:C3262`.

@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::era_ends::REMEMBERED;
-use crate::raft::LogId;
+use crate::raft_ids::LogId;
+
+/// Bounds what every gateway is sent. Older eras count as unknown.
+pub(crate) const REMEMBERED: usize = 32;
 
 /// What every node that finds a loss logs, and `spectramesh status` shows.
 pub const WENT_BACK: &str = "the directory has gone back, as it does when restored from a backup. \

@@ -8,10 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Era;
-
-/// Bounds what every gateway is sent. Older eras count as unknown.
-pub(crate) const REMEMBERED: usize = 32;
+use crate::era::{Era, REMEMBERED};
 
 /// The latest eras that have ended, each with the counts that labs had published by then.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

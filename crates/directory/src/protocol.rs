@@ -19,7 +19,6 @@ use crate::{
 pub const MAX_MEMBER_REQUEST: usize = 128 << 10;
 /// Its check-in lists every lab several times.
 pub const MAX_GATEWAY_REQUEST: usize = 2 * MAX_MEMBER_REQUEST;
-pub const MAX_ADMIN_REQUEST: usize = 1 << 20;
 pub const MAX_REPLY: usize = 32 << 20;
 pub const MAX_PAGE: u32 = 8 << 20;
 

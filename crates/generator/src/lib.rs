@@ -22,13 +22,15 @@ mod lab;
 mod peptide;
 mod proteome;
 mod queries;
+mod query_mix;
 mod random;
 mod scan;
 mod slice;
 
 pub use held::{HeldPrecursor, HeldPrecursors};
 pub use lab::{LabProfile, LabSource, lab_sizes};
-pub use queries::{QueryMix, QuerySource};
+pub use queries::QuerySource;
+pub use query_mix::QueryMix;
 pub use slice::MassSlice;
 
 /// The peptides that exist, how popular each is, and which labs study which organisms.

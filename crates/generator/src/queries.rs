@@ -4,36 +4,16 @@ use std::ops::Range;
 
 use spectra::Spectrum;
 
-use crate::MassSlice;
 use crate::peptide::Peptide;
 use crate::proteome::Proteome;
 use crate::random::{Random, mix};
 use crate::scan::{Scan, Setup};
+use crate::{MassSlice, QueryMix};
 
 /// A fifth of the precursor range, 350 to 1,400 m/z.
 const CROWDED_BAND: Range<f64> = 500.0..710.0;
 const CROWDED_SHARE: f64 = 0.8;
 const HOT_PEPTIDES: u64 = 100;
-
-/// What a stream of queries is made of. The default is that of the standard workload.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct QueryMix {
-    /// Streams with different numbers share no spectrum.
-    pub stream: u64,
-    /// The share of peptides that no lab holds. A few short ones are held by coincidence, so the
-    /// default leaves a margin, so that at least 60% are really unheld.
-    pub unheld_share: f64,
-    /// The share that asks about the hundred most popular peptides, beyond their usual share.
-    pub hot_share: f64,
-    /// Puts 80% of the queries in a fifth of the precursor range.
-    pub crowded: bool,
-}
-
-impl Default for QueryMix {
-    fn default() -> Self {
-        Self { stream: 0, unheld_share: 0.65, hot_share: 0.02, crowded: false }
-    }
-}
 
 /// Random access to a stream of raw query spectra.
 #[derive(Clone, Debug)]

@@ -13,8 +13,8 @@ use time::{Duration, OffsetDateTime};
 
 use crate::config::AUTHORITY_FILE;
 use crate::file::replace_file;
+use crate::identity::MESH_HOST;
 use crate::identity::{der_of, validity_of};
-use crate::tls::MESH_HOST;
 use crate::{Identity, NetConfig, NetError, Result};
 
 const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);

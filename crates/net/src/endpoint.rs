@@ -23,7 +23,7 @@ use crate::versions::{Build, WireVersions};
 use crate::wan::{Route, Wan};
 use crate::{
     Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Signed,
-    TooOld, Traffic, socket,
+    Traffic, socket,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,6 +89,14 @@ impl Peers {
             forbidden.for_each(|link| link.end(LinkEnd::Broken));
         }
     }
+}
+
+/// A member that dialled with no version that this node speaks.
+#[derive(Clone, Debug)]
+pub struct TooOld {
+    pub node: Identity,
+    pub newest: u16,
+    pub last_try: Instant,
 }
 
 impl Endpoint {
@@ -417,7 +425,7 @@ impl Endpoint {
             })?;
         self.break_surplus_links(connection.peer(), hello.service);
         if let Some(wan) = &self.0.wan {
-            wan.attach(&connection.link);
+            wan.attach(connection.link.clone());
         }
         Ok(connection)
     }

@@ -10,9 +10,28 @@ use tokio::net::TcpStream;
 
 use crate::session::{HEADROOM, Session};
 use crate::wan::Site;
-use crate::{NetError, Result, Service};
+use crate::{NetError, Result, Service, WireVersions};
 
 const READ_SIZE: usize = 4096;
+
+impl WireVersions {
+    /// The highest version that this node has in common with one whose newest is `theirs`, as far
+    /// as this node can tell. The other may find it too old.
+    pub(crate) fn agree_with(self, theirs: u16) -> Result<u16> {
+        match theirs < self.oldest {
+            true => Err(NetError::Version { ours: self, theirs }),
+            false => Ok(theirs.min(self.newest)),
+        }
+    }
+
+    /// The dialer's check of the acceptor's choice.
+    pub(crate) fn accept(self, chosen: u16) -> Result<u16> {
+        match (self.oldest..=self.newest).contains(&chosen) {
+            true => Ok(chosen),
+            false => Err(NetError::Version { ours: self, theirs: chosen }),
+        }
+    }
+}
 
 /// The dialer's greeting.
 #[derive(Serialize, Deserialize)]
@@ -105,7 +124,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::WireVersions;
 
     #[test]
     fn another_wire_version_is_named() {

@@ -12,8 +12,11 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
-use crate::tls::MESH_HOST;
 use crate::{NetError, Result};
+
+/// Every node's certificate carries this name. Nodes are told apart by their identity, so they
+/// may move between addresses.
+pub const MESH_HOST: &str = "node.spectramesh.internal";
 
 const URI_SCHEME: &str = "spectramesh://";
 

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use crate::records::Records;
 use crate::traffic::Counters;
-use crate::wan::Route;
+use crate::wan::{Breakable, Route};
 use crate::{Identity, Pulse};
 
 pub(crate) struct Link {
@@ -90,5 +90,19 @@ impl Link {
         if !self.is(LinkEnd::Closed) {
             has_ended.await;
         }
+    }
+}
+
+impl Breakable for Link {
+    fn peer_name(&self) -> &str {
+        &self.peer.name
+    }
+
+    fn route(&self) -> &Route {
+        &self.route
+    }
+
+    fn reset(&self) {
+        self.end(LinkEnd::Broken);
     }
 }

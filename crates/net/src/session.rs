@@ -5,8 +5,9 @@ use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
+use crate::identity::MESH_HOST;
 use crate::records::{Inbox, KeySchedule, RECORD, RECORD_OVERHEAD, Records};
-use crate::tls::{MESH_HOST, Tls};
+use crate::tls::Tls;
 use crate::{Identity, NetError, Result};
 
 /// The free bytes that [`Session::open`] needs in front of what was read.

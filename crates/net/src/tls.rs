@@ -16,10 +16,6 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use crate::identity::validity_of;
 use crate::{Identity, NetConfig, NetError, Result};
 
-/// Every node's certificate carries this name. Nodes are told apart by their identity, so they
-/// may move between addresses.
-pub const MESH_HOST: &str = "node.spectramesh.internal";
-
 pub(crate) struct Tls {
     pub identity: Identity,
     pub expires: SystemTime,

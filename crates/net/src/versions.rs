@@ -8,8 +8,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NetError, Result};
-
 /// The versions that a node speaks. One number covers every message between nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WireVersions {
@@ -21,23 +19,6 @@ impl WireVersions {
     /// Raise `newest` when a release changes any message or file. A version may be dropped only a
     /// year after the next one was released, since labs may lag by so much.
     pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 15 };
-
-    /// The highest version that this node has in common with one whose newest is `theirs`, as far
-    /// as this node can tell. The other may find it too old.
-    pub(crate) fn agree_with(self, theirs: u16) -> Result<u16> {
-        match theirs < self.oldest {
-            true => Err(NetError::Version { ours: self, theirs }),
-            false => Ok(theirs.min(self.newest)),
-        }
-    }
-
-    /// The dialer's check of the acceptor's choice.
-    pub(crate) fn accept(self, chosen: u16) -> Result<u16> {
-        match (self.oldest..=self.newest).contains(&chosen) {
-            true => Ok(chosen),
-            false => Err(NetError::Version { ours: self, theirs: chosen }),
-        }
-    }
 }
 
 impl fmt::Display for WireVersions {
@@ -68,18 +49,10 @@ impl fmt::Display for Build {
     }
 }
 
-/// A member that dialled with no version that this node speaks.
-#[derive(Clone, Debug)]
-pub struct TooOld {
-    pub node: crate::Identity,
-    pub newest: u16,
-    pub last_try: tokio::time::Instant,
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Authority, Endpoint, Identity, Role, Service};
+    use crate::{Authority, Endpoint, Identity, Result, Role, Service};
 
     /// The version at both ends, or the dialer's error.
     async fn link(dialer: (u16, u16), acceptor: (u16, u16)) -> Result<u16> {

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Core;
-use super::peers::PeerStatus;
 use crate::Era;
 use crate::raft::LogId;
 use crate::state::Command;
@@ -38,18 +37,18 @@ impl History {
 
 /// The slots whose logs are not from a history that a majority has left behind. An era that a
 /// majority has is on a good disk, so it was not abandoned.
-pub fn not_outvoted<'a>(present: &[&'a PeerStatus], slots: usize) -> Vec<&'a PeerStatus> {
-    let holders = |era| present.iter().filter(|one| one.history.has(era)).count();
+pub fn not_outvoted<'a, S: AsRef<History>>(present: &[&'a S], slots: usize) -> Vec<&'a S> {
+    let holders = |era| present.iter().filter(|one| one.as_ref().has(era)).count();
     let eras =
-        present.iter().flat_map(|one| one.history.ended.iter().chain([&one.history.current]));
+        present.iter().flat_map(|one| one.as_ref().ended.iter().chain([&one.as_ref().current]));
     let agreed: BTreeSet<Era> = eras.copied().filter(|era| 2 * holders(*era) > slots).collect();
-    let has_agreed = |one: &&PeerStatus| agreed.iter().all(|era| one.history.has(*era));
+    let has_agreed = |one: &&S| agreed.iter().all(|era| one.as_ref().has(*era));
     present.iter().copied().filter(has_agreed).collect()
 }
 
 /// Those that have every era in which another may have acknowledged something.
-pub fn most_recent<'a>(rivals: &[&'a PeerStatus]) -> Vec<&'a PeerStatus> {
-    let has_all = |one: &&PeerStatus| rivals.iter().all(|of| one.history.has(of.history.last_used));
+pub fn most_recent<'a, S: AsRef<History>>(rivals: &[&'a S]) -> Vec<&'a S> {
+    let has_all = |one: &&S| rivals.iter().all(|of| one.as_ref().has(of.as_ref().last_used));
     rivals.iter().copied().filter(has_all).collect()
 }
 

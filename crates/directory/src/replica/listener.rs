@@ -11,7 +11,8 @@ use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::MAX_PEER_FRAME;
 use crate::Ending;
-use crate::protocol::{MAX_ADMIN_REQUEST, MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
+use crate::protocol::{MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
+use crate::state::MAX_ADMIN_REQUEST;
 use crate::tree::registry::with_host;
 
 impl Core {

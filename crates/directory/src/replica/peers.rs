@@ -106,6 +106,12 @@ pub struct PeerStatus {
     pub level: u16,
 }
 
+impl AsRef<History> for PeerStatus {
+    fn as_ref(&self) -> &History {
+        &self.history
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Prepare {
     pub from: Incarnation,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use super::researchers::{check_entrants, size_of_entrants};
+use super::rules::{MAX_MEMBER_NAME, check_name, require};
 use super::{Amendment, LabChange, Lookup, RecordsChange};
 use crate::revocation::SealKey;
 use crate::{
@@ -13,7 +14,6 @@ use crate::{
 
 /// Labs or researchers in one command.
 pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
-const MAX_MEMBER_NAME: usize = 64;
 const MAX_CONTACT: usize = 255;
 /// What any entry weighs, with room for a deposit's digest and name.
 pub const ENTRY_BYTES: usize = 512;
@@ -214,19 +214,6 @@ impl std::fmt::Display for Command {
             }
         }
     }
-}
-
-pub(super) fn require(holds: bool, otherwise: impl ToString) -> Result<(), DirectoryError> {
-    if holds { Ok(()) } else { Err(DirectoryError::Invalid(otherwise.to_string())) }
-}
-
-/// The rule for the names of labs, researchers and groups.
-pub fn check_name(name: &str) -> Result<(), DirectoryError> {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte);
-    require(
-        (1..=MAX_MEMBER_NAME).contains(&name.len()) && name.bytes().all(allowed),
-        format_args!("a name has 1 to {MAX_MEMBER_NAME} letters, digits or any of - _ . @"),
-    )
 }
 
 /// Control characters are refused because these texts end up on other people's terminals.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::State;
-use super::command::require;
+use super::rules::require;
 use crate::{DirectoryError, Exclusion};
 
 /// A researcher's groups travel with each of their batches.

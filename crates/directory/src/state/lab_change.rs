@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
-use super::command::require;
+use super::rules::require;
 use super::{Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{

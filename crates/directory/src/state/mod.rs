@@ -20,6 +20,7 @@ mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
 mod revocations;
+mod rules;
 #[cfg(test)]
 mod sealing_tests;
 mod settling;
@@ -36,14 +37,15 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 pub use self::amendment::Amendment;
-use self::command::require;
-pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
+pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome};
 pub use self::deposits::{Bounds, VOLUME, Volume, volume_of};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 pub use self::lookup::{Lookup, RecordsChange};
 pub use self::renumbering::Comparison;
 use self::revocation_list::RevocationList;
+use self::rules::require;
+pub use self::rules::{MAX_ADMIN_REQUEST, check_name};
 pub use self::volumes::{Erased, SealedParts, VolumeId};
 use crate::era::{Eras, ON_THE_WORD_OF};
 use crate::revocation::SealKey;

@@ -5,8 +5,8 @@
 
 use spectra::{History, LabId};
 
-use super::command::require;
 use super::deposits::{Bounds, volume_of};
+use super::rules::require;
 use super::{State, VolumeId};
 use crate::{DirectoryError, Revocation};
 

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use super::command::{check_name, require};
 use super::groups::MAX_GROUPS_PER_RESEARCHER;
+use super::rules::{MAX_ADMIN_REQUEST, check_name, require};
 use super::{Researcher, State, Subject};
-use crate::protocol::MAX_ADMIN_REQUEST;
 use crate::{
     Admission, DirectoryError, Entrant, Exclusion, NewResearcher, ResearcherSummary, Revocation,
 };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use spectra::{Bins, LabId};
 
 use super::State;
-use super::command::require;
+use super::rules::require;
 use crate::{DirectoryError, Numbering, Revocation, Settlement, Side};
 
 impl State {

@@ -106,7 +106,7 @@ impl Tree {
         }
     }
 
-    pub(super) fn fill_in(&self, own: &mut Registration) {
+    pub(crate) fn fill_in(&self, own: &mut Registration) {
         let State { learnt, is_draining, .. } = &*self.state();
         let name = |at: &String| {
             learnt.names.get(at).or_else(|| Some(&learnt.listed_at(at)?.name)).cloned()
@@ -115,7 +115,7 @@ impl Tree {
         (own.region, own.is_draining) = (self.wishes.region.clone(), *is_draining);
     }
 
-    pub(super) fn set_draining(&self, is_draining: bool) {
+    pub(crate) fn set_draining(&self, is_draining: bool) {
         if std::mem::replace(&mut self.state().is_draining, is_draining) != is_draining {
             tracing::info!(is_draining, "the administrator has changed whether this node drains");
             self.unsaved.notify_one();

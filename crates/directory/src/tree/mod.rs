@@ -10,7 +10,6 @@ mod liveness;
 mod messages;
 mod plan;
 mod ranking;
-mod registering;
 pub(crate) mod registry;
 #[cfg(test)]
 mod tests;
@@ -20,5 +19,4 @@ pub use known::Tree;
 pub use link::{Parents, Uplink};
 pub use messages::{Chart, Child, DrainState, Orders, Registration, Station, TreeNews, TreeQuery};
 pub use ranking::{REGION_PREFIX, Seeker, Wishes};
-pub use registering::register_forever;
 pub use uplinks::keep_linked;

@@ -24,3 +24,11 @@ pub(crate) struct Site {
     name: String,
     mbit_per_s: f64,
 }
+
+/// A link, as the simulator's faults see it.
+#[cfg_attr(not(feature = "simulator"), allow(dead_code))]
+pub(crate) trait Breakable: Send + Sync {
+    fn peer_name(&self) -> &str;
+    fn route(&self) -> &Route;
+    fn reset(&self);
+}

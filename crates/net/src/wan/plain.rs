@@ -5,9 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::Site;
+use super::{Breakable, Site};
 use crate::frame::wire_size;
-use crate::link::Link;
 use crate::traffic::Counters;
 use crate::{NetError, Result, WanConfig};
 
@@ -29,7 +28,7 @@ impl Wan {
         match *self {}
     }
 
-    pub fn attach(&self, _: &Arc<Link>) {}
+    pub fn attach(&self, _: Arc<dyn Breakable>) {}
 }
 
 #[derive(Default)]

@@ -51,7 +51,7 @@ pub async fn keep(
         }
     };
     let forget = |labs: &[_]| driver.handle(|own, now| own.forget_labs(labs, now));
-    tree::register_forever(tree, directory, describe, forget).await;
+    directory::register_forever(tree, directory, describe, forget).await;
 }
 
 /// A lab that is stalled or catching up will be back. One that has two better leaves is leaving.

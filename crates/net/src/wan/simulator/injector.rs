@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{Faults, Route};
-use crate::link::{Link, LinkEnd};
+use crate::wan::Breakable;
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -23,7 +23,7 @@ pub(crate) struct FaultInjector {
 #[derive(Default)]
 struct State {
     faults: Faults,
-    links: Vec<Weak<Link>>,
+    links: Vec<Weak<dyn Breakable>>,
 }
 
 impl FaultInjector {
@@ -51,9 +51,9 @@ impl FaultInjector {
         }
     }
 
-    pub fn add(&self, link: &Arc<Link>) {
+    pub fn add(&self, link: &Arc<dyn Breakable>) {
         let mut state = self.state.lock();
-        self.enforce(&state.faults, link);
+        self.enforce(&state.faults, link.as_ref());
         state.links.retain(|link| link.strong_count() > 0);
         state.links.push(Arc::downgrade(link));
     }
@@ -68,17 +68,17 @@ impl FaultInjector {
             return;
         }
         for link in state.links.iter().filter_map(Weak::upgrade) {
-            self.enforce(&faults, &link);
-            if faults.resets_since(&state.faults, &self.node, &link.peer.name) {
-                link.end(LinkEnd::Broken);
+            self.enforce(&faults, link.as_ref());
+            if faults.resets_since(&state.faults, &self.node, link.peer_name()) {
+                link.reset();
             }
         }
         state.faults = faults;
     }
 
-    fn enforce(&self, faults: &Faults, link: &Link) {
-        let (here, there) = (&self.node, &link.peer.name);
-        let Route { outward, inward } = &link.route;
+    fn enforce(&self, faults: &Faults, link: &dyn Breakable) {
+        let (here, there) = (self.node.as_str(), link.peer_name());
+        let Route { outward, inward } = link.route();
         for (direction, from, to) in [(outward, here, there), (inward, there, here)] {
             direction.set_cut(faults.cuts(from, to));
             direction.set_rate(faults.slowest_link(here, there));

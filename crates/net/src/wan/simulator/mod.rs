@@ -24,8 +24,7 @@ pub use profile::Profile;
 pub(crate) use route::Route;
 use slow_start::SlowStart;
 
-use super::Site;
-use crate::link::Link;
+use super::{Breakable, Site};
 use crate::{Result, WanConfig};
 
 pub(crate) struct Wan {
@@ -72,8 +71,8 @@ impl Wan {
     }
 
     /// Subjects an accepted link to the faults, now and as they change.
-    pub fn attach(&self, link: &Arc<Link>) {
-        self.faults.add(link);
+    pub fn attach(&self, link: Arc<dyn Breakable>) {
+        self.faults.add(&link);
     }
 
     /// Outward and inward, or `None` if there is nothing to simulate.

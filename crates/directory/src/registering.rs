@@ -1,4 +1,4 @@
-//! An aggregator's side of the registry.
+//! An aggregator's side of the tree's registry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use spectra::LabId;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Registration, Tree};
 use crate::DirectoryClient;
+use crate::tree::{Registration, Tree};
 
 const EVERY: Duration = Duration::from_secs(1);
 /// By then, no leaf still says that it hears a lab which has died.
