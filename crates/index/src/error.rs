@@ -5,6 +5,10 @@ use std::path::{Path, PathBuf};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the search was told to stop")]
+pub struct Stopped;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use {path}: {source}; check the disk's free space and permissions")]

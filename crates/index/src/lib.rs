@@ -36,10 +36,10 @@ mod writer;
 
 pub use builder::{SegmentBuilder, Staged};
 pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
-pub use error::{Error, Result};
+pub use error::{Error, Result, Stopped};
 pub use index_query::{IndexQuery, Scope};
 pub use room::{MemoryUse, Room};
-pub use search::{Searcher, Stopped};
+pub use search::Searcher;
 pub use simd::Simd;
 pub use snapshot::Snapshot;
 pub use sort::Sorter;

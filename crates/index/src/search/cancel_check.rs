@@ -1,8 +1,6 @@
 //! Stopping a search that nobody waits for any more.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the search was told to stop")]
-pub struct Stopped;
+use crate::Stopped;
 
 /// Asks whether to go on, but not so often that reading a clock would show in the cost.
 pub(crate) struct CancelCheck<'a> {

@@ -9,14 +9,13 @@ mod scan;
 use spectra::{HitRef, SearchOptions};
 
 use cancel_check::CancelCheck;
-pub use cancel_check::Stopped;
 use indexed::Kernel;
 use ranking::Ranking;
 use reference::Reference;
 use scan::Scan;
 
 use crate::scorer::Scorer;
-use crate::{IndexQuery, Scope, Simd, Snapshot};
+use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);

@@ -5,6 +5,9 @@
 
 /// Every position is below 2^22.
 pub(crate) const LAST_POSITION: u32 = (1 << 22) - 1;
+/// A peak lies at most so far below its column's position, and so far above.
+pub(crate) const BELOW: u32 = 3;
+pub(crate) const ABOVE: u32 = 4;
 /// No sheet has more lists.
 pub(super) const LISTS: u32 = 8448;
 pub(crate) const LONG_LISTS: u32 = 1024;

@@ -1,9 +1,9 @@
 //! Dividing one group's peaks into columns and singles.
 
+use super::axis::{ABOVE, BELOW};
 use super::dense::{DENSE_IONS, DenseIons};
 use super::label::Member;
 use super::posting::Length;
-use super::record::{ABOVE, BELOW};
 use super::{LANES, ones};
 
 /// Weak peaks that at most one lane in so many has are singles. They are then smaller, and bound more

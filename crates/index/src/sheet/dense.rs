@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::record::{ABOVE, BELOW};
+use super::axis::{ABOVE, BELOW};
 use super::{TILE, WHOLE_SHARE};
 
 /// The most in one sheet. A set of them is a `u64`.

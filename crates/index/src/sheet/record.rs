@@ -13,15 +13,13 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::axis::BELOW;
 use super::columns::GroupPeaks;
 use super::dense::DENSE_IONS;
 use super::label::Member;
 use super::posting::Posting;
 use super::{LANES, Sheet};
 
-/// A peak lies at most so far below its column's position, and so far above.
-pub(crate) const BELOW: u32 = 3;
-pub(crate) const ABOVE: u32 = 4;
 const OFFSET_BITS: usize = 3;
 /// The first group and the count.
 const MIDDLE_BYTES: usize = 3;

@@ -5,9 +5,9 @@
 //! own. Pairs must be sorted only if a library peak that is left over may have a second choice.
 
 use super::chosen_pairs::{Chains, ChosenPairs};
-use super::pairs::Tag;
+use super::pairs::{PADDED_PEAKS, Tag};
 use super::plan::Plan;
-use super::query_runs::{PADDED_PEAKS, QueryRuns};
+use super::query_runs::QueryRuns;
 use super::vectors::{VECTOR, Vectors, parts_of};
 use crate::sheet::axis::LAST_POSITION;
 use crate::sheet::posting::Length;

@@ -1,10 +1,12 @@
 //! Lists of *pairs*: a posting that a query peak may reach, and a tag that says which peak.
 
 use bytemuck::{Pod, Zeroable};
+use spectra::MAX_PEAKS;
 
 use super::lists::{room_for, vector_at, window_mut};
-use super::query_runs::PADDED_PEAKS;
 use super::vectors::{VECTOR, Vector, Vectors, Words, parts_of};
+
+pub(super) const PADDED_PEAKS: usize = MAX_PEAKS.next_multiple_of(VECTOR);
 
 /// As a word, it is `factor << 16 | peak << 9 | run`.
 #[derive(Clone, Copy, Pod, Zeroable)]

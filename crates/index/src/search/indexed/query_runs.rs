@@ -5,20 +5,18 @@
 //! has the peak's own number, and most have no other.
 
 use bytemuck::Zeroable;
-use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
+use spectra::{FragmentTolerance, PackedQuery};
 
 use super::lists::vector_at;
-use super::pairs::Tag;
+use super::pairs::{PADDED_PEAKS, Tag};
 use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
-use crate::sheet::axis::{LAST_POSITION, last_position_of, list_of};
+use crate::sheet::axis::{ABOVE, BELOW, LAST_POSITION, last_position_of, list_of};
 use crate::sheet::ones;
 use crate::sheet::posting::Posting;
-use crate::sheet::record::{ABOVE, BELOW};
 
 /// A peak's *factor* is its weight times a whole number, which makes the query at most so long. With a
 /// library spectrum of any length, the sum of a score's products over 255 then fits 16 bits.
 const LONGEST: f32 = 9216.0;
-pub(super) const PADDED_PEAKS: usize = MAX_PEAKS.next_multiple_of(VECTOR);
 /// The first position and the list of a run that is empty. No sheet has either.
 const NOWHERE: u32 = 1 << 24;
 /// Covers what 32-bit arithmetic and divisions by nearby powers of two can lose.
