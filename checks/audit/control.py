@@ -7,7 +7,8 @@ import shutil
 import time
 from pathlib import Path
 
-from . import spectra, wire
+from ..harness import wire
+from . import spectra
 from .check_policy import DEFAULT_BUDGET, GROUP
 from .faults import CALM_SECONDS
 from .upkeep import Upkeep

@@ -18,6 +18,8 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from ..harness.faults import cut_one_way, slow_links, write_faults
+
 PLAIN = ["crash", "pause", "cut", "deaf", "mute", "reset"]
 DISKS = ["old", "empty", "corrupt", "truncated"]
 OUTAGES = ["majority_crash", "majority_pause", "all_crash", "split", "amnesia"]
@@ -157,14 +159,11 @@ class Faults:
     def rewrite_network(self, change):
         with self.lock:
             change()
-            text = "".join(f"[[cuts]]\nfrom = {json.dumps(a)}\nto = {json.dumps(b)}\n" for a, b in self.cuts)
+            text = "".join(cut_one_way(a, b) for a, b in self.cuts)
             text += "".join(f"[[resets]]\nnumber = {number}\nnodes = {json.dumps(nodes)}\n"
                             for number, nodes in enumerate(self.resets, 1))
-            text += "".join(f"[[slow_links]]\nnodes = {json.dumps(nodes)}\nmbit_per_s = {rate}\n"
-                            for nodes, rate in self.slow_links)
-            draft = self.mesh.folder / "faults.draft"
-            draft.write_text(text)
-            draft.rename(self.mesh.folder / "mesh" / "faults.toml")
+            text += "".join(slow_links(nodes, rate) for nodes, rate in self.slow_links)
+            write_faults(self.mesh.folder / "mesh", text)
 
     def back_up(self, name):
         copy = self.mesh.folder / "old" / name

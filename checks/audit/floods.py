@@ -11,7 +11,6 @@ import random
 import re
 import resource
 import select
-import socket
 import subprocess
 import sys
 import time
@@ -20,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from . import wire
+from ..harness import wire
+from ..harness.ports import free_address
 from .mesh import Mesh
 
 FLOOD_SECONDS = 12
@@ -151,8 +151,7 @@ class Floods:
 
     def idle_at_nodes(self):
         """At the registrar and at every directory replica, while a lab and two nodes join through both."""
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            registrar = f"127.0.0.1:{probe.getsockname()[1]}"
+        registrar = free_address()
         folder, binary = self.mesh.folder, self.mesh.binary
         replicas = [re.search(r'\blisten = "(.*)"', Path(self.mesh.nodes[name]["argv"][-1]).read_text())[1]
                     for name in self.mesh.named("directory")]

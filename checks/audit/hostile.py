@@ -8,7 +8,8 @@ import re
 import time
 from pathlib import Path
 
-from . import spectra, wire
+from ..harness import wire
+from . import spectra
 
 SPECTRUM = {"id": "a", "precursor_mz": 500.0, "charge": 2, "mz": [200.0], "intensity": [1.0]}
 BAD_INPUT, BAD_TOKEN = [400, 413], [401, 403]

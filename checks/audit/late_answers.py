@@ -18,7 +18,8 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
-from . import hostile, wire
+from ..harness import wire
+from . import hostile
 from .mesh import Mesh
 from .scenes import starved
 

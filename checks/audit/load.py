@@ -7,7 +7,8 @@ import threading
 import time
 from urllib.parse import quote
 
-from . import spectra, wire
+from ..harness import wire
+from . import spectra
 
 BATCHES_PER_SECOND = 10
 # Long enough to hear what a paused gateway says when it wakes.

@@ -14,7 +14,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.request import urlopen
 
-from . import hostile, spectra, wire
+from ..harness import wire
+from . import hostile, spectra
 from .faults import CALM_SECONDS
 
 SPINNER = "import os, sys\nos.sched_setaffinity(0, [int(sys.argv[1])])\nwhile os.getppid() == int(sys.argv[2]): pass"

@@ -7,12 +7,13 @@ import json
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from pathlib import Path
 
-from . import hostile, spectra, wire
+from ..harness import wire
+from ..harness.ports import free_addresses
+from . import hostile, spectra
 from .faults import CALM_SECONDS
 from .scenes import Scenes
 
@@ -190,8 +191,7 @@ class Upkeep(Scenes):
 
     def membership(self):
         """A lab joins and deposits, and is then shut out. It is played last, since it changes the members."""
-        with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as two:
-            registrar, address = (f"127.0.0.1:{each.getsockname()[1]}" for each in (one, two))
+        registrar, address = free_addresses(2)
         folder, binary = self.mesh.folder, self.mesh.binary
         processes = [self.mesh.spawn([binary, "admin", "serve", "--listen", registrar, "--mesh", folder / "mesh"], "registrar")]
         try:

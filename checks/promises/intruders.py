@@ -4,6 +4,7 @@ import shutil
 import threading
 import time
 
+from ..harness.member import DIRECTORY, REPLICATION, Link, credentials
 from . import data, member
 from .wire import call
 
@@ -33,13 +34,13 @@ class Intruders:
         threading.Thread(target=loop, daemon=True).start()
         return has_worked
 
-    def over_a_link(self, address, credentials, service, act):
+    def over_a_link(self, address, key, service, act):
         """It keeps a connection for as long as it can, and is among the first at a port that opens."""
         links = []
 
         def attempt():
             try:
-                links[:] = links or [member.Link(address, credentials, service)]
+                links[:] = links or [Link(address, key, service, member.TIMEOUT)]
                 return (worked := act(links[0])), 0.3 if worked else 0.03
             except ConnectionRefusedError:
                 return None, 0.02
@@ -57,12 +58,11 @@ class Intruders:
     def lab_key(self, lab):
         """It reads the lab's records at every replica, and fetches the lab's first deposit from each of its nodes."""
         (name, folder), = self.mesh.spare_keys[lab].items()
-        credentials = member.credentials(folder)
-        fetch = lambda link: link.fetch(self.digests[lab])
-        read = lambda link: link.call(member.records_after(1 << 30))
-        attempts = {node: self.over_a_link(self.mesh.setting(node, "listen")[0], credentials, member.DIRECTORY, read) for node in self.mesh.named("directory")}
+        key = credentials(folder)
+        fetch = lambda link: member.gives_file(link, self.digests[lab])
+        attempts = {node: self.over_a_link(self.mesh.setting(node, "listen")[0], key, DIRECTORY, member.gives_records) for node in self.mesh.named("directory")}
         for node in self.mesh.layout["labs"][lab]["nodes"]:
-            attempts[node] = self.over_a_link(self.mesh.setting(node, "peer_listen")[0], credentials, member.REPLICATION, fetch)
+            attempts[node] = self.over_a_link(self.mesh.setting(node, "peer_listen")[0], key, REPLICATION, fetch)
         return "lab's key", name, "revoke-certificate", attempts
 
     def administrator(self):

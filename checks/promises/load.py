@@ -11,11 +11,11 @@ import zlib
 from collections import defaultdict, deque
 from urllib.parse import quote, urlsplit
 
+from ..harness.wire import Session, stamp_arrivals
 from . import data
 from .contexts import FILTERS
-from .wire import Record, Session
+from .wire import Record
 
-SO_TIMESTAMPNS, SO_RCVBUFFORCE = 35, 33
 PATIENCE = 30  # Seconds beyond the deadline: longer than any pause.
 IN_FLIGHT = 250  # For each gateway and process.
 WATCHED = (1, 2)  # The researchers whose permissions change.
@@ -144,12 +144,7 @@ class Client:
         if not link:
             link = socket.socket()
             link.setblocking(False)
-            link.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            try:  # With room for a whole answer, the kernel takes it even while this process is held up.
-                link.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << (15 if ask.get("reader") else 24))
-            except PermissionError:
-                link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << (15 if ask.get("reader") else 24))
+            stamp_arrivals(link, 1 << (15 if ask.get("reader") else 24))
             address = urlsplit(self.layout["gateways"][gateway])
             link.connect_ex((address.hostname, address.port))
             if address.scheme == "https":

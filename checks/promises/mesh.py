@@ -6,7 +6,6 @@ import re
 import resource
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import threading
@@ -14,6 +13,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from ..harness.launcher import NamedMesh
+from ..harness.nodes import config_path, configure_tls, setting
+from ..harness.ports import first_of_low_ports
 from .proxy import proxy
 from .wire import call
 
@@ -33,43 +35,24 @@ def copy_as_synced(source, target):
     os.setxattr(target, SYNCED, struct.pack("q", os.path.getsize(target)))
 
 
-def free_ports(count):
-    """The first of some ports below those that the kernel hands out, so that no client takes a stopped node's."""
-    start = 10000 + os.getpid() % 20 * 1000
-    for first in [*range(start, 32000, 500), *range(10000, start, 500)]:
-        with suppress(OSError):
-            for port in range(first, first + count):
-                with socket.socket() as probe:
-                    probe.bind(("127.0.0.1", port))
-            return first
-    raise RuntimeError("no free ports")
-
-
-class Mesh:
+class Mesh(NamedMesh):
     def __init__(self, binary, folder, labs, cores, flags):
-        self.binary, self.folder, self.cores, self.children, self.nodes, self.proxy = binary, folder, cores, {}, {}, None
+        super().__init__(binary, folder, folder / "logs")
+        self.cores, self.proxy = cores, None
         # A child's id stays its own until it is reaped. The lock keeps one thread from reaping it while another uses the id.
         self.lock, self.started, self.is_stopped = threading.RLock(), {}, False
         self.shifts, sources = {}, [Path(__file__).with_name(name) for name in ("disk.c", "clock.c")]
-        for name in ("logs", "odds", "clocks"):
+        for name in ("odds", "clocks"):
             (folder / name).mkdir()
         subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", folder / "disk.so", *sources, "-ldl", "-pthread"], check=True)
-        self.port = free_ports(500)
-        self.launcher = self.spawn([binary, "up", "--dir", folder / "mesh", "--labs", str(labs), "--lab-replicas", "3", "--researchers", str(RESEARCHERS + GUESTS),
-                                    "--network-faults", "--base-port", str(self.port), *flags], "up")
+        self.port = first_of_low_ports(500)
+        self.launch(["--labs", labs, "--lab-replicas", 3, "--researchers", RESEARCHERS + GUESTS, "--network-faults", "--base-port", self.port, *flags])
 
     def arrange(self, tls):
-        described = self.folder / "mesh" / "mesh.json"
-        while not described.exists():
-            if self.launcher.poll() is not None:
-                raise RuntimeError(f"the mesh did not start: see {self.folder}/logs/up.log")
-            time.sleep(0.1)
-        file = json.loads(described.read_text())
+        file, described = self.await_layout(), self.folder / "mesh" / "mesh.json"
         # `up` stops its own nodes, and we start them again as our children. The commands need the file that it takes away.
-        self.launcher.terminate()
-        self.launcher.wait()
+        super().stop()
         described.write_text(json.dumps({**file, "nodes": [{**node, "pid": 0} for node in file["nodes"]]}))
-        self.nodes = {node["name"]: node for node in file["nodes"]}
         self.links, self.spare_keys, ports, labs = [], {}, [], {}
         # docs/guide/deposits.md: to change the number of nodes, change `peers` at all and restart them before the next deposit.
         for place, lab in enumerate(file["labs"]):
@@ -89,7 +72,7 @@ class Mesh:
             self.spare_keys[lab["name"]] = {name: Path(self.nodes.pop(name)["argv"][-1]).parent for name in nodes[len(kept):]}
             labs[lab["name"]] = {"token": lab["token"], "nodes": kept}
         if tls:
-            self.serve_tls(self.named("gateway")[0])
+            configure_tls(self.nodes[self.named("gateway")[0]])
         self.cut_links, self.rejected_links = (multiprocessing.RawArray("b", len(ports)) for _ in range(2))
         self.proxy = multiprocessing.Process(target=proxy, args=(ports, self.cut_links, self.rejected_links, os.getpid()), daemon=True)
         self.proxy.start()
@@ -104,25 +87,15 @@ class Mesh:
                        "gateways": {name: self.nodes[name]["status_url"] for name in self.named("gateway")}}
 
     def config(self, name):
-        return Path(self.nodes[name]["argv"][-1])
+        return config_path(self.nodes[name])
 
     def setting(self, name, key):
-        """The quoted texts of one key in a node's configuration."""
-        return re.findall(r'"([^"]*)"', re.search(rf'(?m)^{key} = (\[[^\]]*\]|".*")', self.config(name).read_text())[1])
-
-    def serve_tls(self, name):
-        section = "".join(f"{key} = {json.dumps(self.setting(name, key)[0])}\n" for key in ("certificate", "key"))
-        self.config(name).write_text(self.config(name).read_text() + "\n[role.gateway.tls]\n" + section)
-        self.nodes[name]["status_url"] = self.nodes[name]["status_url"].replace("http:", "https:")
+        """Always a list."""
+        return value if isinstance(value := setting(self.nodes[name], key), list) else [value]
 
     def spawn(self, argv, name):
-        # Nodes inherit Python's ignoring SIGXFSZ, so a limit on file sizes reads as a failed write. In our own process
-        # group, the kernel would wake paused nodes if the shell that ran us ended.
-        with open(self.folder / "logs" / f"{name}.log", "ab") as log:
-            return subprocess.Popen(["taskset", "-c", ",".join(map(str, self.cores)), *argv], stdin=subprocess.DEVNULL,
-                                    stdout=log, stderr=log, restore_signals=False, start_new_session=True,
-                                    env={**os.environ, "LD_PRELOAD": str(self.folder / "disk.so"), "CHECK_DISK": str(self.folder / "odds" / name),
-                                         "CHECK_CLOCK": str(self.folder / "clocks" / name)})
+        shims = {"LD_PRELOAD": self.folder / "disk.so", "CHECK_DISK": self.folder / "odds" / name, "CHECK_CLOCK": self.folder / "clocks" / name}
+        return super().spawn(["taskset", "-c", ",".join(map(str, self.cores)), *argv], name, {**os.environ, **shims})
 
     def set_disk(self, name, slow=20, slow_ms=20, fail=0, crash=0, fail_unlink=0):
         """See disk.c. Even a sound disk is a little slow now and then, which widens races."""
@@ -143,9 +116,6 @@ class Mesh:
 
     def resident_mb(self, name):
         return (self.touch(name, lambda pid: int(Path(f"/proc/{pid}/statm").read_text().split()[1])) or 0) * resource.getpagesize() >> 20
-
-    def named(self, role):
-        return [name for name, node in self.nodes.items() if node["role"] == role]
 
     def is_alive(self, name):
         with self.lock:
@@ -193,7 +163,7 @@ class Mesh:
 
     def command(self, *words, folder=None):
         try:
-            return subprocess.run([self.binary, *words, "--mesh", folder or self.folder / "mesh"], capture_output=True, text=True, timeout=60)
+            return super().command(*words, folder=folder)
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(words, -1, "", "no end in 60 s")
 
@@ -201,7 +171,6 @@ class Mesh:
         self.is_stopped = True
         for name in list(self.children):
             self.kill(name)
-        self.launcher.terminate()
-        self.launcher.wait()
+        super().stop()
         if self.proxy:
             self.proxy.kill()

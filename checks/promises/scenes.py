@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
+from ..harness.member import DIRECTORY, SEARCH, Link, credentials, deposit_page
 from . import member
 from .episodes import Episodes
 from .faults import CLOCKS, PLAIN
@@ -261,22 +262,22 @@ class Scenes(Episodes):
     def hostile_lab(self):
         """A lab's own key sends calls that swell, leaves replies unread, and sends a leaf frames that swell."""
         lab = self.rng.choice(self.labs_of(1))
-        key, held = member.credentials(next(iter(self.mesh.spare_keys[lab].values()))), []
+        key, held = credentials(next(iter(self.mesh.spare_keys[lab].values()))), []
         replica, leaf = self.mesh.setting(self.leader(), "listen")[0], self.mesh.setting(self.labs[lab][0], "leaves")[0]
 
         def swell_the_log():
-            link, until = member.Link(replica, key, member.DIRECTORY), time.time() + 10
+            link, until = Link(replica, key, DIRECTORY, member.TIMEOUT), time.time() + 10
             for _ in range(90):
                 time.time() < until and link.call(member.swelling_restore())
 
         def leave_unread():
-            held.append(link := member.Link(replica, key, member.DIRECTORY))
+            held.append(link := Link(replica, key, DIRECTORY, member.TIMEOUT))
             for _ in range(24):
-                link.send(*[b"\x01" + member.records_after(0)] * 16)
+                link.send(*[b"\x01" + deposit_page(0)] * 16)
                 time.sleep(0.015)
 
         def swell_the_leaf():
-            held.append(link := member.Link(leaf, key, member.SEARCH))
+            held.append(link := Link(leaf, key, SEARCH, member.TIMEOUT))
             link.send(member.swelling_reply(link.receive()[:1]))
 
         self.lighten()

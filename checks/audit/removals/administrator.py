@@ -1,10 +1,10 @@
 """What the administrator removes: tokens, members of groups, labs and their nodes."""
 
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from ...harness.ports import free_addresses
 from .stage import GROUP, LAB, LABS, case
 
 
@@ -253,8 +253,7 @@ def lab_revoked_behind_blind_gateways(stage):
 def lab_revoked_again_after_the_directory_forgot_it(stage):
     """The lab joins after the backup, and nobody remembers its revocation."""
     folder, binary, backup = stage.mesh.folder, stage.mesh.binary, stage.back_up()
-    with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as two:
-        registrar, address = (f"127.0.0.1:{each.getsockname()[1]}" for each in (one, two))
+    registrar, address = free_addresses(2)
     processes = [stage.mesh.spawn([binary, "admin", "serve", "--listen", registrar, "--mesh", folder / "mesh"], "registrar")]
     try:
         stage.watch(1)

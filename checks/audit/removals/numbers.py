@@ -5,7 +5,8 @@ import threading
 import time
 from contextlib import contextmanager
 
-from .. import spectra, wire
+from ...harness import wire
+from .. import spectra
 from .stage import LAB, case
 
 CURATORS, ROUNDS = 9, 6

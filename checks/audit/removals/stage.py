@@ -12,7 +12,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import quote
 
-from .. import spectra, wire
+from ...harness import wire
+from .. import spectra
 from ..control import NOTICE_SECONDS, Control, holds
 
 LABS = [f"lab-{number:04}" for number in range(3)]

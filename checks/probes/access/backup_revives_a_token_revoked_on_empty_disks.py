@@ -3,12 +3,13 @@
 The directory begins again on empty disks. One token is then revoked and one replaced, while both gateways run. After that a backup is restored.
 With CONTROL=1 the disks are not emptied."""
 import os, shutil, time
-from checks.probes.kits.operated_mesh import need, operated
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, until
 
 
 def the_tokens_stay_shut_out():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.join("hill")
         mesh.deposit("hill", 1)
         tokens = {"revoked": mesh.admin("add-researcher", "bo"), "replaced": mesh.admin("add-researcher", "cy")}

@@ -2,10 +2,11 @@
 researcher whom the lab blocks, so `policy block` must name it."""
 import json
 
-from checks.probes.kits.lab_faults import start, stop
-from checks.probes.kits.replica_tools import all_well
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+from checks.harness.faults import cuts, set_faults
+from checks.harness.nodes import all_well
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 LEAF = "leaf-0-0"
 

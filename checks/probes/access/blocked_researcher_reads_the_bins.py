@@ -2,9 +2,10 @@
 precursor bins by watching when it is covered". Once the tiers have restarted while the lab is down, they cover it for a blocked
 researcher wherever it has no bin. 1cd4223 widened the exception in privacy.md to allow this."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import named, stop
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 2, "--guarded") as mesh:
     assert mesh.deposit(0, entry("PEPTIDEWWK")) == 201
@@ -12,12 +13,12 @@ with staged("--labs", 2, "--guarded") as mesh:
     assert mesh.at_lab(0, "/v1/policy", b'{"researchers": {"researcher-0000": "blocked"}}', "PATCH")[0] == 200
     told = lambda: {peptide: mesh.ask(peptide)[1]["missing"].get("lab-0000", "covered") for peptide in ("PEPTIDEWWK", "LVNELTEFAK")}
     until("the block is in force", lambda: set(told().values()) == {"declined"})
-    stop(mesh, mesh.nodes("lab")[0])
+    crash(mesh, mesh.nodes("lab")[0])
     time.sleep(1)
     print("control, with the lab down:", told())
     tiers = [*mesh.nodes("aggregator"), *mesh.nodes("gateway")]
     for node in tiers:
-        stop(mesh, node)
+        crash(mesh, node)
     for node in tiers:
         mesh.restart(node)
     until("the gateway is back", lambda: "lab-0001" in mesh.ask("AEFVEVTK")[1]["covered"])

@@ -2,10 +2,12 @@
 A node that already has three days' counts drops what its peer says of a new day, and never asks for it again. So if its clock reaches midnight later than its peer's,
 it knows nothing of what was spent meanwhile, and grants the whole budget again if the peer then stops. Give `control` as an argument to let both reach midnight together. Needs `cc`."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
-from checks.probes.kits.lab_faults import until_healthy
-from checks.probes.kits.search_load import with_shiftable_clocks
+
+from checks.harness.faults import cut_off, with_shiftable_clocks
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 DAY, BUDGET = 86400, 200
 
@@ -16,8 +18,7 @@ with staged("--labs", 1, "--lab-replicas", 2, "--guarded", "--network-faults", "
         return 10 * sum(status == 200 and bool(answer["coverage"]["covered"]) for status, answer in answers)
 
     def serve_from(node, other):
-        leaves = [one["name"] for one in mesh.nodes("aggregator")]
-        (mesh.folder / "faults.toml").write_text(f"[[cuts]]\nfrom = {[other['name']]}\nto = {leaves}\n[[cuts]]\nfrom = {leaves}\nto = {[other['name']]}\n")
+        cut_off(mesh, [other], mesh.nodes("aggregator"))
         time.sleep(3)
         until(f"{node['name']} answers", lambda: mesh.ask("PEPTIDEWWK")[0])
 

@@ -3,10 +3,13 @@ revoked and a lab is suspended. Requests for peaks are sent 11 s later, and the 
 that read's age for a silent directory, and shows the peaks by its old view. With the argument `idle` it has no other work, which is the control."""
 import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import Stream, fill, queries
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 3, "--researchers", 2, "--wan", "global", "--set", "lab.peaks_shown_per_hour=1000") as mesh:
     fill(mesh)

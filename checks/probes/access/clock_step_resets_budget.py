@@ -1,8 +1,11 @@
 """A lab clock that steps to another day and back gives every researcher a new budget. Needs a C compiler, for a clock that can be moved."""
-import subprocess, sys, tempfile, time
+import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.machine import compile_library
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -18,7 +21,7 @@ int clock_gettime(clockid_t id, struct timespec *at) {
     return outcome;
 }"""
 with staged("--labs", 1, "--guarded", "--set", "lab.daily_budget=5") as mesh, tempfile.TemporaryDirectory() as scratch:
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", f"{scratch}/clock.so", "-ldl"], input=SHIM.encode(), check=True)
+    compile_library(Path(scratch, "clock.so"), SHIM)
     [node], flag = mesh.nodes("lab"), Path(scratch, "ahead")
     mesh.kill(node), time.sleep(0.5)
     node["argv"] = ["env", f"LD_PRELOAD={scratch}/clock.so", f"AHEAD_WHILE={flag}", *node["argv"]]

@@ -3,9 +3,9 @@
 A lab leaves two drained leaves, blocks its first researcher at once, and then stops. No link is cut."""
 import time
 
-from checks.probes.kits.admitted_faults import named
-from checks.probes.kits.lab_faults import stop, within
-from checks.probes.kits.scene import PEAKS, judge
+from checks.harness.scene import stop
+from checks.harness.spectra import PEAKS
+from checks.harness.verdict import judge, within
 from checks.probes.kits.tree_kit import add, filled
 
 ELSEWHERE = [{"precursor_mz": 999, "charge": 2, **PEAKS}]
@@ -13,7 +13,7 @@ ELSEWHERE = [{"precursor_mz": 999, "charge": 2, **PEAKS}]
 
 def the_block_outlasts_the_lab():
     with filled("--labs", 3) as mesh:
-        home = named(mesh, "leaf")
+        home = mesh.named("leaf")
         for nth in range(2):
             add(mesh, f"leaf-far{nth}", home[0], tier="leaf", region="far")
         time.sleep(6)

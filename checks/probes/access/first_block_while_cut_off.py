@@ -1,10 +1,11 @@
 """access.md says that a lab which blocks anyone is always asked, so that a blocked researcher cannot read its precursor bins from the coverage.
 A lab is cut off from every other node, and then blocks someone for the first time. The control is a lab that blocked them before the cut."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import need, until
 
 HELD, ABSENT = "PEPTIDEWWK", "LVNELTEFAK"
 

@@ -3,12 +3,13 @@
 A lab joins after the backup, and is down when the directory and the administrator's folder are restored. The administrator revokes it, with the flag that
 the command asks for, and it starts again. With CONTROL=1 the folder is not restored."""
 import os, time
-from checks.probes.kits.operated_mesh import operated
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge
 
 
 def the_lab_is_revoked():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.back_up()
         mesh.join("hill")
         mesh.deposit("hill", 1)

@@ -1,8 +1,10 @@
 """LIV-1, TIM-2: a gateway that restarts answers within 5 s, and is never silent. Each of 10,000 researchers has been added to four groups, long before.
 With `control`, the directory restarts first, so that the liftings are of an earlier era."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--researchers", 10000) as mesh:
     query = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]

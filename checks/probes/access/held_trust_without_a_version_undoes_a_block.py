@@ -1,9 +1,10 @@
 """ACC-3: "Of two concurrent changes the stricter counts." A client of the API sends `trusted` without `based_on`. The network holds that up, and the curator
 gives up on it and blocks the researcher. Then the earlier request arrives. With CONTROL=1 it names the version that it was based on."""
-import json, os, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import entry, judge, staged, until
+import json, os, time
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, need, until
 
 NAME = "researcher-0000"
 

@@ -1,9 +1,11 @@
 """REM-8 ("A revoked certificate [is] shut out within 10 s, open connections too"). One regional aggregator's disk hangs: a preloaded library
 holds its syncs. The administrator revokes a leaf's certificate, and later a gateway's. That gateway must then reach no lab. Needs cc."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.hung_disk import with_disk_that_can_hang
-from checks.probes.kits.scene import entry, judge, staged, until
+import time
+
+from checks.harness.faults import with_disk_that_can_hang
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def stage(hangs):

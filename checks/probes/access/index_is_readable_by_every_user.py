@@ -2,9 +2,13 @@
 After `spectramesh join --dir DIR` as in operating.md, with the usual umask, the deposits' log is private. But the index beside it, with every
 peptide, USI and the scored peaks, can be read by any user of the machine."""
 import os, subprocess, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import free_port
-from checks.probes.kits.scene import BINARY, call, entry, staged, until
+
+from checks.harness.client import call
+from checks.harness.machine import BINARY
+from checks.harness.ports import free_port
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 os.umask(0o022)
 with staged("--labs", 1) as mesh:

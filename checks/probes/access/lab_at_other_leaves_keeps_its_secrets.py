@@ -1,8 +1,9 @@
 """tree.md: a lab finds other leaves without a directory, dials only those that it allows, and sends its summary only to those that its file names.
 A leaf that it has left no longer speaks for it, so that a researcher whom it blocks afterwards learns nothing there."""
-from checks.probes.kits.admitted_faults import metric, named
-from checks.probes.kits.lab_faults import start, stop, within
-from checks.probes.kits.scene import PRECURSORS, judge, until
+from checks.harness.nodes import metric
+from checks.harness.scene import start, stop
+from checks.harness.spectra import PRECURSORS
+from checks.harness.verdict import judge, until, within
 from checks.probes.kits.tree_kit import add, filled, labs_at, missing
 
 # It shares no peak with the labs' spectrum, so a leaf that has a lab's summary need not ask the lab.
@@ -11,7 +12,7 @@ UNLIKE = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, "mz": [210.1, 
 
 def only_named_leaves_see_the_summary():
     with filled("--labs", 3, "--set", 'lab-0001.allowed_leaves=["region:far"]', "--set", "lab-0002.allowed_leaves=[]") as mesh:
-        home = named(mesh, "leaf")
+        home = mesh.named("leaf")
         far = add(mesh, "leaf-far", home[0], tier="leaf", region="far")
         until("the labs have saved it", lambda: all("leaf-far" in (mesh.folder / lab["data_dir"] / "tree.json").read_text() for lab in mesh.nodes("lab")))
         stop(mesh, *home)

@@ -2,15 +2,16 @@
 a minority of the directory costs only a few seconds of deposits. With one replica of three frozen, the labs that were waiting on it
 stay linked to a revoked leaf, which may search them under any name, for about 20 s. The guide admits this for a replica that freezes
 "at that very moment", but any moment of the 10 s before will do. The control freezes no replica."""
-import json, os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import metric, named, unstaged
-from checks.probes.kits.scene import judge, staged, until
+import json, os, signal, time
+
+from checks.harness.nodes import metric
+from checks.harness.scene import staged
+from checks.harness.verdict import judge, unstaged, until
 
 
 def play(freezes):
     with staged("--labs", 30) as mesh:
-        leaf = named(mesh, "leaf")[0]
+        leaf = mesh.named("leaf")[0]
         until("all labs are linked to the leaf", lambda: metric(leaf, "labs_up") == 30)
         time.sleep(2)
         follower = next(node for node in mesh.nodes("directory") if metric(node, "directory_leading") == 0)

@@ -1,9 +1,13 @@
 """ACC-3: "Of two concurrent changes the stricter counts." removals.md: a block is a removal, and "only a later, explicit act of the owner undoes it".
 A curator's `trust` is held up, and the curator gives up on it and blocks the researcher. Then the earlier request arrives."""
-import json, os, signal, socket, subprocess, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import at_node, url
-from checks.probes.kits.scene import BINARY, entry, judge, staged, until
+import json, os, signal, socket, subprocess, time
+
+from checks.harness.machine import BINARY
+from checks.harness.nodes import url
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import judge, until
 
 NAME = "researcher-0000"
 

@@ -3,10 +3,12 @@ with no fault, the administrator adds researchers, and then adds one to groups. 
 import json, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import fill, queries
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 BODY, numbers = json.dumps({"spectra": queries(1), "deadline_ms": 500}).encode(), count()
 

@@ -1,7 +1,10 @@
 """A block made while one node of two is stopped is lost for good, silently, to an unrelated later change at that node."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, entry, staged, until
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--lab-replicas", 2, "--guarded") as mesh:
     nodes, urls, token = mesh.nodes("lab"), mesh.layout["labs"][0]["deposit_urls"], mesh.layout["labs"][0]["token"]

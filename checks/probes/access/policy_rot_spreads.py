@@ -2,9 +2,12 @@
 `policy.toml` has no checksum. After one flipped bit in a blocked name at one node, that node answers the blocked researcher, and at its next
 unrelated change it deletes the block from the good node too. Give `control` as an argument to flip nothing."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import at_node, config_path, health, start, stop, within
+
+from checks.harness.nodes import config_path, health
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1, "--lab-replicas", 2, "--guarded") as mesh:
     bad, good = mesh.nodes("lab")

@@ -2,12 +2,13 @@
 
 A lab that blocks a researcher loses the disk with its keys, and keeps its data disk. It joins again with the same folders. With CONTROL=1 it gives another `--dir`."""
 import os, shutil
-from checks.probes.kits.operated_mesh import need, operated, within
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, until, within
 
 
 def the_blocked_researcher_gets_no_hit():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.join("hill", "hill", "--data-dir", "disk")
         mesh.deposit("hill", 1)
         need("the block", mesh.at_lab("hill", "/v1/policy", b'{"researchers": {"ada": "blocked"}}', "PATCH")[0] == 200)

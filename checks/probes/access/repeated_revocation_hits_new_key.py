@@ -4,9 +4,11 @@ has that name by then. So repeating it revokes the node's NEW certificate, for g
 The procedure now repeats it by serial number, and so does this probe."""
 import shutil, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.replica_tools import admin, all_well, config_of, fetch, give_up, is_well, start, stop, within
+
+from checks.harness.nodes import all_well, config_path, health, is_well
+from checks.harness.scene import crash, staged, start
+from checks.harness.users import admin
+from checks.harness.verdict import unstaged, within
 
 with staged("--labs", 1) as mesh:
     replicas, backup = mesh.nodes("directory"), mesh.folder / "backup"
@@ -19,11 +21,11 @@ with staged("--labs", 1) as mesh:
     # directory.md: "Repeat `revoke-certificate` with the serial numbers that it printed."
     since_the_backup = [("revoke-certificate", line.split()[-1].rstrip(".")) for line in said.splitlines()]
     if not since_the_backup:
-        give_up("the command printed no serial number")
-    stop(mesh, old)
+        unstaged("the command printed no serial number")
+    crash(mesh, old)
     keys = mesh.folder / "new-keys"
     admin(mesh.folder, "certify", "directory", old["name"], "--out", keys)
-    config = config_of(old)
+    config = config_path(old)
     config.write_text(config.read_text().replace(str(config.with_name("node.")), str(keys / "node.")))
     shutil.rmtree(old["data_dir"])
     start(mesh, old)
@@ -31,7 +33,7 @@ with staged("--labs", 1) as mesh:
 
     # "Restoring a backup", to the letter.
     for node in replicas:
-        stop(mesh, node)
+        crash(mesh, node)
         shutil.rmtree(node["data_dir"])
         shutil.copytree(backup, node["data_dir"])
     for node in replicas:
@@ -39,11 +41,11 @@ with staged("--labs", 1) as mesh:
     all_well(replicas)
     time.sleep(5)
     if not is_well(old):
-        give_up("the new replica is not well after the restore")
+        unstaged("the new replica is not well after the restore")
     print("control: the new replica serves after the restore")
     for command in since_the_backup:
         print("repeated:", admin(mesh.folder, *command).stdout.strip().replace("\n", " "))
     time.sleep(10)
     is_in = within(15, lambda: is_well(old))
-    print("the new replica's /healthz:", fetch(old, "/healthz"))
+    print("the new replica's /healthz:", health(old, timeout=2))
 sys.exit(not is_in)

@@ -2,12 +2,13 @@
 in the administrator's folder, which deploy/README.md says to back up. If that folder is restored from a copy made before the node got its
 present certificate, the command prints "Revoked certificate ..." and exits with 0, while the stolen key stays a member and is even renewed."""
 import shutil, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.calendar_mesh import founded, within
-from checks.probes.kits.scene import until
+
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.manual_mesh import founded
+from checks.harness.verdict import until, within
 
 RESTORES = "control" not in sys.argv  # With the argument `control`, this passes.
-with founded() as mesh:
+with founded(CalendarMesh) as mesh:
     mesh.lab("hill")
     shutil.copytree(mesh.folder / "admin", mesh.folder / "backup")
     mesh.join("hill")  # A new invitation and a new key, as after an expiry or a move.
@@ -29,5 +30,5 @@ with founded() as mesh:
     time.sleep(2)
     before = mesh.certificate("hill")
     mesh.hourly_check("hill")
-    print("on day 280 it is renewed:", is_renewed := within(4, lambda: mesh.certificate("hill") != before))
+    print("on day 280 it is renewed:", is_renewed := within(4, lambda: mesh.certificate("hill") != before, pause=0.5))
 sys.exit(bool(answer[0]) or is_saved or is_renewed)

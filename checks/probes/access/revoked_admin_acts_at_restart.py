@@ -3,9 +3,13 @@ A replica that restarts serves requests for up to 250 ms before it shuts out the
 who just keeps trying gets a command through at an ordinary rolling restart, here a researcher's token of their own that gateways accept.
 (In the same way, a lab's revoked key can withdraw the lab's deposits, which the lab then erases.)"""
 import json, shutil, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, call, staged
-from checks.probes.kits.replica_tools import admin, all_well, give_up, start, stop, within
+
+from checks.harness.client import call
+from checks.harness.nodes import all_well
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import PEAKS
+from checks.harness.users import admin
+from checks.harness.verdict import unstaged, within
 
 with staged("--labs", 1) as mesh:
     replicas, thief = mesh.nodes("directory"), mesh.folder / "thief"
@@ -13,7 +17,7 @@ with staged("--labs", 1) as mesh:
     shutil.copy(mesh.folder / "admin.toml", thief)
     admin(mesh.folder, "certify", "admin", "deputy", "--out", thief / "admin")
     if admin(thief, "add-researcher", "before").returncode or admin(mesh.folder, "revoke-certificate", "deputy").returncode:
-        give_up("the deputy's certificate does not work, or cannot be revoked")
+        unstaged("the deputy's certificate does not work, or cannot be revoked")
     time.sleep(3)
     if not admin(thief, "add-researcher", "after").returncode:
         print("the revoked certificate works without any restart")
@@ -32,7 +36,7 @@ with staged("--labs", 1) as mesh:
         thread.start()
     try:
         for restarts, node in enumerate(replicas * 3, 1):  # one at a time, waiting for each, as directory.md says
-            stop(mesh, node)
+            crash(mesh, node)
             start(mesh, node)
             all_well(replicas)
             time.sleep(1)

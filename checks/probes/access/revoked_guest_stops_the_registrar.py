@@ -4,9 +4,12 @@ connection. So whoever stole an invitation, even after its revocation, keeps eve
 If that does no harm, the holder of an invitation that is not revoked does the same."""
 import re, subprocess, sys, time
 from contextlib import suppress
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import ENROLMENT, Link, blob, credentials, free_port
-from checks.probes.kits.scene import BINARY, staged, until
+
+from checks.harness.machine import BINARY
+from checks.harness.member import ENROLMENT, Link, blob, credentials
+from checks.harness.ports import free_port
+from checks.harness.scene import staged
+from checks.harness.verdict import until
 
 CONNECTIONS, CALLS = 20, 255
 with staged("--labs", 1, "--wan", "global") as mesh:

@@ -2,11 +2,14 @@
 A directory replica starts without the revocations that are only in its log, and serves calls for a moment before it enforces them.
 So during an ordinary rolling restart a stolen and revoked lab key withdraws the lab's deposit, which the lab then erases,
 a revoked administrator's key revokes a lab for good, and a revoked replica may speak Raft for as long as there is no majority."""
-import os, signal, sys, threading, time
+import os, signal, threading, time
 from contextlib import suppress
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import DIRECTORY, RAFT, STATUS, Link, blob, credentials, keys_of, replicas_of, withdraw
-from checks.probes.kits.scene import call, entry, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.member import DIRECTORY, RAFT, STATUS, Link, blob, credentials, keys_of, replicas_of, withdraw
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def gets_in(address, key):

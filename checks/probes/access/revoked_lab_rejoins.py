@@ -2,21 +2,17 @@
 The revoked lab then starts its node again. It must get no query and give no hit."""
 import shutil, subprocess, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, call, entry, staged, until
 
-import socket
-
-
-def free_address():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+from checks.harness.client import call
+from checks.harness.machine import BINARY
+from checks.harness.ports import free_address
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 
 def start(*arguments):
-    mesh.started.append(subprocess.Popen([BINARY, *map(str, arguments)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    return mesh.started[-1]
+    return mesh.spawn([BINARY, *arguments])
 
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -1,7 +1,9 @@
 """A researcher is revoked, and a newcomer asks for the same name. It may be refused, or be given with no rights."""
 import time
 
-from checks.probes.kits.scene import entry, judge, staged, until
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def is_inherited(right):

@@ -3,9 +3,13 @@ A lab's node that was down during the revocation reads its records from the dire
 it asks only after waiting up to 1.5 s for its peers. So the stolen key of a peer, revoked long before, fetches a whole deposit, and then has it erased."""
 import socket, sys, threading, time
 from contextlib import suppress
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import REPLICATION, Link, credentials, keys_of, setting
-from checks.probes.kits.scene import call, entry, staged, until
+
+from checks.harness.client import call
+from checks.harness.member import REPLICATION, Link, credentials, keys_of
+from checks.harness.nodes import setting
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 COMPARE, FETCH, CHUNK, END = 0, 2, 5, 6
 
@@ -30,7 +34,7 @@ def say_it_is_withdrawn(address, key, digest):
 
 with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     honest, robbed = mesh.nodes("lab")
-    address, robbed_address = (setting(keys_of(mesh, node) / "node.toml", "peer_listen")[0] for node in (honest, robbed))
+    address, robbed_address = (setting(node, "peer_listen") for node in (honest, robbed))
     digest = bytes.fromhex(until("a deposit is saved", lambda: (mesh.at_lab(0, "/v1/deposits?name=patient-17.mgf", entry("PEPTIDEWWK"))[1] or {}).get("digest")))
     key = credentials(keys_of(mesh, robbed))
     until("the key can fetch before its revocation", lambda: fetch(address, key, digest), 10)

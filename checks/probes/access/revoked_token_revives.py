@@ -1,8 +1,10 @@
 """A gateway that saw a token revoked, and never restarts, accepts it again once the directory is restored.
 Likewise a researcher taken out of a trusted group, which the lab never learns of."""
 import shutil, sys, tempfile, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as backup:
     query = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]

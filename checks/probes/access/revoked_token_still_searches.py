@@ -4,8 +4,10 @@ revocation, with the researcher's groups, and finds what was deposited since."""
 import json, socket, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 PADDING, SECONDS = b" " * 16384, (11, 30)
 with staged("--labs", 1) as mesh:

@@ -2,12 +2,13 @@
 
 Two labs each call their node `server`, and one of them has its key revoked by name. With CONTROL=1 the names differ."""
 import os, time
-from checks.probes.kits.operated_mesh import operated
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, until
 
 
 def the_other_lab_is_still_covered():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         for number, lab in enumerate(["hill", "dale"]):
             node = "other" if os.environ.get("CONTROL") and lab == "dale" else "server"
             invited = mesh.run("admin", "invite", lab, "--node", node, "--leaf", mesh.leaves[0], "--leaf", mesh.leaves[1])

@@ -4,12 +4,14 @@ so it only asks the other replicas whether a lab has joined. Controls: with the 
 Needs `cc`."""
 import os, signal, sys, time
 from collections import Counter
-sys.dont_write_bytecode = True
+
 from concurrent.futures import ThreadPoolExecutor
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.replica_tools import leader_of
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import fill, queries, with_shiftable_clocks
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.nodes import leader_of
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need, until
 
 with staged("--labs", 3) as mesh:
     fill(mesh)

@@ -2,9 +2,12 @@
 A node that reaches its peer and hears of a block, but cannot write `policy.toml` (a full disk, or keys in a read-only folder), drops the block,
 answers the blocked researcher for as long as it runs, and says that it is healthy. Give `control` as an argument to leave the folder writable."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import at_node, config_path, health, start, stop, within
+
+from checks.harness.nodes import config_path, health
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1, "--lab-replicas", 2, "--guarded") as mesh:
     first, second = mesh.nodes("lab")

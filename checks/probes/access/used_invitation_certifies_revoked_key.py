@@ -4,12 +4,13 @@ A lab's files are stolen, and its certificate is revoked by its file. The admini
 the invitation as unused. The thief runs `join` again. With CONTROL=1 the folder is not restored."""
 import os
 import shutil
-from checks.probes.kits.operated_mesh import operated, until, within
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, until, within
 
 
 def a_revoked_key_stays_out():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.invite("hill")
         mesh.back_up()
         until("hill joins", lambda: mesh.try_to_join("hill").returncode == 0)

@@ -2,10 +2,12 @@
 The gateway wakes, lets them in by its old view, and reads of the revocation before it asks any lab."""
 import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import fill, queries
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 3, "--researchers", 2, "--wan", "global") as mesh:
     fill(mesh)

@@ -4,10 +4,13 @@ waiting for the read is routed by the old view, and is answered since the read c
 import json, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, paused
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import fill, queries
+
+from checks.harness.client import call
+from checks.harness.nodes import paused
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 BODY = json.dumps({"spectra": queries(1), "k": 100, "deadline_ms": int(sys.argv[1]) if sys.argv[1:] else 1000}).encode()
 SUSPENDED, CLOSED = "lab-0000", "lab-0001"

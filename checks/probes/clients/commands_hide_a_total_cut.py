@@ -2,8 +2,10 @@
 and exit with 3. Once the cut has ended, the same command exits with 0."""
 import json
 
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 HELD, ABSENT = "PEPTIDEWWK", "LVNELTEFAK"
 RETIRE, BLOCK = ("admin", "retire", "lab-0000", 1, "--yes"), ("policy", "block", "researcher-0000", "--lab", "lab-0000")

@@ -2,9 +2,11 @@
 Where q-values are estimated, a pepXML's queries compete by `start_scan` alone. Of `runA.17.17.2` and `runB.17.17.2` only the
 better gets a q-value, and the other is dropped without a word, however probable."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import PROTON, await_count, hits_of, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PROTON, mgf, peptide_number, spectrum_of
+from checks.harness.users import await_count, hits_of
+from checks.harness.verdict import need
 
 with staged("--labs", 1) as mesh:
     def lost(number, scans, *flags):

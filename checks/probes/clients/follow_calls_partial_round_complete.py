@@ -2,9 +2,13 @@
 cut off from the directory, it misses a lab that has joined, says "Every lab's deposits have been searched", and `--once` exits with 0."""
 import subprocess, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged, until
-from checks.probes.kits.client_kit import cut_off, join_lab, mgf, need, spectrum_of
+
+from checks.harness.faults import cut_off
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import join_lab
+from checks.harness.verdict import need, until
 
 PEPTIDE = "LVNELTEFAK"
 with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:

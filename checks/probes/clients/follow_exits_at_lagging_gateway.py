@@ -3,9 +3,13 @@ that is cut off from the directory has not heard of a new lab, and answers 400, 
 prints no later match. `search --after` and `--as-of` fail likewise, without trying the healthy gateway that is next in their list."""
 import subprocess, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged, until
-from checks.probes.kits.client_kit import cut_off, heal, join_lab, library, mgf, need, peptide_number, spectrum_of, within
+
+from checks.harness.faults import cut_off, set_faults
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import join_lab
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
     (query := Path(scratch, "unknown.mgf")).write_text("".join(mgf(peptide_number(number), TITLE=number) for number in (1, 2)))
@@ -21,7 +25,7 @@ with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirector
     mesh.kill(healthy)  # for a restart
     time.sleep(3)
     mesh.restart(healthy)
-    heal(mesh)
+    set_faults(mesh)
     deposit(library([2]))
     is_printed = within(20, lambda: peptide_number(2) in log.read_text())
     print(log.read_text(), "follow's exit status:", follower.poll())

@@ -3,9 +3,11 @@ numbers are given again. `follow` then sees the lab's count fall below its own, 
 All the while it says "Every lab's deposits have been searched"."""
 import shutil, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, library, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 with tempfile.TemporaryDirectory() as scratch:
     folder, backup, query = Path(scratch, "mesh"), Path(scratch, "backup"), Path(scratch, "unknown.mgf")

@@ -3,9 +3,11 @@
 `identify`, and a `follow` without the old state, both call that match confident."""
 import json, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need, until
 
 TRUE, FALSE = "LVNELTEFAK", "LVNELTFEAK"
 with staged("--labs", 2) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -1,9 +1,11 @@
 """outbreak.md: a match "is printed once", and "You can add spectra to the file between runs". A spectrum without a title is remembered
 by its place, so a spectrum that is added before it has its old match printed again as news."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, library, mgf, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 with staged("--labs", 1) as mesh:
     need("the library is saved", mesh.deposit(0, library(range(3)).encode()) == 201)

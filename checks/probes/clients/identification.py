@@ -14,7 +14,9 @@ from contextlib import contextmanager
 from itertools import accumulate
 from pathlib import Path
 
-from checks.probes.kits.scene import judge, real_data, staged
+from checks.harness.machine import real_data
+from checks.harness.scene import staged
+from checks.harness.verdict import judge
 
 DATA = real_data()
 RUNS = DATA / "runs"

@@ -3,9 +3,11 @@ that is missing from it. A lab withdraws a deposit, and then blocks the research
 with that lab as covered and no deposit as retired."""
 import csv, json, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import await_count, hits_of, library, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import await_count, hits_of
+from checks.harness.verdict import need, until
 
 
 def resumed_run(fault):

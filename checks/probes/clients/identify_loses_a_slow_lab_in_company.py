@@ -2,13 +2,16 @@
 But once another researcher sends it two small batches a second, it is shed from most of that run, although it could serve both. The control runs alone."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, library, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import candidates, queries
+from checks.harness.streams import Stream, tally
+from checks.harness.users import fill
 
 with staged("--labs", 4, "--network-faults", "--set", "lab.daily_budget=1000000000") as mesh, tempfile.TemporaryDirectory() as folder:
     fill(mesh)
-    (run := Path(folder, "run.mgf")).write_bytes(library(3000, 7))
+    (run := Path(folder, "run.mgf")).write_bytes(candidates(3000, 7))
     set_faults(mesh, slow_links(["lab-0000"], 1))
 
     def lacks_the_lab(name):

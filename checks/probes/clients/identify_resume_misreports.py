@@ -2,11 +2,11 @@
 deposit that its own summary calls retired, and `--as-of summary.json` gives other identifications without a warning."""
 import json, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
+
+from checks.harness.machine import real_data
+from checks.harness.scene import staged
 
 import csv, gzip
-from checks.probes.kits.scene import real_data
 
 with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as scratch:
     library, queries = [(real_data() / "pairs/hek293_hcd" / name) for name in ("library.mgf.gz", "queries.mgf.gz")]

@@ -1,9 +1,9 @@
 """api.md, Commands: "With --json, the last line of standard output is one JSON object", and its table lists `lookup`.
 `lookup --json` prints its answer over many lines, so the last line is `}`."""
 import json, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import need
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 
 
 def last_line_is_an_object(done):

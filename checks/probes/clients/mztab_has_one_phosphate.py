@@ -1,8 +1,10 @@
 """mzTab 1.0, section 5.8, forbids terms that name no modification. A phosphate that may be on either of two residues was written as two such terms."""
 import sys
 
-from checks.probes.kits.client_kit import await_count, need
-from checks.probes.kits.scene import entry, staged
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 with staged("--labs", 1) as mesh:
     need("the library is saved", mesh.deposit(0, entry("LVS[Phospho#g1]ELT[#g1]EFAK", 608.7967)) == 201)

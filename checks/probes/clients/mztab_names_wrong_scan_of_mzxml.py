@@ -3,9 +3,11 @@ only the MS2 scans. That is another scan of the file, by the standard and by for
 and `deposit` refuses the project's own results.mztab for that run."""
 import base64, struct, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, library, need, peptide_number, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 
 def scan(number, spectrum):

@@ -2,9 +2,11 @@
 must still notice a withdrawal, and must not take the withdrawal of a deposit that they never searched for one."""
 import csv, json, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.client_kit import mgf, need, spectrum_of
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.verdict import need, until
 from checks.probes.kits.long_service import age
 
 LAB, TRUE, FALSE, OLD = "lab-0000", "LVNELTEFAK", "LVGGELTEFAK", 12_001

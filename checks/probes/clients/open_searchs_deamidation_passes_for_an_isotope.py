@@ -1,10 +1,11 @@
 """An entry has its spectrum's peptide. FragPipe's open search names a deamidation only in `Delta Mass` and `Observed Modifications`.
 The row must be refused, or be saved with it, and not as the unmodified peptide."""
-
 import sys
 
-from checks.probes.kits.client_kit import await_count, listed, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count, listed
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved
 
 PLAIN, DEAMIDATED = "SLGNGVEFTDLK", "SLGDGVEFTDLK"

@@ -1,9 +1,10 @@
 """CLI-1: a cut-off file "is named, never silently taken". An mzML that is cut between two spectra is joined to a whole one, and so is one
 that is cut in its header. The command refuses both, and the web page says nothing. It needs playwright and Chromium."""
 import shutil, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import mzml
 try:
     from playwright.sync_api import sync_playwright

@@ -1,12 +1,9 @@
 """CLI-8: "The Python package and the web page read files by the same rules". The commands read arrays with zstd, and so must the package."""
-import base64, json, os, re, subprocess, sys, tempfile
-from pathlib import Path
-sys.dont_write_bytecode = True
-ROOT = Path(__file__).resolve().parents[3]
-from checks.probes.kits.client_kit import need
-from spectramesh.spectra import Spectrum, entries_of
+import base64, json, re, subprocess, sys, tempfile
 
-BINARY = os.environ.get("SPECTRAMESH", ROOT / "target/release/spectramesh")
+from checks.harness.machine import BINARY, ROOT
+from checks.harness.verdict import need
+from spectramesh.spectra import Spectrum, entries_of
 
 
 def framed(found):

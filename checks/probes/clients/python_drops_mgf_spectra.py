@@ -2,9 +2,11 @@
 reader drops entries without a word, or reads another precursor or charge, where the command line reads them or names the fault."""
 import json, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, library, mgf, need, peptide_number, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 import spectramesh
 
 a, b, c = (mgf(peptide_number(number), TITLE=title) for number, title in enumerate("abc"))

@@ -2,9 +2,11 @@
 If a deposit is added or withdrawn during a run, it says complete although the hits contradict it, and `as_of=answer` gives other hits. There is no
 warning and no mark, where the command line has `uneven_coverage`, `retired_meanwhile` and a warning, and its `identify` searches again."""
 import sys, time, warnings
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import await_count, hits_of, library, need, peptide_number, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 import spectramesh
 
 with staged("--labs", 1) as mesh, warnings.catch_warnings(record=True) as warned:

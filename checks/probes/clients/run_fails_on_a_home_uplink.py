@@ -2,15 +2,17 @@
 
 A researcher whose uplink carries 10 Mbit/s (MBIT) searches 2,000 spectra of 600 peaks with the default options, in an idle mesh. The bytes need about
 12 s, and are as many as real Orbitrap spectra take. The run must end complete within two minutes. With CONTROL=1 the uplink carries 500 Mbit/s."""
-
 import os
 import socket
 import subprocess
 import threading
 import time
 from contextlib import suppress
-from checks.probes.kits.scene import BINARY, judge, staged
-from checks.probes.kits.stress_kit import CONTROL, await_complete, write_mgf
+from checks.harness.bulk_spectra import write_mgf
+from checks.harness.machine import BINARY, CONTROL
+from checks.harness.scene import staged
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge
 
 BYTES_PER_S = (500 if CONTROL else float(os.environ.get("MBIT", 10))) * 1e6 / 8
 

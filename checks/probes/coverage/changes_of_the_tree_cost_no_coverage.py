@@ -4,9 +4,11 @@ import shutil
 import time
 import tomllib
 
-from checks.probes.kits.lab_faults import config, configure, start, stop, within
-from checks.probes.kits.scene import entry, judge
-from checks.probes.kits.tree_kit import add, asking, filled, labs_at, missing, move, node
+from checks.harness.nodes import config, configure
+from checks.harness.scene import start, stop
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, within
+from checks.probes.kits.tree_kit import add, asking, filled, labs_at, missing, move
 
 
 def losses(reasons):
@@ -16,12 +18,12 @@ def losses(reasons):
 def a_new_leaf_gets_labs_and_an_old_one_is_drained():
     with filled("--labs", 12) as mesh:
         with asking(mesh) as reasons:
-            old, regional = node(mesh, "leaf-0-0"), node(mesh, "regional-0-0")
+            old, regional = mesh.node("leaf-0-0"), mesh.node("regional-0-0")
             new = add(mesh, "leaf-new", old, tier="leaf", region="region-0")
             above = add(mesh, "regional-new", regional, region="region-0")
             if not within(90, lambda: labs_at(new) >= 4 and labs_at(above) == 12):
                 return f"the new leaf has {labs_at(new)} of 12 labs, and the new regional {labs_at(above)}"
-            for one in (old, regional, node(mesh, "regional-0-1")):
+            for one in (old, regional, mesh.node("regional-0-1")):
                 if (done := mesh.run("admin", "drain", one["name"])).returncode or labs_at(one):
                     return f"{one['name']} was not drained: {done.stdout}{done.stderr}"
                 stop(mesh, one)

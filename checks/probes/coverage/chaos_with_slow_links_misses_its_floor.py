@@ -1,7 +1,7 @@
 """chaos.md: 90% of the batches to a working gateway are good. This seed slows one link after another."""
-import os
 import subprocess
 import sys
 
-binary = os.environ.get("SPECTRAMESH", "target/release/spectramesh")
-sys.exit(subprocess.call([binary, "chaos", "--seed", "9311"]))
+from checks.harness.machine import BINARY
+
+sys.exit(subprocess.call([BINARY, "chaos", "--seed", "9311"]))

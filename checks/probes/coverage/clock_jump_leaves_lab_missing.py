@@ -2,9 +2,13 @@
 covered again". When one node's monotonic clock falls 2 s behind its neighbour's (a virtual machine that is frozen for 2 s, or chrony slewing
 an offset away), every later request looks 2 s old and is dropped as `deadline`, for about 1,000 times as long as the shift. Needs `cc`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, tally, with_shiftable_clocks
+
+from checks.harness.client import call
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 
 def scene(name, seconds_frozen, shift):

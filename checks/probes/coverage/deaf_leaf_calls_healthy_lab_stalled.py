@@ -2,10 +2,11 @@
 It takes the lab for stalled. Its parent gives the lab up on that word, although it has asked the twin leaf and most of the batch's time is left."""
 import sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import noise, staged, until
-from checks.probes.kits.search_load import set_faults
+
+from checks.harness.faults import set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import need, until
 
 with staged("--labs", 2, "--lab-sizes", "2x400000", "--network-faults") as mesh, ThreadPoolExecutor(1) as researcher:
     def search():

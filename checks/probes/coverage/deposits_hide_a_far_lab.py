@@ -1,9 +1,13 @@
 """promises.md: a gateway that alone is cut off from the directory "learns of new deposits" from the labs, and goes on covering them.
 Half of eight labs across the world take a small deposit three times a second. On one machine, a lab's log must count each batch once while another lab deposits."""
-import json, sys, threading, time
+import json, threading, time
 from contextlib import contextmanager
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import judge, until
 
 QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]}).encode()
 
@@ -15,9 +19,7 @@ def cut_off_under_deposits(labs, *flags):
             until("each lab takes a deposit", lambda: mesh.deposit(lab, entry("PEPTIDEWWK")) == 201)
         until("all are searched", lambda: sum(mesh.ask("PEPTIDEWWK")[1]["covered"].values()) == labs)
         time.sleep(2)
-        gateways, replicas = (json.dumps([node["name"] for node in mesh.nodes(role)]) for role in ("gateway", "directory"))
-        (mesh.folder / "draft").write_text(f"[[cuts]]\nfrom = {gateways}\nto = {replicas}\n[[cuts]]\nfrom = {replicas}\nto = {gateways}\n")
-        (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+        cut_off(mesh, mesh.nodes("gateway"), mesh.nodes("directory"))
         is_over = threading.Event()
 
         def curate(lab):

@@ -1,10 +1,13 @@
 """promises.md: what a fault of a minority of the directory costs is that "deposits may wait a few seconds". Sixteen labs across the world withdraw
 a deposit once a second, and every gateway is asked five times a second. The directory's leader is stopped for 5 s, three times."""
-import json, os, signal, sys, threading, time
+import json, os, signal, threading, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.replica_tools import leader_of
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.nodes import leader_of
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import judge, until
 
 LABS = 16
 QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]}).encode()

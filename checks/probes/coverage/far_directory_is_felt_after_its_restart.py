@@ -1,9 +1,10 @@
 """The audit's L3: a fault is not felt five seconds after its end. All replicas of a directory that spans the world are down until the gateways' views have expired.
 After their restart the election, the head start for revocations and the settling of the new era add up, and answers stay partial meanwhile."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import need, until
 
 with staged("--labs", 8, "--spectra-per-lab", 1000, "--wan", "global") as mesh:
     batch, felt = noise(5), []

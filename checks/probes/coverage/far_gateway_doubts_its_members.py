@@ -1,10 +1,14 @@
 """promises.md: answers have `stale_members` only without a directory majority. On the `global` WAN, each gateway is asked with a deadline that leaves
 it no time for a read. Then the gateways reach only the leader, which can be read, but cannot be confirmed in one round trip."""
-import json, sys, time
+import json, time
 from contextlib import contextmanager
-sys.dont_write_bytecode = True
-from checks.probes.kits.replica_tools import leader_of
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.faults import cut_off
+from checks.harness.nodes import leader_of
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import judge, until
 
 
 @contextmanager
@@ -36,10 +40,7 @@ def a_short_deadline_leaves_the_members_fresh():
 def a_gateway_that_reaches_only_the_leader_reads_it():
     with far_mesh() as mesh:
         leader = leader_of(mesh.nodes("directory"))
-        followers = json.dumps([node["name"] for node in mesh.nodes("directory") if node["name"] != leader["name"]])
-        gateways = json.dumps([node["name"] for node in mesh.nodes("gateway")])
-        (mesh.folder / "draft").write_text(f"[[cuts]]\nfrom = {gateways}\nto = {followers}\n[[cuts]]\nfrom = {followers}\nto = {gateways}\n")
-        (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+        cut_off(mesh, mesh.nodes("gateway"), [node for node in mesh.nodes("directory") if node["name"] != leader["name"]])
         time.sleep(10)
         return gateways_in_doubt(mesh, 10000)
 

@@ -1,8 +1,10 @@
 """The audit's L3: five seconds after a fault ends, its labs are covered again. Every node of a mesh that spans the world is killed and started again.
 The election, the head start for revocations and each lab's check of its ledger follow each other, and the farthest labs are missing meanwhile."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 LABS = 12  # As in the audit.
 

@@ -4,8 +4,14 @@ Two replicas move to new addresses, one after the other, as that page says. The 
 Their answers must be complete. With CONTROL=1 the replicas are replaced at their old addresses."""
 import shutil
 import time
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.stress_kit import CONTROL, Load, await_complete, configure, free_address, good_share, health, setting, stop, tally
+from checks.harness.machine import CONTROL
+from checks.harness.nodes import configure, health, setting
+from checks.harness.ports import free_address
+from checks.harness.random_load import Load, good_share, tally
+from checks.harness.scene import end_node, staged
+from checks.harness.spectra import entry
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge, until
 
 
 def one_replica_is_enough():
@@ -16,7 +22,7 @@ def one_replica_is_enough():
         for slot in (2, 1):
             addresses[slot] = addresses[slot] if CONTROL else free_address()
             for replica in replicas:
-                stop(replica)
+                end_node(replica)
                 configure(replica, "directory", addresses)
             configure(replicas[slot], "listen", addresses[slot])
             shutil.rmtree(replicas[slot]["data_dir"])

@@ -3,11 +3,13 @@ Only the links between the gateways and that one replica are cut. With `control`
 import itertools, json, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.replica_tools import leader_of
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+
+from checks.harness.client import call
+from checks.harness.faults import cuts, set_faults
+from checks.harness.nodes import leader_of
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import need, until
 
 LABS, SETTLE, SECONDS = 16, 8, 30
 QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["LVNELTEFAK"], "charge": 2, **PEAKS}]}).encode()

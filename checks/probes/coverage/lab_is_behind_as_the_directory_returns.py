@@ -2,16 +2,18 @@
 is covered by a gateway's hint. But gateways took up the new era as soon as the majority was back, and labs only after its first 2 s.
 A hint counts only in its own era, so the lab was `behind` in between."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.replica_tools import admin, start, stop
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.faults import set_faults
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.users import admin
+from checks.harness.verdict import until
 
 LAB = "lab-0000"
 
 with staged("--labs", 2, "--network-faults") as mesh:
     def cut(rules):
-        (mesh.folder / "draft").write_text(rules)
-        (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+        set_faults(mesh, rules)
         time.sleep(1)
 
     def coverage():
@@ -26,7 +28,7 @@ with staged("--labs", 2, "--network-faults") as mesh:
     until(f"a deposit is retired: {done.stderr}", lambda: done.returncode == 0, 0)
     until("the lab is covered without it", lambda: coverage().get("retired") == {LAB: [1]})
     for node in replicas[:2]:
-        stop(mesh, node)
+        crash(mesh, node)
     cut("")
     time.sleep(10)
     until("the lab is covered in the outage", lambda: LAB in coverage()["covered"], 0)

@@ -1,9 +1,11 @@
 """LIV-3, REM-2 ("The lab stays covered meanwhile"). The gateways and a replicated lab are cut off from the directory, and the leaves are not.
 The administrator retires a deposit, and a leaf tells the node that answers (F450). Then each node stops in turn."""
-import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import os, signal, time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def stage(retires_during_cut):

@@ -4,15 +4,15 @@ import os
 import signal
 import time
 
-from checks.probes.kits.admitted_faults import cut, named, set_faults
-from checks.probes.kits.lab_faults import start, stop, within
-from checks.probes.kits.scene import judge
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import start, stop
+from checks.harness.verdict import judge, within
 from checks.probes.kits.tree_kit import asking, filled, labs_at, missing
 
 
 def play(prefixes, fault):
     with filled("--labs", 8, "--wan", "global", "--network-faults") as mesh:
-        victims = [one for prefix in prefixes for one in named(mesh, prefix)]
+        victims = [one for prefix in prefixes for one in mesh.named(prefix)]
         began, mend = time.monotonic(), fault(mesh, victims)
         try:
             time.sleep(1)
@@ -42,7 +42,7 @@ def freeze(_, victims):
 
 
 def cut_from_the_lab(mesh, victims):
-    set_faults(mesh, cut(named(mesh, "lab-0005"), victims))
+    set_faults(mesh, cuts(mesh.named("lab-0005"), victims))
     return lambda: set_faults(mesh)
 
 

@@ -2,14 +2,18 @@
 A healthy lab on a 20 Mbit/s link needs about a second to send its reply to a legal search (200 spectra, k 100, deadline 30 s). Its leaf counts only
 whole frames as signs of life, calls it stalled after 0.4 s and drops the reply, at every try; other researchers' batches lose the lab meanwhile."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import Stream, fill, good_share, library, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import candidates, queries
+from checks.harness.streams import Stream, tally
+from checks.harness.users import fill
+from checks.harness.verdict import until
 
 USI = b"USI=mzspec:PXD000561:Adult_Frontalcortex_bRP_Elite_85_f09:scan:17555:LVNELTEFAK/2\nSEQ="
 with staged("--labs", 2, "--network-faults") as mesh:
     fill(mesh)
-    until("the deposit is taken", lambda: mesh.deposit(0, library(1000, 99).replace(b"SEQ=", USI)) == 201)
+    until("the deposit is taken", lambda: mesh.deposit(0, candidates(1000, 99).replace(b"SEQ=", USI)) == 201)
     until("it is searched", lambda: mesh.search(queries(1))[1]["coverage"]["covered"].get("lab-0000") == 2)
     covered = {}
     for mbit_per_s in 1000, 20:

@@ -3,15 +3,18 @@
 A region loses its machines for good, or just its two leaves. Its lab runs on, reaches the directory and gives receipts, and 14 other leaves are well.
 It should be searched again within a minute. With CONTROL=1 one leaf and one regional of the region are spared."""
 import time
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.stress_kit import CONTROL, await_complete, named
+from checks.harness.machine import CONTROL
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge, until
 
 
 def lose(is_lost):
     with staged("--labs", 8, "--wan", "global") as mesh:
         await_complete(mesh)
         region = mesh.nodes("directory")[-1]["region"]
-        place, lab = next((place, lab["name"]) for place, lab in enumerate(mesh.layout["labs"]) if named(mesh, lab["name"])["region"] == region)
+        place, lab = next((place, lab["name"]) for place, lab in enumerate(mesh.layout["labs"]) if mesh.node(lab["name"])["region"] == region)
         until("the lab takes a deposit", lambda: mesh.deposit(place, entry("PEPTIDEWWK")) == 201)
         until("it is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
         is_spared = lambda node: CONTROL and node["role"] == "aggregator" and node["name"].endswith("-1")

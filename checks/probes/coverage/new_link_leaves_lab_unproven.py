@@ -1,8 +1,10 @@
 """promises.md: without a directory, searches go on over every lab that can vouch, and losing one aggregator costs no coverage.
 The directory is down, and the leaves are restarted in turn. A lab of three must never be `unproven` on the new links."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 2, "--lab-replicas", 3) as mesh:
     for lab in range(2):

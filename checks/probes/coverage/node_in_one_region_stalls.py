@@ -4,8 +4,11 @@ in the control, where all three dial one region."""
 import json, os, re, signal, sys, tempfile, threading, time
 from collections import Counter
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, staged, until
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 LEAVES = re.compile(r"^leaves = \[.*?\]", re.M | re.S)
 BODY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["LVNELTEFAK"], "charge": 2, **PEAKS}], "deadline_ms": 3000}).encode()

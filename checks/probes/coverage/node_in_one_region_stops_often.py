@@ -7,8 +7,9 @@ import threading
 import time
 from collections import Counter
 
-from checks.probes.kits.admitted_faults import named, reconfigure, setting, well
-from checks.probes.kits.scene import judge
+from checks.harness.nodes import all_well, setting
+from checks.harness.scene import reconfigure
+from checks.harness.verdict import judge
 from checks.probes.kits.tree_kit import filled
 
 
@@ -16,10 +17,10 @@ def another_node_answers():
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as profile:
         print("between_regions_ms = [[0, 20], [20, 0]]", file=profile, flush=True)
         with filled("--labs", 2, "--lab-replicas", 3, "--wan", profile.name) as mesh:
-            (single, *others), outcomes = named(mesh, "lab-0000"), []
+            (single, *others), outcomes = mesh.named("lab-0000"), []
             for node in others:
-                reconfigure(mesh, node, leaves=setting(named(mesh, "lab-0001")[0], "leaves"))
-            well(*others)
+                reconfigure(mesh, node, leaves=setting(mesh.named("lab-0001")[0], "leaves"))
+            all_well(others, timeout=3)
             search = lambda: outcomes.append(mesh.ask("PEPTIDEWWK", deadline_ms=3000)[1]["missing"].get("lab-0000"))
             for _ in range(24):
                 time.sleep(3)

@@ -2,10 +2,13 @@
 One leaf loses its links to its 32 idle labs, once, for 3 s. Its twin and all the labs are sound throughout.
 The controls are the same load without the cut, and the same cut at 10 batches a second."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, cuts, fill, queries, set_faults, tally, word
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 32, "--network-faults", "--researchers", 8, "--set", "lab.daily_budget=1000000000") as mesh:
     fill(mesh)

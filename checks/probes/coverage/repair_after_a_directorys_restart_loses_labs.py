@@ -1,12 +1,12 @@
 """promises.md: a lab of one node can always vouch, also around a restart of the directory. Labs keep depositing while it restarts.
 Each search with a deadline of 2.5 s needs a repair. One with 3.5 s never does, and must lack no fewer labs."""
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until  # noqa: E402
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 LABS, REPAIRED_MS, PLAIN_MS = 4, 2500, 3500
 

@@ -4,9 +4,12 @@ and the node that is behind goes on offering itself first, so the lab is missing
 import json, re, sys, time
 from collections import Counter
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, staged, until
-from checks.probes.kits.search_load import set_faults
+
+from checks.harness.client import call
+from checks.harness.faults import set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 import tempfile
 
 LEAVES = re.compile(r"^leaves = \[.*?\]", re.M | re.S)

@@ -3,8 +3,11 @@ The directory is healthy throughout. Two nodes of a lab of three are dead, and e
 import json, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, staged, until
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--lab-replicas", 3, "--wan", "global") as mesh, ThreadPoolExecutor(8) as pool:
     until("the lab takes a deposit", lambda: mesh.deposit(0, entry("LVNELTEFAK")) == 201)

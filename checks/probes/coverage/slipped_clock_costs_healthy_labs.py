@@ -2,10 +2,13 @@
 One leaf is frozen for 3 s with its clocks. In another mesh, a leaf's clock leaps 2 s ahead. Its twin is sound, and the mesh is idle.
 The control is the same pause with clocks that run on. Needs `cc`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, with_shiftable_clocks, word
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 
 def play(what, pause, shift):

@@ -3,9 +3,11 @@ behind with its work is given up as if it were gone, and so are all its labs. He
 links are too thin for the load. That may get batches refused, or labs called `overloaded`, `deadline` or `stalled`."""
 import sys, time
 from collections import Counter
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import load, named, outcomes, set_faults, slow_link, unstaged
-from checks.probes.kits.scene import staged
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.streams import load, outcomes
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 4, "--spectra-per-lab", 20000, "--researchers", 33, "--network-faults") as mesh, load(mesh, 10, 100) as seen:
     def watch(seconds):
@@ -20,7 +22,7 @@ with staged("--labs", 4, "--spectra-per-lab", 20000, "--researchers", 33, "--net
     print("undisturbed:", dict(fared), dict(reasons))
     if fared["complete"] < 0.9 * fared.total() or reasons["unreachable"]:
         unstaged("the mesh does not carry the load")
-    set_faults(mesh, slow_link(named(mesh, "leaf"), 0.4))
+    set_faults(mesh, slow_links(mesh.named("leaf"), 0.4))
     fared, reasons = watch(6)
     print("while the leaves' links are thin:", dict(fared), dict(reasons))
     if fared["complete"] > 0.9 * fared.total():

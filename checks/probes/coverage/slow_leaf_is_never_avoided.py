@@ -3,17 +3,20 @@ as a whole is full; promises.md, that every lab has two paths. But a leaf is avo
 since 70a787c. If the way between a leaf and its labs is congested, gateways refuse nine tenths of a light load for as long as that lasts,
 while every lab's second leaf is idle. The control kills the same leaf, which costs nothing."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import Link, load, named, outcomes, reconfigure, setting, unstaged, well
-from checks.probes.kits.scene import staged
+
+from checks.harness.nodes import all_well, setting
+from checks.harness.relays import LongLink
+from checks.harness.scene import reconfigure, staged
+from checks.harness.streams import load, outcomes
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 8, "--spectra-per-lab", 100000, "--researchers", 33) as mesh:
     links = []
     for node in mesh.nodes("lab"):
         first, second = setting(node, "leaves")
-        links.append(Link(first))
+        links.append(LongLink(first))
         reconfigure(mesh, node, leaves=[links[-1].address, second])
-    well(*mesh.nodes("lab"))
+    all_well(mesh.nodes("lab"), timeout=3)
 
     with load(mesh, 20, 50) as seen:
         def watch(settle, seconds):
@@ -27,6 +30,6 @@ with staged("--labs", 8, "--spectra-per-lab", 100000, "--researchers", 33) as me
         for link in links:
             link.bytes_per_s = 20_000  # A third of what a lab is sent.
         print("15 to 35 s after the way to the first leaf became slow:", dict(slow := watch(15, 20)))
-        mesh.kill(next(leaf for leaf in named(mesh, "leaf") if setting(leaf, "listen") == first))
+        mesh.kill(next(leaf for leaf in mesh.named("leaf") if setting(leaf, "listen") == first))
         print("control, 20 s after that leaf was killed:", dict(watch(20, 3)))
 sys.exit(slow["complete"] < 0.8 * slow.total())

@@ -1,8 +1,10 @@
 """promises.md: a lab is `unproven` only if "the directory is silent or has just restarted", and one lab's fault does not cost another.
 On one machine, a lab takes a deposit. Then one replica of three and the other lab are stopped for the length of one batch. Each replica has two turns."""
-import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
+import os, signal, time
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def a_lab_that_has_just_deposited_is_covered():

@@ -2,10 +2,10 @@
 which was never synced. The lab begins to rebuild it only when the directory lets it in, and then gets a tenth of a core that something else wants too."""
 import os, shutil, subprocess, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import stop
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import need, until
 
 CORE = str(max(os.sched_getaffinity(0)))  # The lab's machine.
 
@@ -18,7 +18,7 @@ with staged("--labs", 1, "--lab-sizes", 150000, "--deposit-size", 15000, "--peak
     def seconds_after_a_power_cut():
         for node in mesh.layout["nodes"]:
             mesh.kill(node)
-        stop(mesh, lab)
+        crash(mesh, lab)
         shutil.rmtree(Path(lab["data_dir"]) / "index")
         time.sleep(1)
         for node in mesh.layout["nodes"]:

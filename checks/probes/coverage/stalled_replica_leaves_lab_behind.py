@@ -1,11 +1,13 @@
 """withdrawal.md says that a lab "stays covered" while its withdrawals take effect, and promises.md that the loss of one replica of the directory
 only delays deposits. Here each replica in turn is stopped for 5 s amid withdrawals. A node that waits for that replica does not hear
 what the gateways hear from the others, and is `behind` for their batches."""
-import itertools, os, signal, sys, threading, time
+import itertools, os, signal, threading, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.replica_tools import all_well
-from checks.probes.kits.scene import entry, judge, staged, until
+
+from checks.harness.nodes import all_well
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 LABS, DEPOSITS = 8, 50
 

@@ -2,9 +2,12 @@
 directory "learns of new deposits and withdrawals" from the labs. But it learns only one withdrawal for each round trip, and none from a lab that
 also has a new deposit. So a healthy lab is `unproven` for most of a minute after 60 withdrawals, and after a single one for as long as deposits outpace searches.
 The control makes as many deposits and no withdrawal."""
-import json, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
+import threading, time
+
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 LAB = "lab-0000"
 
@@ -15,9 +18,7 @@ def play(withdrawals, deposits_per_s, ask_every):
         for _ in range(61):
             assert mesh.deposit(0, next(files)) == 201
         until("the deposits are searched", lambda: mesh.ask("PEPTIDEWWK")[1]["covered"].get(LAB) == 61)
-        gateways, replicas = (json.dumps([node["name"] for node in mesh.nodes(role)]) for role in ("gateway", "directory"))
-        (mesh.folder / "draft").write_text(f"[[cuts]]\nfrom = {gateways}\nto = {replicas}\n[[cuts]]\nfrom = {replicas}\nto = {gateways}\n")
-        (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+        cut_off(mesh, mesh.nodes("gateway"), mesh.nodes("directory"))
         time.sleep(1)
         end = time.monotonic() + 23
 

@@ -3,10 +3,13 @@ rest then wait for the read that ends the waking, and then for one of their own,
 import json, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, paused
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import fill, queries
+
+from checks.harness.client import call
+from checks.harness.nodes import paused
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 BODY = json.dumps({"spectra": queries(1), "deadline_ms": 640}).encode()
 

@@ -3,10 +3,11 @@ Retry-After. Since b92bc70 a gateway also sends `200 OK` and then drops the conn
 It needs no slow link. A default search of 200 spectra on a new connection, from 40 ms away, is cut whenever it has waited for a stalled
 lab, because a new socket takes far less at once than the 512 KB that the gateway's margin assumes. Needs `unshare`, `ip` and /dev/net/tun."""
 import fcntl, http.client, json, os, queue, signal, ssl, struct, subprocess, sys, threading, time
-sys.dont_write_bytecode = True
+
 from collections import Counter
-from checks.probes.kits.admitted_faults import reconfigure, setting, unstaged
-from checks.probes.kits.scene import staged, until
+from checks.harness.nodes import setting
+from checks.harness.scene import reconfigure, staged
+from checks.harness.verdict import unstaged, until
 
 ROUND_TRIP = 0.04
 

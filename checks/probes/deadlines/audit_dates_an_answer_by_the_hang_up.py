@@ -1,9 +1,9 @@
-"""A fault of the checker, which explains finding 21 (seed 19). checks/audit/wire.py says that "a starved client makes no answer look late".
+"""A fault of the checker, which explains finding 21 (seed 19). checks/harness/wire.py says that "a starved client makes no answer look late".
 But it sends `Connection: close`, and Linux stamps unread bytes anew when a FIN joins them. So if the client is starved, and the gateway
 loses its core anywhere between its write and its close, an answer that came in time is reported as late, first byte and all."""
 import socket, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.audit import wire
+
+from checks.harness import wire
 
 listener = socket.create_server(("127.0.0.1", 0))
 listener.setsockopt(socket.SOL_SOCKET, wire.SO_TIMESTAMPNS, 1)  # As a gateway does. The kernel starts dating packets in the background.

@@ -3,10 +3,12 @@ A gateway's clock leaps 30 s ahead, again and again. Clients send each batch on 
 import http.client, json, select, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged, until
-from checks.probes.kits.search_load import with_shiftable_clocks
+
+from checks.harness.client import connection_to
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 with staged("--labs", 1) as mesh:
     _, shift_clocks = with_shiftable_clocks(mesh, mesh.nodes("gateway")[0]["name"])
@@ -16,7 +18,7 @@ with staged("--labs", 1) as mesh:
     ends_at = time.monotonic() + 15
 
     def search():
-        outcomes, link = Counter(), http.client.HTTPConnection(urlsplit(mesh.layout["gateways"][0]).netloc, timeout=3)
+        outcomes, link = Counter(), connection_to(mesh.layout["gateways"][0], timeout=3)
         while time.monotonic() < ends_at:
             if link.sock and select.select([link.sock], [], [], 0.005)[0]:
                 link.close()

@@ -2,10 +2,11 @@
 for 3 s, clocks too, while a batch waits for a lab. On waking it cannot know that the deadline has passed, and answers. Needs `cc`."""
 import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import unstaged
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
-from checks.probes.kits.search_load import with_shiftable_clocks
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import unstaged, until
 
 
 def status_after_freeze(do_clocks_stop):

@@ -1,8 +1,11 @@
 """promises.md: every answer arrives by its deadline, or is refused. Other systems than Linux have no timer for one thread, and there a gateway only looks
 at the clock before it writes. Here a gateway is denied its timer, which leads to the same code, and is held up right after that look. Needs `cc`."""
-import subprocess, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged, until
+import sys, time
+
+from checks.harness.machine import compile_library
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -25,13 +28,11 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 }
 """
 with staged("--labs", 1) as mesh:
-    (source := mesh.folder / "shim.c").write_text(SHIM)
-    if subprocess.run(f"cc -shared -fPIC -o '{source.with_suffix('.so')}' '{source}' -ldl", shell=True).returncode:
-        sys.exit(2)
+    shim = compile_library(mesh.folder / "shim.so", SHIM)
     gateway, switch = mesh.nodes("gateway")[0], mesh.folder / "hold-up"
     mesh.kill(gateway)
     time.sleep(0.5)
-    gateway["argv"] = ["env", f"LD_PRELOAD={source.with_suffix('.so')}", f"HOLD_UP={switch}", *gateway["argv"]]
+    gateway["argv"] = ["env", f"LD_PRELOAD={shim}", f"HOLD_UP={switch}", *gateway["argv"]]
     mesh.restart(gateway)
     until("the gateway answers", lambda: mesh.search(noise(1))[0] == 200)
     switch.touch()

@@ -1,10 +1,13 @@
 """LIV-2: a fault of one aggregator costs no coverage; "any clock may jump".
 A leaf's clock leaps by 1 s, again and again, while it awaits its labs. Batches have 1 s. The control is leaps of 2 s. Needs `cc`."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, with_shiftable_clocks, word
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 
 def play(leap):

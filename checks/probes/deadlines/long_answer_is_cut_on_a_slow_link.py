@@ -1,11 +1,14 @@
 """README.md promises that an answer arrives by its deadline or is refused outright. A gateway has `net.core.wmem_max` at 212,992, as older kernels do.
 A researcher on a link of 10 Mbit/s asks for 100 hits for each of 200 spectra, reads all that comes, and gets `200 OK` and part of a body.
 Only the whole machine has that setting, so a preloaded library applies it to the gateway alone. Needs `cc`."""
-import http.client, json, socket, subprocess, sys, time
+import http.client, json, socket, sys, time
 from urllib.parse import urlsplit
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import stop, unstaged, well
-from checks.probes.kits.scene import noise, staged
+
+from checks.harness.machine import compile_library
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import unstaged
 
 SMALL_BUFFERS = """
 #define _GNU_SOURCE
@@ -20,12 +23,11 @@ int setsockopt(int socket, int level, int name, const void *value, socklen_t siz
 
 with staged("--labs", 1, "--spectra-per-lab", 50000) as mesh:
     gateway, shim = mesh.nodes("gateway")[0], mesh.folder / "small_buffers.so"
-    if subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, "-x", "c", "-", "-ldl"], input=SMALL_BUFFERS, text=True).returncode:
-        unstaged("it needs a C compiler")
-    stop(mesh, gateway)
+    compile_library(shim, SMALL_BUFFERS)
+    crash(mesh, gateway)
     gateway["argv"] = ["env", f"LD_PRELOAD={shim}", *gateway["argv"]]
     mesh.restart(gateway)
-    well(gateway)
+    until_healthy(gateway)
     address, spectra = urlsplit(gateway["status_url"]), noise(200)
 
     def search(deadline_ms, bytes_per_s=1.25e6):

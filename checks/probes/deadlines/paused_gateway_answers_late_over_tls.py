@@ -2,13 +2,15 @@
 remains. That was mended, and is checked, only for plain HTTP, which no gateway speaks off loopback. Over TLS, a client that dials during
 a pause waits in the handshake, the wait is not counted, and it gets 200 as long after its deadline as the pause lasted."""
 import http.client, json, os, signal, ssl, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import setting, stop
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.nodes import setting
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 with staged("--labs", 2) as mesh:
     plain, secure = mesh.nodes("gateway")[:2]
-    stop(mesh, secure)
+    crash(mesh, secure)
     with open(secure["argv"][-1], "a") as config:
         print("\n[role.gateway.tls]", *(f"{key} = {json.dumps(setting(secure, key))}" for key in ("certificate", "key")), sep="\n", file=config)
     mesh.restart(secure)

@@ -2,10 +2,13 @@
 A leaf's clock leaps by 1 s, again and again. A request that comes just after a leap, with a little over 1 s, keeps a few ms and ends in silence.
 The control is batches of 1 s in the same run, which keep nothing and are refused at once. Needs `cc`."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, with_shiftable_clocks, word
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 3, "--set", "lab.daily_budget=1000000000") as mesh:
     fill(mesh, 5000)

@@ -1,14 +1,17 @@
 """checks/promises/promises.md, OPS-2: "SIGTERM stops a node cleanly: a gateway finishes its requests". TIM-2: a batch is answered "or refused outright".
 A search with a deadline of 60 s needs some seconds, because its hits come over a lab's thin link. Its gateway gets SIGTERM half a second into it.
 An answer or a refusal will do. The control is the same batch without the signal."""
-import json, os, signal, sys, time
+import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--spectra-per-lab", 20000, "--network-faults") as mesh:
     until("a batch is complete", lambda: (mesh.search(noise(1))[1] or {}).get("status") == "complete")
-    (mesh.folder / "faults.toml").write_text(f"[[slow_links]]\nnodes = {json.dumps([mesh.nodes('lab')[0]['name']])}\nmbit_per_s = 0.5\n")
+    set_faults(mesh, slow_links(mesh.nodes("lab")[:1], 0.5))
     time.sleep(1)
     spectra = [{**each, "mz": each["mz"][:8], "intensity": each["intensity"][:8]} for each in noise(80)]
 

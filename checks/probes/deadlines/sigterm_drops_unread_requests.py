@@ -3,9 +3,11 @@ Forty batches are sent whole, on new connections, and then their gateway gets SI
 In the first scene the gateway is paused while they come, and in the second it is running. The control has the pause, and no signal."""
 import http.client, json, os, signal, sys, time
 from collections import Counter
-from urllib.parse import urlsplit
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.client import connection_to
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
 
 with staged("--labs", 1) as mesh:
     gateway, body = mesh.nodes("gateway")[0], json.dumps({"spectra": noise(20), "deadline_ms": 1500}).encode()
@@ -13,7 +15,7 @@ with staged("--labs", 1) as mesh:
 
     def play(is_paused, is_stopped):
         until("a batch is answered", lambda: mesh.search(noise(1))[0] == 200)
-        links, outcomes = [http.client.HTTPConnection(urlsplit(mesh.layout["gateways"][0]).netloc, timeout=5) for _ in range(40)], Counter()
+        links, outcomes = [connection_to(mesh.layout["gateways"][0], timeout=5) for _ in range(40)], Counter()
         if is_paused:
             os.kill(gateway["pid"], signal.SIGSTOP)
             time.sleep(0.1)

@@ -4,9 +4,12 @@ three replicas then hold three different states for good, all call themselves he
 import itertools, shutil, sys, time
 from contextlib import suppress
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.replica_tools import all_well, caller, deposit_page, fetch, give_up, is_well, leader_of, metric, start, stop, within
+
+from checks.harness.member import Reader, caller, deposit_page
+from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, until, within
 
 with staged("--labs", 1) as mesh:
     replicas, files, receipts = mesh.nodes("directory"), itertools.count(1), {}
@@ -25,7 +28,8 @@ with staged("--labs", 1) as mesh:
     def count_at(replica):
         """The lab's published deposits by a linearizable read, or nothing if the replica refuses."""
         with suppress(OSError):
-            is_answered, reply = caller(mesh, "lab-0000", replica).call(deposit_page(1 << 30))
+            is_answered, page = caller(mesh, "lab-0000", replica).call(deposit_page(1 << 30))
+            reply = Reader(page)
             return [reply.number() for _ in range(3)][2] if is_answered else None
 
     def start_on(replica, disk):
@@ -36,36 +40,36 @@ with staged("--labs", 1) as mesh:
     deposit()
     shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
     for _ in range(5):  # the backup is a few elections old
-        stop(mesh, leader := leader_of(replicas))
+        crash(mesh, leader := leader_of(replicas))
         start(mesh, leader)
         all_well(replicas)
     mesh.at_lab(0, f"/v1/deposits/{deposit()}", method="DELETE")
     until("a snapshot", Path(replicas[2]["data_dir"], "snapshot").exists)
 
     for replica in replicas:
-        stop(mesh, replica)
+        crash(mesh, replica)
     shutil.copytree(replicas[2]["data_dir"], mesh.folder / "abandoned")
     for replica in replicas:
         start_on(replica, "backup")
     all_well(replicas)
     print("deposits after the restore:", [deposit() for _ in range(3)])
 
-    stop(mesh, replicas[2])
+    crash(mesh, replicas[2])
     start_on(replicas[2], "abandoned")  # the only bad disk
     time.sleep(5)
     if is_well(replicas[2]) or not deposit() or [*map(count_at, replicas)] != [6, 6, None]:
-        give_up(f"the replica is not kept out at first: {fetch(replicas[2], '/healthz')}")
+        unstaged(f"the replica is not kept out at first: {health(replicas[2], timeout=2)}")
     print("control: the replica on the abandoned disk stays out, and the others have all 6 deposits")
 
-    stop(mesh, replicas[1])
+    crash(mesh, replicas[1])
     start(mesh, replicas[1])  # on its own, good disk
     within(10, lambda: all(map(is_well, replicas)))
     counts = [*map(count_at, replicas)]
-    print(f"after one more restart: healthy {[*map(is_well, replicas)]}, entry {[metric(one, 'applied') for one in replicas]}, deposits {counts}")
+    print(f"after one more restart: healthy {[*map(is_well, replicas)]}, entry {[directory_metric(one, 'applied') for one in replicas]}, deposits {counts}")
     is_split = any(count not in (6, None) for count in counts)  # it may also refuse, and wait for the operator
     if is_split:
         print("further deposits:", [deposit() for _ in range(2)])
-        stop(mesh, replicas[0])
+        crash(mesh, replicas[0])
         time.sleep(12)
         now = listed()
         print("with replica 0 down, these numbers of receipts have another content or none:", [number for number in receipts if now.get(number) != receipts[number]])

@@ -3,23 +3,26 @@ leader's snapshot file decays, and another replica, whose disk is good, comes ba
 sends, so it sends the damaged one again and again until its next snapshot, and calls itself healthy. The directory stays one fault from an outage."""
 import os, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.replica_tools import all_well, caller, fetch, give_up, is_well, leader_of, new_deposit, record, resident_mb, start, stop, within
+
+from checks.harness.member import caller, new_deposit, record
+from checks.harness.nodes import all_well, health, is_well, leader_of, resident_mb
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, until, within
 
 with staged("--labs", 2) as mesh:
     replicas = mesh.nodes("directory")
-    stop(mesh, mesh.nodes("lab")[1])
+    crash(mesh, mesh.nodes("lab")[1])
 
     def comes_back(peptide, damages):
         all_well(replicas)
         leader = leader_of(replicas)
         away, snapshot = replicas[replicas.index(leader) - 1], Path(leader["data_dir"]) / "snapshot"
-        stop(mesh, away)
+        crash(mesh, away)
         before = snapshot.exists() and snapshot.read_bytes()
         # As many entries as 2,000 labs make in five minutes, after which the replicas take a snapshot.
         if caller(mesh, "lab-0001", leader).repeat(record(new_deposit(os.urandom(32))) for _ in range(20_500)) < 20_400:
-            give_up("the directory does not take a lab's calls")
+            unstaged("the directory does not take a lab's calls")
         number = mesh.at_lab(0, "/v1/deposits?name=run.mgf", entry(peptide))[1]["deposit"]
         mesh.at_lab(0, f"/v1/deposits/{number}", method="DELETE")
         until("a snapshot", lambda: snapshot.exists() and snapshot.read_bytes() != before)
@@ -37,10 +40,10 @@ with staged("--labs", 2) as mesh:
                 start(mesh, leader)
             return is_well(away)
         is_back = within(40, has_caught_up)
-        print(f"damage at the leader: {damages}; the leader's /healthz: {fetch(leader, '/healthz')}; the other's: {fetch(away, '/healthz')}")
+        print(f"damage at the leader: {damages}; the leader's /healthz: {health(leader, timeout=2)}; the other's: {health(away, timeout=2)}")
         return is_back
 
     if not comes_back("AEFVEVTK", False):
-        give_up("the replica does not come back even without damage")
+        unstaged("the replica does not come back even without damage")
     is_back = comes_back("PEPTIDEWWK", True)
 sys.exit(not is_back)

@@ -4,18 +4,21 @@ minute fit in 128 GB, and in a snapshot that a replica will accept (8 GiB, `MAX_
 A replica on an empty disk must then be filled within the same memory, and have the oldest record. Mapped files are not counted, but a cache is, so keep it small."""
 import shutil, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.long_service import AsLab, give_up, leader_of, megabytes, one_more, page, record, stop
+
+from checks.harness.nodes import leader_of
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged
+from checks.probes.kits.long_service import AsLab, megabytes, one_more, page, record
 
 LABS, STEP, PER_DAY = 32, 500_000, 2000 * 24 * 60
 SINGLY = 26_000 // LABS  # so that a snapshot is taken, and the log forgets the records before
 own_megabytes = lambda node, field: megabytes(node, field) - megabytes(node, "RssFile") - megabytes(node, "RssShmem")
 
 with staged("--labs", LABS + 1) as mesh:
-    leader, old_labs = leader_of(mesh), mesh.nodes("lab")[1:]
+    leader, old_labs = leader_of(mesh.nodes("directory"), timeout=5), mesh.nodes("lab")[1:]
     for node in old_labs:
-        stop(mesh, node)
+        crash(mesh, node)
     callers, snapshot, figures = [AsLab(node, leader) for node in old_labs], Path(leader["data_dir"]) / "snapshot", []
     for step, each in enumerate([STEP // LABS] * 3):
         record(callers, step * each + 1, (step + 1) * each - SINGLY)
@@ -25,14 +28,14 @@ with staged("--labs", LABS + 1) as mesh:
         figures.append((own_megabytes(leader, "VmRSS"), own_megabytes(leader, "VmHWM"), snapshot.stat().st_size / 1e6 if snapshot.exists() else 0))
         print(f"{(step + 1) * STEP:,} records: %.0f MB resident, %.0f MB at the peak, a snapshot of %.0f MB" % figures[-1], flush=True)
     if mesh.deposit(0, entry("PEPTIDEWWK")) != 201:
-        give_up("the directory has stopped working")
+        unstaged("the directory has stopped working")
     resident, peak, saved = (max(last - first, 1e-3) * 1e6 / (2 * STEP) for first, last in zip(figures[0], figures[-1]))
     print(f"a record takes {resident:.0f} bytes, {peak:.0f} at the peak, and {saved:.0f} in the snapshot")
     days = [limit / (cost * PER_DAY) for limit, cost in ((16e9, peak), (128e9, peak), (8 << 30, saved))]
     print("at the target load, 16 GB are full on day %.0f and 128 GB on day %.0f; the snapshot passes 8 GiB on day %.0f" % tuple(days))
 
     heir = next(node for node in mesh.nodes("directory") if node is not leader)
-    stop(mesh, heir)
+    crash(mesh, heir)
     shutil.rmtree(heir["data_dir"])
     mesh.restart(heir)
     end = time.monotonic() + 90

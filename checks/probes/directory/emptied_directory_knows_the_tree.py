@@ -4,22 +4,22 @@ import json
 import re
 import shutil
 
-from checks.probes.kits.admitted_faults import named, well
-from checks.probes.kits.lab_faults import config, config_path, start, stop, within
-from checks.probes.kits.scene import judge
+from checks.harness.nodes import all_well, config, config_path
+from checks.harness.scene import start, stop
+from checks.harness.verdict import judge, within
 from checks.probes.kits.tree_kit import add, filled, labs_at
 
 
 def play(is_restored):
     with filled("--labs", 2) as mesh:
-        replicas, old = mesh.nodes("directory"), named(mesh, "leaf")
+        replicas, old = mesh.nodes("directory"), mesh.named("leaf")
         stop(mesh, *mesh.layout["nodes"])
         shutil.copytree(replicas[0]["data_dir"], backup := mesh.folder / "backup")
         for one in mesh.layout["nodes"]:
             config_path(one).write_text(re.sub(r'(?m)^region = ".*\n', "", config_path(one).read_text()))
             (mesh.folder / one["data_dir"] / "tree.json").unlink(missing_ok=True)
             start(mesh, one)
-        well(*mesh.layout["nodes"])
+        all_well(mesh.layout["nodes"], timeout=3)
 
         stop(mesh, *replicas)
         new = add(mesh, "leaf-new", old[0], parents=config(old[0])["role"]["aggregator"]["parents"])

@@ -2,18 +2,21 @@
 If only the leader's port stops taking connections (a firewall rule, a changed address or DNS name), its own heartbeats still go out. So the two
 healthy replicas never elect another, nobody can reach the leader, and every deposit is refused for as long as that lasts."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.replica_tools import Door, all_well, config_of, fetch, give_up, leader_of, setting, start, stop, within
+
+from checks.harness.nodes import all_well, config_path, health, leader_of, setting
+from checks.harness.relays import Relay
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, within
 
 with staged("--labs", 1) as mesh:
     replicas, doors = mesh.nodes("directory"), []
     for node in replicas:  # each replica's public address now leads through a door
-        stop(mesh, node)
-        public, config = setting(node, "listen"), config_of(node)
+        crash(mesh, node)
+        public, config = setting(node, "listen"), config_path(node)
         hidden = public.replace("127.0.0.1", "127.0.0.2")
         config.write_text(config.read_text().replace(f'\nlisten = "{public}"', f'\nlisten = "{hidden}"'))
-        doors.append(Door(hidden, public))
+        doors.append(Relay(hidden, public))
     for node in replicas:
         start(mesh, node)
     all_well(replicas)
@@ -22,9 +25,9 @@ with staged("--labs", 1) as mesh:
     leader = replicas.index(leader_of(replicas))
     doors[leader - 1].shut()
     if not saved("AEFVEVTK"):
-        give_up("no deposit with a follower's port closed")
+        unstaged("no deposit with a follower's port closed")
     print("control: with a follower's port closed, a deposit is saved")
-    doors[leader - 1].is_open = True
+    doors[leader - 1].is_shut = False
     all_well(replicas)
     time.sleep(2)
 
@@ -33,6 +36,6 @@ with staged("--labs", 1) as mesh:
     began = time.monotonic()
     is_saved = saved("PEPTIDEWWK")
     print(f"with the leader's port closed, a deposit is {'saved after' if is_saved else 'STILL REFUSED after'} {time.monotonic() - began:.0f} s")
-    print("/healthz of the leader and the others:", [fetch(replicas[leader - step], "/healthz") for step in range(3)])
+    print("/healthz of the leader and the others:", [health(replicas[leader - step], timeout=2) for step in range(3)])
     print("an answer's coverage:", mesh.ask("AEFVEVTK")[1])
 sys.exit(not is_saved)

@@ -4,9 +4,12 @@ the next is sent, for ever; after about six, /healthz even says 200. The probe r
 With the argument `slow` nothing is sped up: 33 deposits a second, one in a hundred withdrawn, and eleven hours' records on a link of 8 Mbit/s (twenty minutes)."""
 import re, sys, threading, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.long_service import AsLab, behind_slow_link, give_up, leader_of, one_more, page, record, stop
+
+from checks.harness.nodes import leader_of
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, until
+from checks.probes.kits.long_service import AsLab, behind_slow_link, one_more, page, record
 
 RECORDS, BYTES_PER_S, FILLER_PER_S, PATIENCE = (1_300_000, 1e6, 0, 900) if "slow" in sys.argv else (240_000, 2e6, 730, 65)
 
@@ -22,16 +25,16 @@ def at_rate(per_second, step, is_over):
 
 
 with staged("--labs", 9) as mesh:
-    leader, old_labs = leader_of(mesh), mesh.nodes("lab")[1:]
+    leader, old_labs = leader_of(mesh.nodes("directory"), timeout=5), mesh.nodes("lab")[1:]
     away = next(node for node in mesh.nodes("directory") if node is not leader)
     until("every replica serves", lambda: all(page(node, "/healthz") for node in mesh.nodes("directory")))
     for node in old_labs:
-        stop(mesh, node)
+        crash(mesh, node)
     callers = [AsLab(node, leader) for node in old_labs]
     record(callers, 1, RECORDS // len(callers))
 
-    stop(mesh, away)
-    carried = behind_slow_link(away, BYTES_PER_S)
+    crash(mesh, away)
+    inlet = behind_slow_link(away, BYTES_PER_S)
     for _ in range(20_400 // len(callers)):  # five minutes of the target load, after which the replicas take a snapshot
         one_more(callers)
 
@@ -66,11 +69,11 @@ with staged("--labs", 9) as mesh:
     at_first = applied(leader)
     under_load = seconds_until_caught_up(PATIENCE)
     if under_load and applied(leader) - at_first < (under_load - 1) * FILLER_PER_S * 0.6:
-        give_up("the load did not last")
-    print(f"under load it has caught up after: {under_load or 'never'}; it has been sent {carried[0] / size:.1f} times the snapshot", flush=True)
+        unstaged("the load did not last")
+    print(f"under load it has caught up after: {under_load or 'never'}; it has been sent {inlet.carried / size:.1f} times the snapshot", flush=True)
     is_over.set()
     if not under_load:
         print("control, once the load has stopped:", quiet := seconds_until_caught_up(PATIENCE * 0.7))
         if not quiet:
-            give_up("the replica does not come back to a quiet directory either")
+            unstaged("the replica does not come back to a quiet directory either")
 sys.exit(not under_load)

@@ -1,18 +1,13 @@
 """SAV-4: "a number that a receipt, a list or an answer has shown never changes its content, even through a restore of the directory", unless a lab's disk goes back too.
 The directory's leader is cut off from the other replicas while a lab takes a few files, which get their receipts through the next leader. Later the directory goes on from the old leader's folder."""
-import json, shutil, sys, time
+import shutil, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import peptide_entry, start, stop, until_healthy
-from checks.probes.kits.replica_tools import all_well, leader_of, metric
-from checks.probes.kits.scene import PEAKS, judge, staged, until
 
-
-def part(mesh, *pairs):
-    names = lambda nodes: json.dumps([node["name"] for node in nodes])
-    cuts = [(names(one), names(other)) for near, far in pairs for one, other in ((near, far), (far, near))]
-    (mesh.folder / "draft").write_text("".join(f"[[cuts]]\nfrom = {one}\nto = {other}\n" for one, other in cuts))
-    (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+from checks.harness.faults import part
+from checks.harness.nodes import all_well, directory_metric, leader_of, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import PEAKS, peptide_entry
+from checks.harness.verdict import judge, until
 
 
 def receipt(mesh, file):
@@ -35,7 +30,7 @@ def stage(backs_up_the_leader=True, lab_nodes=1):
         part(mesh, (lab, followers))
         time.sleep(0.5)
         receipt(mesh, peptide_entry(0))
-        until("the leader is the same", lambda: metric(leader, "leading"), 0)
+        until("the leader is the same", lambda: directory_metric(leader, "leading"), 0)
 
         part(mesh, ([leader], followers))
         time.sleep(0.15)

@@ -3,12 +3,13 @@
 A lab joins with --no-start, as the deployment guide says, and its node first starts after the directory has been restored.
 With CONTROL=1 the node has run once before."""
 import os
-from checks.probes.kits.operated_mesh import operated, within
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, within
 
 
 def the_lab_becomes_a_member_again():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.back_up()
         mesh.join("hill", start=False)
         if os.environ.get("CONTROL"):

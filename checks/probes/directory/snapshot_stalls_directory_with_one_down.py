@@ -1,11 +1,15 @@
 """With a minority of the directory down, deposits "may wait a few seconds for a new leader", and no more (promises.md). But the leader keeps
 reading its snapshot for the absent replica, in the task that applies entries, under the lock that the writing of the next snapshot holds. So every
 snapshot stops all reads and deposits for as long as it takes to write. Here that is 15 s: a week's records at the target load, at 125 MB/s."""
-import os, subprocess, sys, time
+import os, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.replica_tools import all_well, caller, give_up, leader_of, new_deposit, record, start, stop
+
+from checks.harness.machine import compile_library
+from checks.harness.member import caller, new_deposit, record
+from checks.harness.nodes import all_well, leader_of
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged
 
 SLOW_SNAPSHOTS = r"""
 #define _GNU_SOURCE
@@ -26,13 +30,12 @@ int fsync(int fd) { delay(fd); return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(
 int fdatasync(int fd) { delay(fd); return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(fd); }"""
 
 with staged("--labs", 2) as mesh:
-    stop(mesh, mesh.nodes("lab")[1])
+    crash(mesh, mesh.nodes("lab")[1])
     replicas, shim, slow, files = mesh.nodes("directory"), mesh.folder / "slow.so", mesh.folder / "slow", iter(range(1, 9999))
-    if subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim, "-ldl"], input=SLOW_SNAPSHOTS, text=True).returncode:
-        give_up("no C compiler")
+    compile_library(shim, SLOW_SNAPSHOTS)
     for node in replicas:
-        stop(mesh, node)
-        start(mesh, node, LD_PRELOAD=str(shim), SLOW_WHILE=str(slow))
+        crash(mesh, node)
+        start(mesh, node, {"LD_PRELOAD": str(shim), "SLOW_WHILE": str(slow)})
         all_well(replicas)
     leader = leader_of(replicas)
     snapshot = Path(leader["data_dir"]) / "snapshot"
@@ -55,18 +58,18 @@ with staged("--labs", 2) as mesh:
             longest = max(longest, time.monotonic() - began)
             time.sleep(0.2)
         if slow.exists() and not slow.stat().st_size:
-            give_up("no snapshot was slowed down")
+            unstaged("no snapshot was slowed down")
         return longest, was_stale
 
     slow.touch()
     longest, _ = longest_wait_during_a_snapshot()
     print(f"control, with all three up: the longest wait for a deposit is {longest:.1f} s")
     if longest > 5:
-        give_up("deposits wait even with all three up")
+        unstaged("deposits wait even with all three up")
     slow.unlink()
-    stop(mesh, replicas[replicas.index(leader) - 1])
+    crash(mesh, replicas[replicas.index(leader) - 1])
     if make_entries(6000) < 5900:  # a minute and a half at the target load
-        give_up("the directory does not take a lab's calls")
+        unstaged("the directory does not take a lab's calls")
     longest_wait_during_a_snapshot()
     slow.touch()
     longest, was_stale = longest_wait_during_a_snapshot()

@@ -2,9 +2,10 @@
 The lab must be `damaged` and name the number, erase nothing, and go on with the file that its operator chooses."""
 import shutil
 
-from checks.probes.kits.lab_faults import health, peptide_entry, start, stop, until_healthy
-from checks.probes.kits.replica_tools import all_well
-from checks.probes.kits.scene import PEAKS, judge, staged, until
+from checks.harness.nodes import all_well, health, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import PEAKS, peptide_entry
+from checks.harness.verdict import judge, until
 
 
 def receipt(mesh, file):

@@ -3,8 +3,9 @@
 The directory and the administrator's folder are restored from one night's backup, as the guides say. A lab that joined since is down,
 or has left. The next lab that joins gets its id. With CONTROL=1 the folder is not restored."""
 import os
-from checks.probes.kits.operated_mesh import operated, until, within
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, until, within
 
 
 def restore(mesh):
@@ -14,7 +15,7 @@ def restore(mesh):
 
 
 def hill_returns(is_dale_busy):
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.back_up()
         mesh.join("hill")
         owed = {number: [("hill", mesh.deposit("hill", number)["deposit"])] for number in (10, 11, 12)}
@@ -39,7 +40,7 @@ def receipts_keep_their_numbers():
 
 
 def a_departure_takes_no_other_lab():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.back_up()
         mesh.join("hill")
         mesh.deposit("hill", 10)

@@ -1,9 +1,9 @@
 """With `after`, one ordinary researcher makes `status` accuse an honest lab of winning implausibly often."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
 
-from checks.probes.kits.scene import noise
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+
 
 with staged("--labs", 4, "--lab-sizes", "4x20000", "--guarded") as mesh:
     others = {lab["name"]: 1000 for lab in mesh.layout["labs"][1:]}

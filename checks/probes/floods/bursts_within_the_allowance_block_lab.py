@@ -1,10 +1,12 @@
 """limits.md says that no single client can stop a lab for the others. A search that takes far more processor time than its options call for is set aside (C7), but
 the widest standard options call for 10 ms a query. One query in eight is for a very common peptide here, which keeps each batch just within that. Bursts of four such
 batches are over before the leaf sheds them, and the lab is missing from another researcher's answers. The control sends the peptide's own peaks."""
-import collections, json, random, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.index_scenes import LAB, judge
+import collections, json, random, threading, time
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.verdict import judge_after_control, until
+from checks.probes.kits.index_scenes import LAB
 
 REPLICATES, BURSTS, BURST_EVERY_S = 20_000, 12, 1.5
 chance = random.Random(1)
@@ -50,4 +52,4 @@ def peaks_at_the_edge_of_the_tolerance():
 
 
 LIBRARY = library()
-judge(control_the_peptides_own_peaks, peaks_at_the_edge_of_the_tolerance)
+judge_after_control(control_the_peptides_own_peaks, peaks_at_the_edge_of_the_tolerance)

@@ -2,14 +2,18 @@
 k 100, four at a time as our clients do. Their replies fill a lab's link of 100 Mbit/s and are never shed. The wait is put down to the ordinary batches,
 so it is those that are shed: every other researcher loses the lab as `overloaded`, and the costly searches keep it."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import Stream, fill, good_share, library, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import candidates, queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import until
 
 USI = b"USI=mzspec:PXD000561:Adult_Frontalcortex_bRP_Elite_85_f09:scan:17555:LVNELTEFAK/2\nSEQ="
 with staged("--labs", 4, "--network-faults") as mesh:
     fill(mesh)
-    until("the deposit is taken", lambda: mesh.deposit(0, library(1000, 99).replace(b"SEQ=", USI)) == 201)
+    until("the deposit is taken", lambda: mesh.deposit(0, candidates(1000, 99).replace(b"SEQ=", USI)) == 201)
     until("it is searched", lambda: mesh.search(queries(1))[1]["coverage"]["covered"].get("lab-0000") == 2)
     set_faults(mesh, slow_links(["lab-0000"], 100))
     shares = []

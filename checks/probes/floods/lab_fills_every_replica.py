@@ -2,10 +2,12 @@
 But a call of 16 KB, which the directory even REJECTS, becomes a log entry of 6 MB, kept in memory and on disk at every replica until 20,000
 entries have passed: 120 GB. Once the disks are full every replica exits, and none can start again. The probe stops at about 750 MB."""
 import os, sys, time
-sys.dont_write_bytecode = True
+
 from contextlib import suppress
-from checks.probes.kits.scene import staged
-from checks.probes.kits.replica_tools import ALL_BINS, all_well, caller, disk_mb, give_up, leader_of, new_deposit, publish, resident_mb, restore, start, stop
+from checks.harness.member import ALL_BINS, caller, new_deposit, publish, restore
+from checks.harness.nodes import all_well, disk_mb, leader_of, resident_mb
+from checks.harness.scene import crash, staged, start
+from checks.harness.verdict import unstaged
 
 CALLS, ALLOWED_MB = 120, 400  # a lab's whole share, a million records with the longest names, is under 400 MB
 
@@ -14,7 +16,7 @@ with staged("--labs", 2) as mesh:
     all_well(replicas)
     lab = caller(mesh, "lab-0001", leader_of(replicas))
     if not lab.call(publish(0))[0]:
-        give_up("the directory does not take a lab's calls")
+        unstaged("the directory does not take a lab's calls")
     show = lambda when: print(f"{when}: disks {[*map(disk_mb, replicas)]} MB, memory {[*map(resident_mb, replicas)]} MB")
     show("before")
     request, accepted, began = restore(first=7, deposits=[new_deposit(os.urandom(32), bins=ALL_BINS) for _ in range(128)]), 0, time.monotonic()
@@ -28,7 +30,7 @@ with staged("--labs", 2) as mesh:
     show("10 s later")
     is_full = min(map(disk_mb, replicas)) > ALLOWED_MB or min(map(resident_mb, replicas)) > ALLOWED_MB
     if is_full:
-        stop(mesh, replicas[0])
+        crash(mesh, replicas[0])
         start(mesh, replicas[0])
         time.sleep(10)
         show("10 s after a restart of the first")

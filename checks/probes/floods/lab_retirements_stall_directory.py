@@ -2,10 +2,13 @@
 lab's whole list, under the state's lock. A lab that has retired its share holds up every replica for 0.15 s with one 6 KB call, so other labs'
 deposits take over 10 s. (Each such call is also replayed at every restart, and every answer of the mesh has grown to 7 MB.)"""
 import os, sys, threading, time
-sys.dont_write_bytecode = True
+
 from contextlib import suppress
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.replica_tools import all_well, caller, give_up, leader_of, new_deposit, restore
+from checks.harness.member import caller, new_deposit, restore
+from checks.harness.nodes import all_well, leader_of
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged
 
 SHARE, ALLOWED_S = 1 << 20, 3
 
@@ -30,16 +33,16 @@ with staged("--labs", 2) as mesh:
         retired += 2048
     print(f"the lab has {records} records, and has retired {retired}")
     if not records or not honest_deposit("AEFVEVTK"):
-        give_up("the directory does not work even while the lab is quiet")
+        unstaged("the directory does not work even while the lab is quiet")
 
     is_over, again = threading.Event(), restore(retired=[retired] * 2048)
 
     def repeat():
         with suppress(OSError):
-            lab.send(*[again] * 31)
+            lab.ask(*[again] * 31)
             while not is_over.is_set():
-                lab.receive()
-                lab.send(again)
+                lab.reply()
+                lab.ask(again)
 
     threading.Thread(target=repeat, daemon=True).start()
     time.sleep(1)

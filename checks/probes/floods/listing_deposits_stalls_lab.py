@@ -3,15 +3,17 @@ But `GET /v1/deposits` decrypts every name and writes the whole list on the lab'
 deposits at one a minute, each `lab deposits`, `withdraw` or start of `watch` makes it `stalled` for everybody. The control is the same lab with nobody listing."""
 import json, sys, threading, time, urllib.request
 from collections import Counter
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.long_service import age, give_up
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, until
+from checks.probes.kits.long_service import age
 
 DEPOSITS = 525_600
 
 with staged("--labs", 1) as mesh:
     if mesh.deposit(0, entry("PEPTIDEWWK")) != 201:
-        give_up("no deposit")
+        unstaged("no deposit")
     age(mesh, mesh.nodes("lab"), 2, DEPOSITS, how="retired")  # so that it needs no file for them
     until("the lab is covered", lambda: mesh.ask("PEPTIDEWWK")[1]["covered"] == {"lab-0000": DEPOSITS})
     time.sleep(5)
@@ -37,7 +39,7 @@ with staged("--labs", 1) as mesh:
     end = time.monotonic() + 12
     print("control:", dict(control := outcomes(lambda: time.monotonic() < end)))
     if set(control) != {"covered"}:
-        give_up("the lab is missing even while nobody lists")
+        unstaged("the lab is missing even while nobody lists")
     (curator := threading.Thread(target=list_three_times)).start()
     print("while its curator lists three times:", dict(seen := outcomes(curator.is_alive)))
 sys.exit(set(seen) != {"covered"} or rows != [DEPOSITS] * 3)

@@ -2,9 +2,12 @@
 with 46 unknown modifications costs the gateway 0.2 s of spelling advice, on the threads that serve everybody and outside every limit. One ordinary token
 with 48 connections makes most of another researcher's batches late or refused."""
 import sys, threading, time, urllib.parse
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, word
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
 
 with staged("--labs", 2, "--guarded", "--set", "gateway.threads=2") as mesh:
     fill(mesh)

@@ -2,16 +2,20 @@
 covered has no such case; journal/one-client.md admits it. One curator's 32 uploads that trickle at 10 KB/s hold all of a node's places,
 for as long as 64 GiB take, and another curator's deposits all get 503."""
 import re, socket, subprocess, sys, threading, time
-sys.dont_write_bytecode = True
+
 from urllib.parse import urlsplit
-from checks.probes.kits.admitted_faults import reconfigure, setting, well
-from checks.probes.kits.scene import BINARY, call, entry, staged, until
+from checks.harness.client import call
+from checks.harness.machine import BINARY
+from checks.harness.nodes import setting, until_healthy
+from checks.harness.scene import reconfigure, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1) as mesh:
     node, lab = mesh.nodes("lab")[0], mesh.layout["labs"][0]
     token, its_hash = re.findall(r"^  (\S+)$", subprocess.run([BINARY, "token"], capture_output=True, text=True).stdout, re.M)
     reconfigure(mesh, node, curator_token_hashes=[*setting(node, "curator_token_hashes"), its_hash])
-    well(node)
+    until_healthy(node)
     deposit = lambda peptide: call(lab["deposit_url"] + "/v1/deposits?name=own.mgf", token, entry(peptide))[0]
     until("control: the second curator can deposit", lambda: deposit("PEPTIDEWWK") in (200, 201))
 

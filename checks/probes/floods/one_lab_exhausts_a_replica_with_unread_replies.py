@@ -3,9 +3,11 @@ A call stops counting once its reply is made, and the reply then waits in memory
 hardly reads holds over 100 MB on each connection. It may open 256 to each replica, which is 30 GB; this opens 12."""
 import os, sys, time
 from contextlib import suppress
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import DIRECTORY, Link, credentials, deposit_page, keys_of, new_deposit, replicas_of, resident_mb, restore
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.member import DIRECTORY, Link, credentials, deposit_page, keys_of, new_deposit, replicas_of, restore
+from checks.harness.nodes import resident_mb
+from checks.harness.scene import staged
+from checks.harness.verdict import until
 
 CONNECTIONS, CALLS, MOST_MB = 12, 352, 400
 with staged("--labs", 2) as mesh:

@@ -3,9 +3,12 @@ Here a member sends 100 requests of 16 KB, all of which are refused and record n
 replica's log, in memory and on disk, and the log is cut only after 20,000 entries: at about 125 GB.
 If those do no harm, it repeats 100 times a request that is accepted, and that records nothing after the first time."""
 import os, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import DIRECTORY, Link, all_bins, credentials, deposit_page, disk_mb, keys_of, new_deposit, replicas_of, resident_mb, restore
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.member import ALL_BINS, DIRECTORY, Link, credentials, deposit_page, keys_of, new_deposit, replicas_of, restore
+from checks.harness.nodes import disk_mb, resident_mb
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 REQUESTS, MOST_MB = 100, 200
 with staged("--labs", 2) as mesh:
@@ -15,7 +18,7 @@ with staged("--labs", 2) as mesh:
     before = [(resident_mb(node), disk_mb(node)) for node in replicas]
     # The directory refuses those that are numbered from 1,000,000.
     for first in [1] if sys.argv[1:] == ["accepted"] else [1_000_000, 1]:
-        request = restore(first, [new_deposit(os.urandom(32), bins=all_bins()) for _ in range(128)])
+        request = restore(first, [new_deposit(os.urandom(32), bins=ALL_BINS) for _ in range(128)])
         accepted, began = 0, time.monotonic()
         for _ in range(REQUESTS):
             try:

@@ -1,10 +1,15 @@
 """privacy.md: a malicious lab can invent hits, or "stall, which makes answers `partial`"; promises.md: "nobody is refused" for a few slow labs.
 But one lab decides how long a gateway needs after its cut-off: every answer carries the lab's whole list of retired deposits, and /v1/identify
 parses the lab's peptides, a millisecond each. So everybody's requests are refused with 503, and no refusal names the lab."""
-import json, os, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import DIRECTORY, Link, OwnLab, credentials, keys_of, leaves_of, new_deposit, perfect_hit, replicas_of, restore
-from checks.probes.kits.scene import call, judge, noise, staged, until
+import json, os, time
+
+from checks.harness.client import call
+from checks.harness.member import DIRECTORY, Link, credentials, keys_of, new_deposit, replicas_of, restore
+from checks.harness.nodes import setting
+from checks.harness.own_lab import OwnLab, perfect_hit
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import judge, until
 
 FLAGS = "--labs", 12, "--spectra-per-lab", 1000
 
@@ -13,7 +18,7 @@ def take_over_a_lab(mesh):
     node = mesh.nodes("lab")[3]
     key = credentials(keys_of(mesh, node))
     mesh.kill(node)
-    links = [OwnLab(leaf, key, 3) for leaf in leaves_of(mesh, node)]
+    links = [OwnLab(leaf, key, 3) for leaf in setting(node, "leaves")]
     until("the lab is covered", lambda: (mesh.search(noise(200))[1] or {}).get("status") == "complete")
     return key, links
 
@@ -33,7 +38,7 @@ def by_its_retired_deposits():
         while last < 600_000 and time.monotonic() < give_up and directory.call(restore(last + 1, [new_deposit(os.urandom(32)) for _ in range(128)]))[0]:
             last += 128
         for first in range(2, last, 2048):
-            directory.call(restore(1, retired=range(first, min(first + 2048, last)), publish=last))
+            directory.call(restore(1, retired=range(first, min(first + 2048, last)), published=last))
         time.sleep(3)
         count, size = failures(search), len(json.dumps(mesh.search(noise(1), deadline_ms=3000)[1], separators=",:"))
         return count > 2 and f"the answer for one spectrum takes {size / 1e6:.1f} MB, and {count} of 10 searches with 300 ms were refused"

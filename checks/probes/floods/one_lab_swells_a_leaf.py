@@ -4,14 +4,16 @@ several decoded at once, and a leaf of 20 MB grows by gigabytes. Any lab may dia
 import re, sys, time
 from contextlib import suppress
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import SEARCH, Link, credentials, keys_of, leaves_of, number
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.member import SEARCH, Link, credentials, keys_of, number
+from checks.harness.nodes import setting
+from checks.harness.scene import staged
+from checks.harness.verdict import until
 
 FRAMES, CEILINGS, MOST_MB = 8, (16 << 20) - 16, 400
 with staged("--labs", 2) as mesh:
     lab, leaves = mesh.nodes("lab")[1], mesh.nodes("aggregator")
-    key, address = credentials(keys_of(mesh, lab)), leaves_of(mesh, lab)[0]
+    key, address = credentials(keys_of(mesh, lab)), setting(lab, "leaves")[0]
     peaks = lambda: [int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10 for node in leaves]
     mesh.kill(lab)
     version = until("the lab's key is accepted", lambda: Link(address, key, SEARCH).receive())[:1]  # A frame of another is not decoded.

@@ -3,9 +3,11 @@ its costly threads to each job in turn and not to each researcher, and one token
 make every other researcher's look-up miss the lab, as `deadline`."""
 import sys, time
 from collections import Counter
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import Stream, queries, tally
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally
 
 with staged("--labs", 1, "--lab-sizes", 2000000, "--set", "lab.search_threads=4") as mesh:
     def look_ups():

@@ -3,10 +3,13 @@ that "would have been admitted had its researcher sent less". While a gateway re
 one spectrum a second. Each refused batch is counted as large as the last admitted one, so nearly all are refused, for as long as the researcher keeps asking."""
 import sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import Stream, fill, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally
+from checks.harness.users import fill
+from checks.harness.verdict import need, until
 
 OVERLOAD = 1.9  # So nearly half of the crowd's batches are refused.
 

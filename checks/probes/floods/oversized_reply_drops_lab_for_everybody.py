@@ -2,9 +2,12 @@
 and USIs of some 850 bytes each, the reply to 200 spectra with k 100 is one frame of 35 MB, over the limit of 32 MiB. Both leaves close the lab's link in
 turn, so one researcher who repeats that search keeps the lab `unreachable` for everybody."""
 import random, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import PRECURSOR, Stream, fill, good_share, queries, tally
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PRECURSOR, queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import until
 
 with staged("--labs", 2) as mesh:
     fill(mesh)

@@ -1,10 +1,12 @@
 """limits.md says that no single client can stop a lab for the others. But a search's cost is judged by its options alone, and a standard query whose peaks lie 0.5 beside
 those of a peptide with many replicates defeats the sheets' bounds, and costs about 1 us for each replicate. One such batch every 3 s, from an untrusted researcher, holds the
 ordinary threads of a guarded lab, and the lab is missing from another researcher's default searches. The control sends the peptide's own peaks."""
-import collections, json, random, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.index_scenes import LAB, judge
+import collections, json, random, threading, time
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.verdict import judge_after_control, until
+from checks.probes.kits.index_scenes import LAB
 
 REPLICATES, SECONDS = 60_000, 15
 chance = random.Random(1)
@@ -59,4 +61,4 @@ def peaks_at_the_edge_of_the_tolerance():
 
 
 LIBRARY = library()
-judge(control_the_peptides_own_peaks, peaks_at_the_edge_of_the_tolerance)
+judge_after_control(control_the_peptides_own_peaks, peaks_at_the_edge_of_the_tolerance)

@@ -1,12 +1,14 @@
 """limits.md: "No single client can stop a gateway". GET /web/peptide.json needs no token, and expands ProForma's `<[tag]@A,A,...>` to 4,096
 modifications on the threads that serve everything. A request of 1 KB takes seconds of such a thread, or leaves a reply of megabytes that
 counts against nobody. GET /v1/peptides does the same for longer, outside the researcher's share of the threads."""
-import socket, sys, threading, time
+import socket, threading, time
 from contextlib import suppress
 from urllib.parse import quote, urlsplit
-sys.dont_write_bytecode = True
-from checks.probes.kits.member_wire import resident_mb
-from checks.probes.kits.scene import entry, judge, staged, until
+
+from checks.harness.nodes import resident_mb
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def everywhere(tag):

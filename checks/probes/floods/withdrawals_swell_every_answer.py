@@ -4,9 +4,11 @@ deposit in a hundred) a one-spectrum answer is 3 MB, and a batch with a deadline
 With the argument `all` the mesh has had 7.7 million (nine months; this takes gigabytes of memory), and every search of a healthy, idle mesh is refused.
 Up to 10,000 must be listed in full. Beyond that the answer must stop growing: counting its bytes only puts the refusals off."""
 import json, os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
-from checks.probes.kits.long_service import age, give_up
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import unstaged, until
+from checks.probes.kits.long_service import age
 
 LABS, EACH = (64, 120_000) if "all" in sys.argv else (10, 50_000)
 QUERY = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]
@@ -14,7 +16,7 @@ QUERY = [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]
 with staged("--labs", LABS + 1) as mesh:
     silent, *others = mesh.nodes("lab")
     if mesh.deposit(0, entry("PEPTIDEWWK")) != 201:
-        give_up("no deposit")
+        unstaged("no deposit")
 
     def is_complete(**options):
         status, answer = mesh.search(QUERY, **options)
@@ -34,7 +36,7 @@ with staged("--labs", LABS + 1) as mesh:
 
     print("control, with no withdrawal:")
     if statuses_with_one_lab_silent() != [200] * 3:
-        give_up("searches are refused in a new mesh too")
+        unstaged("searches are refused in a new mesh too")
     few = 10_000 // LABS
     age(mesh, others, 1, few, name=0)
     until("the first withdrawals are known", lambda: (one := is_complete()) and sum(one["coverage"]["covered"].values()) > few * LABS)

@@ -1,13 +1,14 @@
 """A gateway that alone is cut off learns of deposits from the labs. So `as_of` with the counts that it has just given must cover those labs."""
-
 import itertools
 import sys
 import threading
 import time
 from collections import Counter
 
-from checks.probes.kits.client_kit import cut_off, library, need, spectrum_of
-from checks.probes.kits.scene import staged, until
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import library, spectrum_of
+from checks.harness.verdict import need, until
 
 QUERY, LABS = [spectrum_of("PEPTLDEK")], 3
 

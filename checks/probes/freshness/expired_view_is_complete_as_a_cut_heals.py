@@ -4,10 +4,13 @@ A gateway, the aggregators and the labs are cut off from the directory, while on
 Then the gateway's cut heals. The replicas say that no lab has joined before the gateway has read what else has changed."""
 import json, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import cuts, fill, queries, set_faults
+
+from checks.harness.client import call
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 3, "--network-faults", "--wan", "global") as mesh:
     fill(mesh)

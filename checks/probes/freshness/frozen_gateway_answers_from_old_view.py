@@ -2,9 +2,11 @@
 A gateway's virtual machine is frozen for 14 s, and both its clocks with it. On waking it takes its old view for fresh, and the lab, which is asked and knows
 better, searches the old pin: the answer is `complete` without a deposit that was acknowledged 13 s earlier. Needs `cc`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import set_faults, with_shiftable_clocks
+
+from checks.harness.faults import set_faults, with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 
 def scene(do_clocks_stop):

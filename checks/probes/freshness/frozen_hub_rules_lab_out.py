@@ -3,9 +3,11 @@ which is frozen for 14 s, clocks too, just after a lab has acknowledged a deposi
 The machine gets a boot id of its own in a mount namespace. Needs `cc` and `unshare`."""
 import os, signal, sys, time, uuid
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, entry, staged, until
-from checks.probes.kits.search_load import with_shiftable_clocks
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, entry
+from checks.harness.verdict import until
 
 DEPOSITS = {"LVNELTEFAK": 582.3190, "PEPTIDEWWK": 650.8141, "DLGEEHFK": 487.7325, "LGEYGFQNALIVR": 740.4014}
 

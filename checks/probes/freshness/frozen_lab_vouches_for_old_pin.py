@@ -2,9 +2,11 @@
 the directory stops before the gateway has read it, and the lab's machine is frozen for 14 s, clocks too. On waking, the lab takes the deposit for new,
 and vouches for the pin that lacks it. Needs `cc`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import set_faults, with_shiftable_clocks
+
+from checks.harness.faults import set_faults, with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 
 def scene(do_clocks_stop):

@@ -2,9 +2,11 @@
 all of them, and that machine is frozen for 14 s, clocks too. Its links survive. Meanwhile a lab that its bins rule out deposits a match.
 The machine gets a boot id of its own in a mount namespace. Needs `cc` and `unshare`."""
 import os, signal, sys, time, uuid
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import with_shiftable_clocks
+
+from checks.harness.faults import with_shiftable_clocks
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 
 def stale_answers(frozen_aggregators):

@@ -2,10 +2,13 @@
 One node of a lab of three is frozen for 14 s together with all the aggregators, clocks too, while the other two acknowledge a deposit.
 When it wakes, it cannot reach them, and they cannot reach the aggregators. Needs `cc`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import at_node, until_healthy
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import cuts, set_faults, with_shiftable_clocks
+
+from checks.harness.faults import cuts, set_faults, with_shiftable_clocks
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
     node, *peers = mesh.nodes("lab")

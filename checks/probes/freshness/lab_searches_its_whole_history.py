@@ -1,28 +1,25 @@
 """limits.md: no lab crowds the others out of the directory. One with a long history keeps naming deposits that it does not have,
 so that each replica looks through all of its older records, while another lab records deposits one after the other."""
-import os, statistics, struct, sys, threading, time
+import os, statistics, threading, time
 from contextlib import suppress
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import judge, staged
-from checks.probes.kits.long_service import AsLab, counted, leader_of, one_more, record, stop, varint
+
+from checks.harness.member import sequence
+from checks.harness.nodes import leader_of
+from checks.harness.scene import crash, staged
+from checks.harness.verdict import judge
+from checks.probes.kits.long_service import AsLab, one_more, record
 
 HISTORY, CALLS = 250_000, 30
 
 
 def name_strangers(lab, done):
-    change = b"\x00\x00\x02" + counted(os.urandom(32) + b"\x00" for _ in range(128))
-
-    def call():
-        lab.calls += 1
-        body = varint(lab.calls) + change
-        lab.socket.sendall(struct.pack("<I", len(body)) + body)
-
-    with suppress(OSError, struct.error):
+    change = b"\x00\x00\x02" + sequence(os.urandom(32) + b"\x00" for _ in range(128))
+    with suppress(OSError):
         for _ in range(CALLS):
-            call()
+            lab.ask(change)
         while not done.is_set():
-            lab.reader.read(struct.unpack("<I", lab.reader.read(4))[0])
-            call()
+            lab.receive()
+            lab.ask(change)
 
 
 def usual_wait(lab):
@@ -37,9 +34,9 @@ def usual_wait(lab):
 
 def beside_searches():
     with staged("--labs", 2) as mesh:
-        (hostile, honest), leader, done = mesh.nodes("lab"), leader_of(mesh), threading.Event()
+        (hostile, honest), leader, done = mesh.nodes("lab"), leader_of(mesh.nodes("directory"), timeout=5), threading.Event()
         for node in (hostile, honest):
-            stop(mesh, node)
+            crash(mesh, node)
         record([AsLab(hostile, leader)], 1, HISTORY)
         other = AsLab(honest, leader)
         alone = usual_wait(other)

@@ -3,11 +3,13 @@ One node of three is cut off from the directory, which then restarts. The other 
 import sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.lab_faults import at_node, until_healthy
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
     node, *peers = mesh.nodes("lab")

@@ -1,18 +1,13 @@
 """FRE-1 and EXA-1, "also ... after a restore". directory.md: "a restore may make answers partial, but never stale", and a node notices it "even if the
 directory has since counted up to the same revision". The directory goes on from the disk of a leader that was cut off, and had entries that were never committed."""
-import json, shutil, sys, time
+import shutil, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import peptide_entry, start, stop, until_healthy
-from checks.probes.kits.replica_tools import all_well, leader_of, metric
-from checks.probes.kits.scene import PEAKS, judge, staged, until
 
-
-def part(mesh, *pairs):
-    names = lambda nodes: json.dumps([node["name"] for node in nodes])
-    cuts = [(names(one), names(other)) for near, far in pairs for one, other in ((near, far), (far, near))]
-    (mesh.folder / "draft").write_text("".join(f"[[cuts]]\nfrom = {one}\nto = {other}\n" for one, other in cuts))
-    (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+from checks.harness.faults import part
+from checks.harness.nodes import all_well, directory_metric, leader_of, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import PEAKS, peptide_entry
+from checks.harness.verdict import judge, until
 
 
 def unfound(mesh, files):
@@ -36,7 +31,7 @@ def stage(go_on_from, others_deposit=True):
         part(mesh, ([lab], followers))
         time.sleep(0.5)
         until("the lab takes a deposit", lambda: mesh.deposit(0, peptide_entry(0)[2]) == 201)
-        until("the leader is the same", lambda: metric(leader, "leading"), 0)
+        until("the leader is the same", lambda: directory_metric(leader, "leading"), 0)
 
         # One site, with the leader and a lab, loses its link while the lab takes four files.
         part(mesh, ([leader, lab], [node for node in mesh.layout["nodes"] if node not in (leader, lab)]))

@@ -3,11 +3,14 @@ Two disks are lost while the third replica is paused or cut off, so the operator
 has changed since the backup, the third is admitted when it wakes, though its log is longer. It then skips the entries that begin the new era, for
 good, calls itself healthy, and a gateway that reads it gives `complete` answers without any later deposit."""
 import os, shutil, signal, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.admitted_faults import cut, set_faults
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.replica_tools import admin, all_well, config_of, give_up, is_well, metric, setting, start, stop, within
+from checks.harness.faults import cuts, set_faults
+from checks.harness.nodes import all_well, config_path, directory_metric, is_well, setting
+from checks.harness.scene import crash, staged, start
+from checks.harness.spectra import entry
+from checks.harness.users import admin
+from checks.harness.verdict import unstaged, until, within
 
 with staged("--labs", 1, "--network-faults") as mesh:
     replicas, gateway, backup = mesh.nodes("directory"), mesh.nodes("gateway")[0], mesh.folder / "backup"
@@ -16,14 +19,14 @@ with staged("--labs", 1, "--network-faults") as mesh:
     time.sleep(1)
     shutil.copytree(replicas[0]["data_dir"], backup)
     for node in replicas:  # a rolling restart adds entries to the log, and changes no record
-        stop(mesh, node)
+        crash(mesh, node)
         start(mesh, node)
         all_well(replicas)
 
     os.kill(replicas[2]["pid"], signal.SIGSTOP)
     try:
         for node in replicas[:2]:
-            stop(mesh, node)
+            crash(mesh, node)
             shutil.rmtree(node["data_dir"])
             shutil.copytree(backup, node["data_dir"])
             start(mesh, node)
@@ -34,19 +37,19 @@ with staged("--labs", 1, "--network-faults") as mesh:
     within(10, lambda: is_well(replicas[2]))
     save("PEPTIDEWWK")
     time.sleep(11)
-    print("healthy:", [*map(is_well, replicas)], "entry:", [metric(node, "applied") for node in replicas])
+    print("healthy:", [*map(is_well, replicas)], "entry:", [directory_metric(node, "applied") for node in replicas])
 
-    settings, addresses = config_of(gateway).read_text(), [setting(node, "listen") for node in replicas]
+    settings, addresses = config_path(gateway).read_text(), [setting(node, "listen") for node in replicas]
 
     def answer_through(slot):
         """A gateway keeps to one replica, picked at random. This makes the choice for it."""
-        stop(mesh, gateway)
+        crash(mesh, gateway)
         Path(gateway["data_dir"], "tree.json").unlink(missing_ok=True)
-        set_faults(mesh, cut([gateway], replicas[:slot] + replicas[slot + 1:]))
+        set_faults(mesh, cuts([gateway], replicas[:slot] + replicas[slot + 1:]))
         text = settings
         for address in addresses:
             text = text.replace(f'"{address}"', f'"{addresses[slot]}"')
-        config_of(gateway).write_text(text)
+        config_path(gateway).write_text(text)
         start(mesh, gateway)
         within(8, lambda: mesh.ask("PEPTIDEWWK")[1]["covered"])
         found, coverage = mesh.ask("PEPTIDEWWK")
@@ -54,7 +57,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
         return found, coverage
 
     if not answer_through(0)[0]:
-        give_up("the deposit is not found through a restored replica either")
+        unstaged("the deposit is not found through a restored replica either")
     found, coverage = answer_through(2)
     is_stale = "lab-0000" in coverage["covered"] and not found
 sys.exit(is_stale)

@@ -7,13 +7,13 @@ import time
 import tomllib
 from pathlib import Path
 
-from checks.probes.kits.scene import BINARY
-from checks.probes.kits.stress_kit import config
+from checks.harness.machine import BINARY
+from checks.harness.nodes import config_path
 
 
 class Patient:
     def __init__(self, mesh, node):
-        self.mesh, self.node, self.file, self.lab = mesh, node, config(node), re.match(r"lab-\d+", node["name"])[0]
+        self.mesh, self.node, self.file, self.lab = mesh, node, config_path(node), re.match(r"lab-\d+", node["name"])[0]
         self.settings, self.environment = tomllib.loads(self.file.read_text()), {}
         self.data = Path(self.settings["data_dir"])
 
@@ -27,10 +27,7 @@ class Patient:
         self.file.write_text(text)
 
     def start(self, binary=BINARY):
-        command = [binary, *self.node["argv"][1:]]
-        process = subprocess.Popen(command, env=os.environ | self.environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        self.mesh.started.append(process)
-        self.node["pid"] = process.pid
+        self.node["pid"] = self.mesh.spawn([binary, *self.node["argv"][1:]], env=os.environ | self.environment).pid
 
     def status(self, *flags):
         return self.mesh.run("status", "--lab", self.lab, *flags)

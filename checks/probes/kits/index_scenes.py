@@ -1,16 +1,17 @@
 """What the probes of a lab's index share: small deposits, and a lab that is stopped and started."""
 import random
-import sys
 import time
 from pathlib import Path
 
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, until
+from checks.harness.client import call
+from checks.harness.spectra import query_of
+from checks.harness.verdict import until
 
 LAB = "lab-0000"
 
 
 def filler(count, seed=0):
-    """Spectra far from the precursors of `scene.entry`. Over 4,096 of them are not merged with a small deposit."""
+    """Spectra far from the precursors of `entry`. Over 4,096 of them are not merged with a small deposit."""
     chance = random.Random(seed)
     peaks = lambda: "".join(f"{mz:.3f} {chance.randint(5, 99)}\n" for mz in sorted(chance.uniform(150, 1400) for _ in range(30)))
     return "".join(f"BEGIN IONS\nPEPMASS={chance.uniform(900, 1500):.4f}\nCHARGE=2+\nSEQ=FILLERK[Odd{seed}x{n}]\n{peaks()}END IONS\n" for n in range(count)).encode()
@@ -46,25 +47,9 @@ def start(mesh):
 
 
 def hits(mesh, peptide, covered):
-    """(peptide, deposit) of each hit for `scene.entry(peptide)`, once the lab is covered at this count."""
+    """(peptide, deposit) of each hit for `entry(peptide)`, once the lab is covered at this count."""
     def ask():
-        status, answer = mesh.search([{"precursor_mz": PRECURSORS[peptide], "charge": 2, **PEAKS}], deadline_ms=3000)
+        status, answer = mesh.search([query_of(peptide)], deadline_ms=3000)
         return status == 200 and answer["coverage"]["covered"].get(LAB) == covered and answer
     answer = until(f"the lab is covered at {covered}", ask)
     return [(hit["peptide"], hit["deposit"]) for hit in answer["results"][0]["hits"]], answer
-
-
-def judge(control, *checks):
-    """Each returns what fell short, or None. Exit status 2 says that the control fell short, or that a scene could not be staged."""
-    has_failed = False
-    for check in (control, *checks):
-        try:
-            fault = check()
-        except (AssertionError, RuntimeError, OSError) as error:
-            print(f"{check.__name__}: the scene could not be staged: {error!r}")
-            sys.exit(2)
-        print(f"{check.__name__}: {fault or 'holds'}", flush=True)
-        if fault and check is control:
-            sys.exit(2)
-        has_failed |= bool(fault)
-    sys.exit(has_failed)

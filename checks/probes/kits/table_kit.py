@@ -1,5 +1,6 @@
 """Deposits a small run with a table of identifications, and tells what became of its spectra."""
-from checks.probes.kits.client_kit import await_count, listed, mgf, spectrum_of
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count, listed
 
 
 def run_of(peptides):

@@ -6,16 +6,14 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 
-from checks.probes.kits.admitted_faults import metric, well
-from checks.probes.kits.client_kit import free_address
-from checks.probes.kits.lab_faults import config, config_path, configure, start, stop
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, staged, until
+from checks.harness.client import call
+from checks.harness.nodes import config, config_path, configure, metric, toml_lines, until_healthy
+from checks.harness.ports import free_address
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry, query_of
+from checks.harness.verdict import until
 
-QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}], "deadline_ms": 5000}).encode()
-
-
-def node(mesh, name):
-    return next(one for one in mesh.layout["nodes"] if one["name"] == name)
+QUERY = json.dumps({"spectra": [query_of("PEPTIDEWWK")], "deadline_ms": 5000}).encode()
 
 
 def labs_at(one):
@@ -65,11 +63,11 @@ def add(mesh, name, like, **settings):
     assert mesh.run("admin", "certify", role, name, "--out", home).returncode == 0
     own = {"http_listen": status} if role == "gateway" else {"listen": free_address().replace("127.0.0.1", "0.0.0.0"), "status_listen": status}
     text = re.sub(r"(?ms)^\[role\.\w+\].*?(?=^\[|\Z)", "", config_path(like).read_text().replace(like["name"], name))
-    (home / "node.toml").write_text(text + f"\n[role.{role}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in {**own, **settings}.items()))
+    (home / "node.toml").write_text(text + f"\n[role.{role}]\n" + toml_lines({**own, **settings}))
     new = {**like, "name": name, "argv": [*like["argv"][:-1], str(home / "node.toml")], "status_url": "http://" + status}
     mesh.layout["nodes"].append(new)
     start(mesh, new)
-    well(new)
+    until_healthy(new)
     return new
 
 
@@ -82,5 +80,5 @@ def move(mesh, one):
         addresses[config(one)["role"]["directory"]["slot"]] = address
         configure(one, "directory", addresses)
     start(mesh, one)
-    well(one)
+    until_healthy(one)
     return address

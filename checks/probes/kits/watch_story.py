@@ -1,8 +1,11 @@
 """Plays histories of a watched folder side by side. Capital letters are runs; steps are parted by `;` and given time to settle.
 Each story needs a lab of its own, since one withdrawal makes every later file doubtful. `approve` answers for a file if it is held."""
-import base64, ctypes, random, re, struct, threading, time
+import base64, random, re, struct, threading, time
 from pathlib import Path
-from checks.probes.kits.client_kit import answering, held, hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch
+from checks.harness.processes import obey_permissions
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import answering, held, hits_of, listed, start_watch
+from checks.harness.verdict import need
 
 
 def mzml(peptides):
@@ -21,12 +24,6 @@ def with_other_heights(text):
     """Each peak of an MGF differs by up to a tenth, as after another injection or another way to find the peaks."""
     chance = random.Random(0)
     return re.sub(r"(?m)^([\d.]+) (\d+)$", lambda peak: f"{peak[1]} {int(peak[2]) * chance.uniform(0.9, 1.1):.2f}", text)
-
-
-def obey_permissions():
-    """Root would read any file."""
-    for capability in (1, 2):
-        ctypes.CDLL(None).prctl(24, capability, 0, 0, 0)
 
 
 def play(mesh, scratch, stories):

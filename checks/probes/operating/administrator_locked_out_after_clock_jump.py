@@ -2,10 +2,12 @@
 command (or the registrar's hourly check) runs while the administrator's clock is a year ahead, it overwrites the administrator's good
 certificate with one that starts next year. With the clock right again nothing replaces that one, so nobody can be revoked, join or renew."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.calendar_mesh import founded, within
 
-with founded() as mesh:
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.manual_mesh import founded
+from checks.harness.verdict import within
+
+with founded(CalendarMesh) as mesh:
     mesh.lab("hill")
     mesh.set_clock("admin", 200)  # The control: a jump that is too short to make the certificate due.
     mesh.admin("status")
@@ -21,6 +23,6 @@ with founded() as mesh:
     mesh.restart("admin")
     code, said = mesh.admin("admin", "revoke-researcher", "ada")
     print("with the clock right again, revoke-researcher gives", code, said.strip())
-    is_revoked = within(10, lambda: mesh.search("PEPTIDEWWK")[0] == 401)
+    is_revoked = within(10, lambda: mesh.search("PEPTIDEWWK")[0] == 401, pause=0.5)
     print("ada's token is refused:", is_revoked)
 sys.exit(code != 0 or not is_revoked)

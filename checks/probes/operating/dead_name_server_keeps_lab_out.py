@@ -2,11 +2,13 @@
 But a dial has 5 s for the name, for all its addresses one after another, and for the handshake. So if the first of two name servers is silent (the resolver waits 5 s for it),
 or the first of a name's two addresses is, every dial fails, for good, while other programs on that machine connect. Needs root and nftables; changes nothing outside its own namespaces."""
 import re, socket, struct, subprocess, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.silent_cuts import isolate, nft
+
+from checks.harness.nodes import config, config_path
+from checks.harness.scene import staged, start, stop
+from checks.harness.silent_cuts import isolate, nft
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until, within
 isolate()
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.lab_faults import config, config_path, start, stop, within
 
 FIRST, SECOND, DEAD_ADDRESS = "127.0.0.53", "127.0.0.54", "::1"
 

@@ -6,8 +6,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checks.probes.kits.calendar_mesh import Mesh, within
-from checks.probes.kits.scene import entry, until
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.spectra import entry
+from checks.harness.verdict import until, within
 
 
 def describe(mesh, hosts):
@@ -25,7 +26,7 @@ def describe(mesh, hosts):
 
 
 with tempfile.TemporaryDirectory() as scratch:
-    mesh, net = Mesh(Path(scratch)), f"127.38.{random.randrange(256)}"
+    mesh, net = CalendarMesh(Path(scratch)), f"127.38.{random.randrange(256)}"
     hosts = [f"{net}.{n}" for n in range(1, 7)]
     mesh.registrar, mesh.leaf, mesh.http["gateway"] = f"{hosts[0]}:7000", f"{hosts[0]}:7300", f"http://{hosts[0]}:7400"
     try:
@@ -42,21 +43,19 @@ with tempfile.TemporaryDirectory() as scratch:
         mesh.must(mesh.run("admin", "admin", "found", "mesh.toml", "--mesh", "other", "--out", "unused"))
         os.environ["SSL_CERT_FILE"] = str(mesh.folder / "admin/authority/authority.pem")
         search = ["search", "query.mgf", "--url", f"https://{hosts[5]}:7400", "--token", lasting, "--ca", "other/authority/authority.pem"]
-        held["the system's authority counts beside --ca"] = within(30, lambda: "PEPTIDEWWK" in mesh.run("laptop", *search)[1])
+        held["the system's authority counts beside --ca"] = within(30, lambda: "PEPTIDEWWK" in mesh.run("laptop", *search)[1], pause=0.5)
 
         mesh.calendar(29.9)
-        held["a token works on its last day"] = within(20, lambda: mesh.ask()[0])
+        held["a token works on its last day"] = within(20, lambda: mesh.ask()[0], pause=0.5)
         mesh.calendar(30.1)
         held["and not after it"] = mesh.search("PEPTIDEWWK")[0] == 401
         print(mesh.search("PEPTIDEWWK"))
         brief, mesh.token = mesh.token, lasting
         mesh.restart("m0-gateway")
-        held["another token still works"] = within(20, lambda: mesh.ask()[0])
+        held["another token still works"] = within(20, lambda: mesh.ask()[0], pause=0.5)
         mesh.token = brief
         held["a restart does not revive the first"] = mesh.search("PEPTIDEWWK")[0] == 401
     finally:
-        for process in mesh.running.values():
-            process.kill()
-            process.wait()
+        mesh.kill_all()
 print(held)
 sys.exit(not all(held.values()))

@@ -1,7 +1,7 @@
 """Nodes, `join` and all clients obey HTTPS_PROXY and NO_PROXY. A lab whose only way out is a proxy to port 443 joins, deposits and is searched."""
-from checks.probes.kits.client_kit import library, peptide_number, within
-from checks.probes.kits.proxied_mesh import PASSWORD, proxied, through
-from checks.probes.kits.scene import judge
+from checks.harness.proxied_mesh import PASSWORD, proxied, through
+from checks.harness.spectra import library, peptide_number
+from checks.harness.verdict import judge, within
 
 
 def lab_is_searched():

@@ -3,12 +3,14 @@
 In a container, standard input is a pipe. With CONTROL=1 it is the file itself."""
 import os
 import subprocess
-from checks.probes.kits.operated_mesh import BINARY, operated
-from checks.probes.kits.scene import judge
+from checks.harness.machine import BINARY
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge
 
 
 def the_invitation_may_come_through_a_pipe():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.invite("hill")
         with open(mesh.folder / "hill.invitation") as file:
             source = {"stdin": file} if os.environ.get("CONTROL") else {"input": file.read()}

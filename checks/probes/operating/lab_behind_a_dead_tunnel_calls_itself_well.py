@@ -2,11 +2,12 @@
 The lab must notice that within 20 s, say so, and be searched again once new connections work."""
 import time
 
-from checks.probes.kits.client_kit import library, peptide_number, within
-from checks.probes.kits.connect_proxy import Tunnels
-from checks.probes.kits.operated_mesh import operated
-from checks.probes.kits.proxied_mesh import proxied
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.proxied_mesh import proxied
+from checks.harness.proxies import Tunnels
+from checks.harness.spectra import library, peptide_number
+from checks.harness.verdict import judge, until, within
 
 
 def soon(what, test):
@@ -23,7 +24,7 @@ def settle(mesh, is_searched):
 
 
 def tunnels_to_the_leaves():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         tunnels = [Tunnels(leaf) for leaf in mesh.leaves]
         mesh.leaves = [tunnel.address for tunnel in tunnels]
         settle(mesh, is_searched := lambda: mesh.search([1])[2].get(1))

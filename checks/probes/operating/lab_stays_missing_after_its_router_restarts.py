@@ -1,11 +1,13 @@
 """promises.md: "Five seconds after a fault ends, its labs are covered again". The lab's NAT router or firewall forgets its connections, and new ones work at once.
 The lab leaves it to the kernel to notice, which takes 8 s, and begins to count again when the lab writes, as it does after a deposit or a change of policy.
 In the control the router answers the old connections with a reset. Needs root and nftables; changes nothing outside its own network namespace."""
-import sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.silent_cuts import Network, isolate, nft
+import threading, time
+
+from checks.harness.scene import staged
+from checks.harness.silent_cuts import Network, isolate, nft
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 isolate()
-from checks.probes.kits.scene import entry, judge, staged, until
 
 
 def missing_for_too_long(verdict, write_after=None):

@@ -15,11 +15,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime
-from pathlib import Path
 
+from checks.harness.machine import BINARY, ROOT
+from checks.harness.scene import end_node, staged
+from checks.harness.verdict import judge
 from checks.probes.kits.diagnosis_kit import Patient
-from checks.probes.kits.scene import BINARY, judge, staged
-from checks.probes.kits.stress_kit import stop
 
 if not os.environ.get("PROBE_IS_APART"):
     os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]], os.environ | {"PROBE_IS_APART": "1"})
@@ -30,7 +30,7 @@ NOWHERE = f"127.0.0.1:{CLOSED_PORT.getsockname()[1]}"
 
 
 def restart(lab, **settings):
-    stop(lab.node)
+    end_node(lab.node)
     lab.set(**settings)
     lab.start()
 
@@ -41,7 +41,7 @@ def files_of(lab):
 
 def shift_clock(lab, days):
     library, shift = lab.file.with_name("clock.so"), lab.file.with_name("clock")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).resolve().parents[3] / "checks/promises/clock.c"], check=True)
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, ROOT / "checks/promises/clock.c"], check=True)
     shift.write_bytes(struct.pack("qq", 0, days * 86400 * 10**9))
     lab.environment = {"LD_PRELOAD": str(library), "CHECK_CLOCK": str(shift)}
 
@@ -77,7 +77,7 @@ def well(lab):
 
 def stopped(lab):
     began = time.time()
-    stop(lab.node)
+    end_node(lab.node)
     ended, before = time.time(), files_of(lab)
     time.sleep(15)
     for finding in lab.both_read("stopped", searched=False):
@@ -140,7 +140,7 @@ def wrong_leaves(lab):
 
 
 def wrong_directory(lab):
-    stop(lab.node)
+    end_node(lab.node)
     (lab.data / "tree.json").unlink(missing_ok=True)
     lab.set(directory=[NOWHERE] * 3)
     lab.start()
@@ -157,13 +157,13 @@ def wrong_certificate(lab):
 
 
 def wrong_file(lab):
-    stop(lab.node)
+    end_node(lab.node)
     lab.set(leafs=[])
     assert "leafs" in lab.reads(lab.doctor, "configuration")["what"]
 
 
 def read_only_disk(lab):
-    stop(lab.node)
+    end_node(lab.node)
     subprocess.run(["mount", "--bind", "-o", "ro", lab.data, lab.data], check=True)
     try:
         assert "Read-only" in lab.reads(lab.doctor, "configuration", "stopped")["what"]
@@ -197,7 +197,7 @@ def refusing_proxy(lab):
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
     address = f"http://127.0.0.1:{proxy.server_port}"
     lab.environment = {"HTTPS_PROXY": address, "https_proxy": address, "NO_PROXY": "", "no_proxy": ""}
-    stop(lab.node)
+    end_node(lab.node)
     (lab.data / "tree.json").unlink(missing_ok=True)
     # Only the proxy ever sees these names.
     lab.set(directory=[f"m{slot}.invalid:443" for slot in range(3)], leaves=["leaf.invalid:443"])
@@ -206,7 +206,7 @@ def refusing_proxy(lab):
 
 
 def damaged(lab):
-    stop(lab.node)
+    end_node(lab.node)
     shutil.rmtree(lab.data)
     lab.start()
     assert "lab deposits" in lab.both_read("damaged", searched=False)[0]["advice"]
@@ -218,7 +218,7 @@ def full_memory(lab):
 
 
 def full_disk(lab):
-    stop(lab.node)
+    end_node(lab.node)
     (disk := lab.mesh.folder / "small").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "small", disk], check=True)
     try:
@@ -228,7 +228,7 @@ def full_disk(lab):
         lab.start()
         assert all("only 0 MB free" in finding["what"] for finding in lab.both_read("disk_full", searched=True))
     finally:
-        stop(lab.node)
+        end_node(lab.node)
         subprocess.run(["umount", "--lazy", disk], check=True)
 
 
@@ -247,9 +247,9 @@ def a_lab_with_two_nodes_loses_one_and_falls_behind():
         first, second = (Patient(mesh, node) for node in mesh.nodes("lab"))
         first.both_read(searched=True)
         second.reads(second.doctor)
-        stop(second.node)
+        end_node(second.node)
         assert first.reads(first.status, "stopped", "no_peer", searched=True)["node"] == second.node["name"]
-        stop(first.node)
+        end_node(first.node)
         shutil.rmtree(first.data)
         first.set(peers=[slow_way_to(first.settings["role"]["lab"]["peers"][0], is_quick := threading.Event())])
         first.start()

@@ -4,10 +4,14 @@ behind, the gateway sends it the whole list every second, over the links that al
 import os, random, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.long_service import AsLab, leader_of, record, together
-from checks.probes.kits.member_wire import OwnLab, credentials, keys_of, leaves_of, number, take_number
-from checks.probes.kits.scene import noise, staged, until
+
+from checks.harness.member import credentials, keys_of, number, take_number
+from checks.harness.nodes import leader_of, setting
+from checks.harness.own_lab import OwnLab
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
+from checks.probes.kits.long_service import AsLab, record, together
 
 RETIRED, SEARCHES, BEHIND, AHEAD = 150_000, 400, b"\x02\x04", b"\x02\x07"
 
@@ -35,11 +39,11 @@ def cpu_ms(node):
 with staged("--labs", 4, "--spectra-per-lab", 1000) as mesh:
     node, gateway = mesh.nodes("lab")[3], mesh.nodes("gateway")[0]
     mesh.kill(node)
-    lab, numbers = [AsLab(node, leader_of(mesh))], random.Random(1).sample(range(2, RETIRED + 2), RETIRED)
+    lab, numbers = [AsLab(node, leader_of(mesh.nodes("directory"), timeout=5))], random.Random(1).sample(range(2, RETIRED + 2), RETIRED)
     record(lab, 2, RETIRED + 1, name=0)
     for start in range(0, RETIRED, 2048):
         together(lab, retired=numbers[start:start + 2048])
-    links = [RefusingLab(leaf, credentials(keys_of(mesh, node)), 3) for leaf in leaves_of(mesh, node)]
+    links = [RefusingLab(leaf, credentials(keys_of(mesh, node)), 3) for leaf in setting(node, "leaves")]
     search = lambda _=None: mesh.search(noise(20))[1] or {}
     reason = lambda answer: answer.get("coverage", {}).get("missing", {}).get("lab-0003")
     time.sleep(3)

@@ -11,12 +11,15 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from urllib.parse import urlencode
 
-from checks.probes.kits.scene import BINARY, call, judge, noise, staged, until
+from checks.harness.client import call
+from checks.harness.machine import BINARY, ROOT
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import judge, until
 
-SHIPPED = Path(__file__).resolve().parents[3] / "deploy/monitoring"
+SHIPPED = ROOT / "deploy/monitoring"
 
 
 def soon(what, look, is_wanted=bool):

@@ -3,13 +3,14 @@ import signal
 import sys
 import urllib.request
 
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.stress_kit import stop
+from checks.harness.client import call
+from checks.harness.scene import end_node, staged
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--spectra-per-lab", 100) as mesh:
     gateway, url = mesh.nodes("gateway")[0], mesh.layout["gateways"][0]
     for node in (*mesh.nodes("directory"), gateway):
-        stop(node, signal.SIGKILL)
+        end_node(node, signal.SIGKILL)
     mesh.restart(gateway)
     until("the gateway is back", lambda: call(f"{url}/healthz")[0])
     statuses = [call(url + path, mesh.token(0), b"{}")[0] for path in ("/v1/search", "/web/searches")]

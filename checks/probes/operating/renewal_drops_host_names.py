@@ -2,12 +2,13 @@
 that backup is ever used, the registrar renews every node that was certified later without its host names, and says nothing. So months
 afterwards a lab's or a gateway's HTTPS stops being accepted, although the certificate that it showed to the registrar had the names."""
 import shutil, socket, ssl, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.calendar_mesh import founded, within
-from checks.probes.kits.scene import until
+
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.manual_mesh import founded
+from checks.harness.verdict import until, within
 
 RESTORES = "control" not in sys.argv  # With the argument `control`, this passes.
-with founded() as mesh:
+with founded(CalendarMesh) as mesh:
     def curator_connects():
         context = ssl.create_default_context(cafile=mesh.folder / "hill/authority.pem")
         context.verify_flags = 0x200000  # X509_V_FLAG_NO_CHECK_TIME: this script's own clock stays where it is.
@@ -31,7 +32,7 @@ with founded() as mesh:
     time.sleep(2)
     before = mesh.certificate("hill")
     mesh.hourly_check("hill")
-    print("renewed:", is_renewed := within(10, lambda: mesh.certificate("hill") != before))
+    print("renewed:", is_renewed := within(10, lambda: mesh.certificate("hill") != before, pause=0.5))
     time.sleep(11)  # The listener reads its files again after 10 s.
     print("a curator connects:", outcome := curator_connects())
 sys.exit(outcome != "yes" or not is_renewed)  # A node that is not renewed is shut out 85 days later.

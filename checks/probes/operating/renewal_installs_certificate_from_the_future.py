@@ -2,11 +2,13 @@
 downtime. But a node that renews while the registrar's clock is a month ahead overwrites its good certificate with one that is not valid
 yet, and never asks again. With every clock right, it is shut out at its next reconnection, for weeks; the directory's replicas go together."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.calendar_mesh import founded, within
+
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.manual_mesh import founded
+from checks.harness.verdict import within
 
 AHEAD = float(sys.argv[1]) if len(sys.argv) > 1 else 31  # With 0, this is the control, and passes.
-with founded() as mesh:
+with founded(CalendarMesh) as mesh:
     mesh.lab("hill")
     nodes = [name for name in mesh.running if name != "admin"]
     mesh.stop("admin")  # operating.md: run the registrar "for a few hours each month".
@@ -19,7 +21,7 @@ with founded() as mesh:
     time.sleep(2)
     for name in nodes:
         mesh.hourly_check(name)
-    within(8, lambda: all(mesh.certificate(name) != before[name] for name in nodes))
+    within(8, lambda: all(mesh.certificate(name) != before[name] for name in nodes), pause=0.5)
     print("renewed:", [name for name in nodes if mesh.certificate(name) != before[name]])
 
     mesh.set_clock("admin", 280)  # The fault ends.
@@ -28,7 +30,7 @@ with founded() as mesh:
         mesh.hourly_check(name)
     time.sleep(3)
     mesh.restart("hill")
-    is_covered = within(20, lambda: mesh.ask()[0])
+    is_covered = within(20, lambda: mesh.ask()[0], pause=0.5)
     print("all clocks are right, and the lab has restarted:", mesh.ask()[1])
     print("a deposit is saved:", is_saved := mesh.deposit("hill", "LVNELTEFAK"))
     code, said = mesh.admin("status")

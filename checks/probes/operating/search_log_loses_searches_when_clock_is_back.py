@@ -2,12 +2,14 @@
 jump. But once the log has its 90 days, the searches made while the node's clock is further back than that (as after a reset of the hardware
 clock) are deleted in the same call that saves them. The lab answers those researchers, and keeps no trace of them."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.calendar_mesh import founded
-from checks.probes.kits.scene import call, until
+
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.client import call
+from checks.harness.manual_mesh import founded
+from checks.harness.verdict import until
 
 DAYS = 80 if "control" in sys.argv else 90  # With the argument `control`, this passes.
-with founded() as mesh:
+with founded(CalendarMesh) as mesh:
     rows = lambda days: call(mesh.http["hill"] + f"/v1/searches?days={days}", mesh.curator["hill"])[1]["searchers"]
     mesh.lab("hill")
     eve = mesh.must(mesh.admin("admin", "add-researcher", "eve")).strip()

@@ -3,12 +3,13 @@
 A lab of two nodes becomes one of one, as deposits.md says: `peers` is changed at the node that stays, and the other is then stopped.
 With CONTROL=1 the other is stopped first."""
 import os, re, time
-from checks.probes.kits.operated_mesh import need, operated, within
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, within
 
 
 def the_lab_is_well():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         first, second = mesh.new_address(), mesh.new_address()
         mesh.join("hill", "hill", "--peer-listen", first, "--peer", second)
         mesh.join("hill", "hill-2", "--peer-listen", second, "--peer", first)

@@ -1,10 +1,12 @@
 """OPS-1: `status` "exits with 2 if any is in trouble."
 
 A lab has lost its disk, and says so. It is then cut off from the directory, and not from its leaves. With CONTROL=1 it is not cut off."""
-import os, shutil, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import os, shutil, time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def the_lab_is_still_in_trouble():

@@ -3,21 +3,22 @@ if any is in trouble". The list of nodes lives in the memory of the replica that
 `status` exits with 0 and calls a mesh healthy in which a gateway, a regional and a leaf are dead. The guide admits that such a node
 "disappears from the list"."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import named, stop, well
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import crash, staged
+from checks.harness.verdict import until
 
 with staged("--labs", 2) as mesh:
     until("the mesh is healthy", lambda: mesh.run("status").returncode == 0)
-    dead = [named(mesh, prefix)[-1] for prefix in ("gateway", "regional", "leaf")]
+    dead = [mesh.named(prefix)[-1] for prefix in ("gateway", "regional", "leaf")]
     for node in dead:
         mesh.kill(node)
     until("status notices", lambda: mesh.run("status").returncode == 2)
     print("control: with", [node["name"] for node in dead], "dead, status exits with 2")
     for replica in mesh.nodes("directory"):  # One at a time, as the guide says.
-        stop(mesh, replica)
+        crash(mesh, replica)
         mesh.restart(replica)
-        well(replica)
+        until_healthy(replica)
         time.sleep(1)
     time.sleep(10)
     done = mesh.run("status", "--json")

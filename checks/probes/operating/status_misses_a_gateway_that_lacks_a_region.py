@@ -6,9 +6,10 @@ import json
 import os
 import time
 
-from checks.probes.kits.admitted_faults import cut, named, set_faults
-from checks.probes.kits.lab_faults import stop
-from checks.probes.kits.scene import judge, noise, staged, until
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged, stop
+from checks.harness.spectra import noise
+from checks.harness.verdict import judge, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -16,7 +17,7 @@ CONTROL = bool(os.environ.get("CONTROL"))
 def status_shows_it():
     with staged("--labs", 8, "--spectra-per-lab", 20000, "--wan", "global", "--network-faults") as mesh:
         until("an answer is complete", lambda: (mesh.search(noise(5))[1] or {}).get("status") == "complete", 60)
-        set_faults(mesh, "" if CONTROL else cut(mesh.nodes("gateway")[:-1], named(mesh, "regional-3")))
+        set_faults(mesh, "" if CONTROL else cuts(mesh.nodes("gateway")[:-1], mesh.named("regional-3")))
         time.sleep(0.5)
         for node in mesh.nodes("gateway")[:-1]:
             stop(mesh, node)

@@ -1,9 +1,10 @@
 """OPS-1: "`status` exits with 2 if any node is in trouble." A lab restarts with no way to the directory, so every answer lacks it."""
 import time
 
-from checks.probes.kits.admitted_faults import cut, set_faults
-from checks.probes.kits.lab_faults import stop
-from checks.probes.kits.scene import entry, judge, noise, staged, until
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged, stop
+from checks.harness.spectra import entry, noise
+from checks.harness.verdict import judge, until
 
 
 def status_sees_a_lab_that_every_answer_lacks():
@@ -12,7 +13,7 @@ def status_sees_a_lab_that_every_answer_lacks():
         until("an answer is complete", lambda: (mesh.search(noise(5))[1] or {}).get("status") == "complete", 60)
         until("all is well", lambda: mesh.run("status").returncode == 0)
         stop(mesh, lab := mesh.nodes("lab")[0])
-        set_faults(mesh, cut([lab], mesh.nodes("directory")))
+        set_faults(mesh, cuts([lab], mesh.nodes("directory")))
         time.sleep(0.5)
         mesh.restart(lab)
         time.sleep(25)

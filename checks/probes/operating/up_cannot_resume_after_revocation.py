@@ -2,9 +2,11 @@
 `up` never does again: it tests readiness with that token, takes the 401 for a mesh that is not ready, and after two minutes stops every node."""
 import subprocess, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged
-from checks.probes.kits.client_kit import library, need, within
+
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.verdict import need, within
 
 
 def resumes_after_revoking(researcher):

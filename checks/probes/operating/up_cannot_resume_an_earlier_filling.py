@@ -3,8 +3,9 @@
 `up` is interrupted while it fills a lab, and resumes. In between, the marks that earlier releases did not write are removed, unless CONTROL=1."""
 import os, signal, subprocess, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import BINARY, need, within
+
+from checks.harness.machine import BINARY
+from checks.harness.verdict import need, within
 
 with tempfile.TemporaryDirectory() as folder:
     def up():

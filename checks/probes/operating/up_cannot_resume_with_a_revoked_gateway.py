@@ -1,11 +1,11 @@
 """LIV-11: "A restarted mesh resumes: `up` on the same folder ... gives the same addresses and data."
 
 The administrator revokes one of two gateways, and `up` is stopped and started again. With CONTROL=1 nothing is revoked."""
-import os, subprocess, sys, tempfile, time
-from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import BINARY, need, within
-from checks.probes.kits.scene import judge, staged
+import os, subprocess, tempfile, time
+
+from checks.harness.launcher import comes_up, up_command
+from checks.harness.scene import staged
+from checks.harness.verdict import judge, need
 
 
 def resumes_without(role, place=0):
@@ -15,10 +15,8 @@ def resumes_without(role, place=0):
             if not os.environ.get("CONTROL"):
                 need("a node is revoked", mesh.run("admin", "revoke-certificate", name).returncode == 0)
             time.sleep(10)
-        (layout := Path(folder, "mesh.json")).unlink(missing_ok=True)
-        up = subprocess.Popen([BINARY, "up", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-        within(150, lambda: layout.exists() or up.poll() is not None)
-        has_resumed = layout.exists() and up.poll() is None
+        up = subprocess.Popen(up_command(folder), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        has_resumed = comes_up(up, folder, 150)
         up.terminate()
         said = up.communicate()[1]
         return None if has_resumed else f"without {name}, `up` says: {said.splitlines()[-1]}"

@@ -3,8 +3,10 @@
 In a mesh with generated spectra, a lab takes a deposit. Its folder of keys, `nodes/lab-0000`, is then removed, and `up` makes new ones. `data/` is not touched.
 With CONTROL=1 the mesh has no generated spectra."""
 import os, shutil, tempfile
-from checks.probes.kits.client_kit import hits_of, library, need, peptide_number, within
-from checks.probes.kits.scene import judge, staged
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import hits_of
+from checks.harness.verdict import judge, need, within
 
 
 def the_deposit_is_still_there():

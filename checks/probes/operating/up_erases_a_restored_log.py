@@ -2,10 +2,11 @@
 
 In a mesh with generated spectra, a lab takes a deposit and loses its keys and its data. Its `log/` is put back from a backup, and `up` runs again.
 With CONTROL=1 it keeps its keys."""
-import os, shutil, sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import library, need
-from checks.probes.kits.scene import judge, staged
+import os, shutil, tempfile
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.verdict import judge, need
 
 
 def the_file_is_still_there():

@@ -1,7 +1,7 @@
 """`up` gives up only if "the mesh stopped making progress". A far lab has 30,000 generated deposits to record, which takes about three minutes of steady work."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
 
 try:
     with staged("--labs", 8, "--lab-sizes", "7x10,1x30000", "--deposit-size", 1, "--wan", "global"):

@@ -6,8 +6,13 @@ import os
 import re
 import sys
 import time
-from checks.probes.kits.scene import judge, noise, staged
-from checks.probes.kits.stress_kit import CONTROL, Load, await_complete, configure, good_share, health, stop, tally
+from checks.harness.machine import CONTROL
+from checks.harness.nodes import configure, health
+from checks.harness.random_load import Load, good_share, tally
+from checks.harness.scene import end_node, staged
+from checks.harness.spectra import noise
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge
 
 REGION, MBIT = 3, 1000.0 if CONTROL else float(os.environ.get("MBIT", 8))
 
@@ -16,7 +21,7 @@ def nobody_waits_for_it():
     with staged("--labs", 24, "--spectra-per-lab", 100000, "--researchers", 1000, "--wan", "global") as mesh:
         for node in mesh.nodes("aggregator"):
             if node["name"].startswith(f"regional-{REGION}"):
-                stop(node)
+                end_node(node)
                 configure(node, "mbit_per_s", MBIT)
                 mesh.restart(node)
         time.sleep(6)

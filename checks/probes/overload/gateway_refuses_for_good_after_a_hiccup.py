@@ -2,9 +2,13 @@
 Labs on a host that takes their cores away for moments answer about 0.11 s late at any load, and every batch is complete. After one fault of 4 s, the
 gateway refuses three quarters of that same light load and never stops: its own cut lowers its aim (0.24 to 0.15) below a delay that refusing cannot lower."""
 import os, signal, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, metric, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.nodes import metric
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)
@@ -21,7 +25,7 @@ with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     try:
         stream, began = Stream(mesh, range(16), {"spectra": queries(5)}, rate=50, connections=60), time.monotonic()
         time.sleep(15)
-        print("before the fault:", tally(before := stream.between(began + 2, began + 14)), "backlog", metric(mesh.layout["gateways"][0], "backlog"))
+        print("before the fault:", tally(before := stream.between(began + 2, began + 14)), "backlog", metric(mesh.nodes("gateway")[0], "backlog", timeout=2))
         set_faults(mesh, slow_links([lab["name"] for lab in labs], 0.1))
         time.sleep(4)
         set_faults(mesh)

@@ -2,9 +2,12 @@
 One researcher begins to send 6,000 spectra a second, which the mesh carries with ease, just as the labs' links get slow for a moment. The cut that follows
 stops only heavy researchers, and nothing is known of such a load from before. So it is not lifted on trial, and falls by only 0.25 a second."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 6, "--network-faults", "--set", "lab.daily_budget=1000000000") as mesh:
     fill(mesh)

@@ -2,9 +2,12 @@
 cores away for moments, so it answers up to 0.24 s late at any load, and is covered in every batch. After one fault of 4 s it is `overloaded` in most
 batches, and stays so: a cut begins only at a delay of 0.35, but ends only under 0.16, and shedding cannot lower this delay."""
 import os, signal, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)

@@ -2,15 +2,18 @@
 full. Finding 18 of journal/audit.md left a part open: a lab that is steadily late, by less than six times the others, counts as a delay
 that all share. When a change of route makes one lab of eight 250 ms later and the others 60, gateways refuse three quarters of a light
 load for most of a minute, though every admitted batch is complete in a third of a second. The control has those routes from the start."""
-import statistics, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import Link, load, outcomes, reconfigure, setting, well
-from checks.probes.kits.scene import judge, staged
+import statistics, time
+
+from checks.harness.nodes import all_well, setting
+from checks.harness.relays import LongLink
+from checks.harness.scene import reconfigure, staged
+from checks.harness.streams import load, outcomes
+from checks.harness.verdict import judge
 
 
 def play(is_a_change):
     with staged("--labs", 8, "--spectra-per-lab", 50000, "--researchers", 33) as mesh:
-        links = [[Link(leaf) for leaf in setting(node, "leaves")] for node in mesh.nodes("lab")]
+        links = [[LongLink(leaf) for leaf in setting(node, "leaves")] for node in mesh.nodes("lab")]
 
         def lengthen():
             for number, pair in enumerate(links):
@@ -21,7 +24,7 @@ def play(is_a_change):
             lengthen()
         for node, pair in zip(mesh.nodes("lab"), links):
             reconfigure(mesh, node, leaves=[link.address for link in pair])
-        well(*mesh.nodes("lab"))
+        all_well(mesh.nodes("lab"), timeout=3)
         with load(mesh, 20, 20) as seen:
             time.sleep(6)
             lengthen()

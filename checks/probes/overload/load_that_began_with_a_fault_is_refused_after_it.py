@@ -4,8 +4,12 @@ The labs' links get slow, and only then does one researcher begin to send 12,000
 import sys
 import time
 
-from checks.probes.kits.scene import judge, staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import judge
 
 
 def the_load_is_whole_five_seconds_after_the_fault():

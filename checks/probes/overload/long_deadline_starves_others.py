@@ -2,9 +2,13 @@
 before those of researchers who send less". One researcher who sends standard searches with a long `deadline_ms` fills a lab's queue unnoticed,
 since a delay is measured against the request's own deadline: no cut begins, and it is the light researcher's batches that lose the lab."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import Stream, fill, good_share, library, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import candidates, queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import until
 
 
 def compare(mesh, heavy_request, connections):
@@ -32,7 +36,7 @@ with staged("--labs", 4, "--guarded", "--set", "lab.daily_budget=1000000000", "-
 print("one lab of four is large, and has one search thread; 48 batches at once")
 with staged("--labs", 4, "--guarded", "--set", "lab.daily_budget=1000000000", "--set", "lab.search_threads=1") as mesh:
     fill(mesh)
-    until("the large deposit is taken", lambda: mesh.deposit(0, library(30000, 99)) == 201)
+    until("the large deposit is taken", lambda: mesh.deposit(0, candidates(30000, 99)) == 201)
     until("it is searched", lambda: mesh.search(queries(1))[1]["coverage"]["covered"].get("lab-0000") == 2)
     by_cpu = compare(mesh, {"spectra": queries(200), "fragment_da": 0.5}, 48)
 

@@ -2,9 +2,12 @@
 Labs on a host that takes their cores away for moments answer about 0.11 s late at any load. The load grows fivefold during a fault of 4 s, and stays light.
 To the gateway that looks like a flood which its cut holds at the limit, so the cut stays. The control is the same load, before the smaller one."""
 import os, signal, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)

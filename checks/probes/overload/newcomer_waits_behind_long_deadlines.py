@@ -1,9 +1,12 @@
 """limits.md says that no single client can stop a lab for the others. A researcher with a long `deadline_ms` who has a lab to themselves may queue
 for seconds on its link. The first other researcher to come then lacks the lab until that queue has drained."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 4, "--guarded", "--set", "lab.daily_budget=1000000000", "--network-faults") as mesh:
     fill(mesh)

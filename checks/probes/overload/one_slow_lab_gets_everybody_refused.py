@@ -2,9 +2,12 @@
 On a quiet mesh of 12 labs, one researcher asks the one slow lab by name, as `--require-complete` and the table in api.md advise. Only labs that were
 asked in the last second are counted, so that lab is "all labs", and the gateway refuses other researchers' batches although eleven labs are idle."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally
+from checks.harness.users import fill
 
 with staged("--labs", 12, "--network-faults") as mesh:
     fill(mesh)

@@ -1,10 +1,13 @@
 """COV-5: a reason in `missing` is true. A lab on a thin link is `overloaded` for some batches. Then one of its leaves stops hearing it.
 It goes on answering by the other, and yet batches call it `stalled`."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 STALLED, OVERLOADED = "lacks a lab: stalled", "lacks a lab: overloaded"
 

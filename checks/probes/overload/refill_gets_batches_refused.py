@@ -1,12 +1,15 @@
 """promises.md says that nobody is refused for a slow, stalled or damaged lab. Here a node gets an empty disk under a light load, and is refilled
 by its peer: at full speed, while it is stopped again and again, and while the peer's link is thin. The control is the same load before that."""
 import os, shutil, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import load, metric, outcomes, set_faults, slow_link, stop, text_of, unstaged, well
-from checks.probes.kits.scene import staged
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.nodes import all_well, health, metric
+from checks.harness.scene import crash, staged
+from checks.harness.streams import load, outcomes
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 12, "--lab-replicas", 2, "--spectra-per-lab", 100000, "--deposit-size", 500, "--researchers", 33, "--network-faults") as mesh:
-    well(*mesh.nodes("lab"))
+    all_well(mesh.nodes("lab"), timeout=3)
 
     def stutter(node, peer):
         os.kill(node["pid"], signal.SIGSTOP)
@@ -14,7 +17,7 @@ with staged("--labs", 12, "--lab-replicas", 2, "--spectra-per-lab", 100000, "--d
         os.kill(node["pid"], signal.SIGCONT)
 
     def thin_link(node, peer):
-        set_faults(mesh, slow_link([peer], 2))
+        set_faults(mesh, slow_links([peer], 2))
 
     with load(mesh, 40, 20) as seen:
         time.sleep(6)
@@ -26,14 +29,14 @@ with staged("--labs", 12, "--lab-replicas", 2, "--spectra-per-lab", 100000, "--d
         for lab, trouble in enumerate([None, stutter, thin_link]):
             node, peer = mesh.nodes("lab")[2 * lab:][:2]
             start, refilling, backlog = time.monotonic(), 0, 0
-            stop(mesh, node)
+            crash(mesh, node)
             shutil.rmtree(node["data_dir"])
             mesh.restart(node)
             while time.monotonic() < start + 15:
                 if trouble:
                     trouble(node, peer)
                 time.sleep(0.2)
-                if text_of(node, "/healthz")[0] != 200:
+                if health(node, "/healthz")[0] != 200:
                     refilling = time.monotonic() - start
                 backlog = max(backlog, metric(mesh.nodes("gateway")[0], "backlog") or 0)
             set_faults(mesh)

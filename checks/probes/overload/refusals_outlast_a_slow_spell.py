@@ -2,9 +2,12 @@
 The labs' links are slow for 12 s, under a load that takes a few percent of one core. Afterwards the delay is zero at once, but a cut may fall by only
 0.25 a second at a gateway, so batches are still refused 8 to 14 s later."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)

@@ -2,9 +2,11 @@
 is full". A gateway's cut falls by at most 0.25 a second from as high as 5, so after the labs' links have been slow for a while it goes on
 refusing an idle mesh for about 10 s. The simulation's test of this had 5 s, was eased to 10, and was never restored."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import load, outcomes, set_faults, slow_link, unstaged
-from checks.probes.kits.scene import staged
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.streams import load, outcomes
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 8, "--spectra-per-lab", 100000, "--researchers", 33, "--network-faults") as mesh, load(mesh, 20, 50) as seen:
     start = time.monotonic()
@@ -12,7 +14,7 @@ with staged("--labs", 8, "--spectra-per-lab", 100000, "--researchers", 33, "--ne
     print("control, undisturbed:", dict(before := outcomes(seen, start + 3, start + 7)))
     if before["complete"] < 0.9 * before.total():
         unstaged("the mesh does not carry the load")
-    set_faults(mesh, slow_link(mesh.nodes("lab"), 0.05))  # One of the faults of `chaos`, at all labs.
+    set_faults(mesh, slow_links(mesh.nodes("lab"), 0.05))  # One of the faults of `chaos`, at all labs.
     time.sleep(40)
     set_faults(mesh)
     end = time.monotonic()

@@ -1,10 +1,13 @@
 """LIV-1: five seconds after a fault ends, its labs are covered again. A lab on a link of 1 Mbit/s serves a run with four batches in flight, as `identify` has,
 and another researcher too. It is stopped for 3 s. From then on it is shed from both, for as long as the run goes on."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 4, "--network-faults", "--set", "lab.daily_budget=1000000000") as mesh:
     fill(mesh)

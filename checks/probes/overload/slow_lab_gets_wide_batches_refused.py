@@ -1,10 +1,13 @@
 """LIV-7: a slow lab costs only its own coverage, and nobody is refused for it. A researcher sends wide standard searches with a deadline of 5 s, which the mesh
 carries with ease. Then one lab's link becomes thin. The batches wait for it and keep their turns at the gateway, so that the next ones get 429."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, good_share, queries, set_faults, slow_links, tally
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, good_share, tally
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 WIDE = {"spectra": queries(200, 1), "isotope_errors": [0, 1, 2], "fragment_da": 0.5, "deadline_ms": 5000}
 

@@ -2,11 +2,15 @@
 A lab that was being shed when it stopped is instead given 20 s of silence, which 4d6c005 and 0e61639
 wrote into the promise after the audit had failed on it. Meanwhile every look-up and wide search, of any researcher, waits out its whole
 deadline. The control stops a lab that was not slow."""
-import os, signal, sys, time
+import os, signal, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import load, metric, set_faults, slow_link
-from checks.probes.kits.scene import call, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.nodes import metric
+from checks.harness.scene import staged
+from checks.harness.streams import load
+from checks.harness.verdict import judge, until
 
 
 def play(is_slow):
@@ -20,7 +24,7 @@ def play(is_slow):
             return delay, round(time.monotonic() - start, 1), answer["coverage"]["missing"].get(node["lab"]) if status == 200 else status
 
         if is_slow:
-            set_faults(mesh, slow_link([node], 0.4))
+            set_faults(mesh, slow_links([node], 0.4))
             until("the lab is shed", lambda: (metric(node, "shed_share") or 0) > 0.3)
         time.sleep(4)
         os.kill(node["pid"], signal.SIGSTOP)

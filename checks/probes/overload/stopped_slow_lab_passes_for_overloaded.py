@@ -3,9 +3,12 @@ api.md advises asking again at once. But a lab that was being shed when it stopp
 into the promise as an exception. The control stops a lab that was not slow."""
 import os, signal, sys, time
 from collections import Counter
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import load, metric, set_faults, slow_link, unstaged
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.nodes import metric
+from checks.harness.scene import staged
+from checks.harness.streams import load
+from checks.harness.verdict import unstaged, until
 
 
 def stalled_share(is_slow):
@@ -13,7 +16,7 @@ def stalled_share(is_slow):
     with staged("--labs", 4, "--spectra-per-lab", 20000, "--researchers", 33, "--network-faults") as mesh, load(mesh, 20, 100) as seen:
         node = mesh.nodes("lab")[0]
         if is_slow:
-            set_faults(mesh, slow_link([node], 0.4))
+            set_faults(mesh, slow_links([node], 0.4))
             until("the lab is shed", lambda: (metric(node, "shed_share") or 0) > 0.3)
         time.sleep(4)
         os.kill(node["pid"], signal.SIGSTOP)

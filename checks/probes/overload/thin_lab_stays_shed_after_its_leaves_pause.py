@@ -1,9 +1,12 @@
 """LIV-1: five seconds after a fault ends, its labs are covered again. As run_loses_a_thin_lab_after_a_stop.py, but on two cores, and all leaves are stopped for 2 s,
 five times. The argument is another length of the pause: 0 is the control."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, set_faults, slow_links, word
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, word
+from checks.harness.users import fill
 
 PAUSE = float((sys.argv[1:] or [2])[0])
 

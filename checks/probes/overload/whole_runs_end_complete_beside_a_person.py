@@ -4,8 +4,11 @@ import os
 import subprocess
 import time
 
-from checks.probes.kits.scene import judge, staged
-from checks.probes.kits.stress_kit import Load, await_complete, command, good_share, tally, write_mgf
+from checks.harness.bulk_spectra import write_mgf
+from checks.harness.random_load import Load, good_share, tally
+from checks.harness.scene import staged
+from checks.harness.users import await_complete, command
+from checks.harness.verdict import judge
 
 
 def twenty_runs_end_complete():

@@ -6,8 +6,12 @@ import os
 import subprocess
 import sys
 import time
-from checks.probes.kits.scene import judge, staged
-from checks.probes.kits.stress_kit import CONTROL, Load, await_complete, command, good_share, tally, write_mgf
+from checks.harness.bulk_spectra import write_mgf
+from checks.harness.machine import CONTROL
+from checks.harness.random_load import Load, good_share, tally
+from checks.harness.scene import staged
+from checks.harness.users import await_complete, command
+from checks.harness.verdict import judge
 
 
 def single_spectra_are_served_beside_runs():

@@ -2,9 +2,11 @@
 twelve times, under a light load of batches with a long deadline. After a waking, answers lack its idle labs as `overloaded`, although its twin is sound.
 The first argument is another deadline, and the second another length of the pause. The controls are `1000` and `2500 0`."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, word
+
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
 
 DEADLINE, PAUSE = int((sys.argv[1:] or [2500])[0]), float((sys.argv[2:] or [1])[0])
 with staged("--labs", 6, "--wan", "global", "--researchers", 8, "--set", "lab.daily_budget=1000000000") as mesh:

@@ -2,10 +2,12 @@
 One leaf is paused for 1 s, thirty times, under a light load. Its twin and all the labs are sound throughout. After some wakings the gateway
 refuses batches at once. The control is the same load for as long, without a pause. Only a pause that finds replies outstanding shows it."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, tally, word
+
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 PAUSES, PAUSE, GAP = 30, 1, 0.613
 with staged("--labs", 6, "--researchers", 8, "--set", "lab.daily_budget=1000000000") as mesh:

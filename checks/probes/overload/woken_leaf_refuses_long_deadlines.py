@@ -1,9 +1,12 @@
 """LIV-8: "Batches are refused only when the mesh as a whole is full". As woken_leaf_gets_batches_refused.py, but the labs have links of 10 Mbit/s and the batches have a long deadline,
 so the leaf may be holding some back when it is paused. The first argument is another deadline, and the second another length of the pause."""
 import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.search_load import Stream, fill, queries, set_faults, slow_links, tally, word
+
+from checks.harness.faults import set_faults, slow_links
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.streams import Stream, tally, word
+from checks.harness.users import fill
 
 DEADLINE, PAUSE = int((sys.argv[1:] or [2500])[0]), float((sys.argv[2:] or [1])[0])
 PAUSES, GAP = 40, 0.813

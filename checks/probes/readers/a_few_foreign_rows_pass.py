@@ -2,9 +2,11 @@
 A table has three rows of another run, and does not name its runs. Two are problems, which `--skip-invalid` leaves out.
 The third has the precursor of this run's spectrum of its number, and is saved on it."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 UNIDENTIFIED, ISOMER = "LVNELTEFAK", "AFETLENVLK"
 

@@ -3,9 +3,11 @@ With --skip-invalid it does not. The 99% of the matches that show the table to b
 `lab watch` does it by itself when a new run gets an old one's name before its search has ended, and `deposit` although the table names its own run."""
 import random, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import answering, await_count, listed, mgf, need, spectrum_of, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import answering, await_count, listed, start_watch
+from checks.harness.verdict import need, until
 
 
 def peptides(seed):

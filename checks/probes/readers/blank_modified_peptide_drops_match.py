@@ -1,9 +1,11 @@
 """formats.md: "Matches of the first rank that pass the q-value cut become entries". If a table has `Peptide` and also a `Modified Peptide`
 that is blank for unmodified ones, as in FragPipe's, but no `Assigned Modifications`, all those matches are dropped without a word."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, hits_of, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count, hits_of
+from checks.harness.verdict import need
 
 with staged("--labs", 1) as mesh:
     def is_lost(number, plain, cell):

@@ -1,12 +1,13 @@
 """formats.md: a modification "is never dropped". Where the modified peptide is blank the plain one is used, but `modification_info`
 is not read beside a column of modified peptides. So a deamidated peptide is saved as the unmodified one."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits import client_kit
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
 
-client_kit.RESIDUES["n"] = client_kit.RESIDUES["N"] + 0.984016
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
+
+RESIDUES["n"] = RESIDUES["N"] + 0.984016
 with staged("--labs", 1) as mesh:
     def saved(number, peptide, column):
         run, table = mesh.folder / "run.mgf", mesh.folder / "run.tsv"

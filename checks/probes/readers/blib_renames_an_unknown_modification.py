@@ -2,9 +2,11 @@
 A blib's exact mass that Unimod does not know is replaced by whichever usual modification lies within 0.1 of the rounded mass in `peptideModSeq`: K+100.0524 is saved as K[Succinyl] (100.0160)."""
 import sqlite3, struct, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 # The control's rounded mass is near no usual modification.
 CASES = {"ALDEKFGHVR": 100.052429, "VLDEKFGHVR": 4.013419, "WLDEKFGHVR": 123.456789}

@@ -1,9 +1,10 @@
 """formats.md: "Of several matches for one spectrum the lowest q-value wins". A table with probabilities gives a chimeric spectrum
 a second, worse match, 4 m/z from its precursor. The deposit is refused. In the control that match lies 2 m/z away."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number, spectrum_of
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of
 
 with staged("--labs", 1) as mesh:

@@ -1,11 +1,12 @@
 """Comet writes shifts without a sign. Its cysteinylation, C[119.0041], is also the whole mass of an oxidised cysteine. A PIN that has it must be deposited as C[Cysteinyl], as 8bd944f did."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits import client_kit
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
 
-client_kit.RESIDUES["C"] = 103.009185
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
+
+RESIDUES["C"] = 103.009185
 
 with staged("--labs", 1) as mesh:
     def saved(bare, written, count):

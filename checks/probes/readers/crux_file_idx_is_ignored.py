@@ -2,9 +2,11 @@
 Crux's Percolator up to 4.1 numbers them in a column `file_idx`, which is not read. A match of the second run lands on the first run's spectrum of that scan, if the masses agree."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, hits_of, listed, mgf, need, peptide_number, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 2) as mesh, tempfile.TemporaryDirectory() as scratch:
     run, table, peptides = Path(scratch, "first.mgf"), Path(scratch, "percolator.target.psms.txt"), [peptide_number(number) for number in range(3)]

@@ -2,9 +2,11 @@
 A match of the second run then lands on the first run's spectrum of that scan, if the masses agree."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 2) as mesh, tempfile.TemporaryDirectory() as scratch:
     run, table, peptides = Path(scratch, "first.mgf"), Path(scratch, "percolator.target.psms.txt"), [peptide_number(number) for number in range(3)]

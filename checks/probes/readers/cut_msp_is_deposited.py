@@ -3,8 +3,11 @@ deposit is all or nothing. An MSP file that is cut between two peak lines passes
 spectrum mutilated, so that hit has a wrong score for good. dd72b55 mended the other formats and wrote this one into formats.md.
 `inspect` must still count the published libraries that end that way, so only the deposit is judged here."""
 import subprocess, sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, PEAKS, PRECURSORS, staged, until
+
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS
+from checks.harness.verdict import until
 
 
 def msp(peptide):

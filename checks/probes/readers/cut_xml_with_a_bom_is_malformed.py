@@ -1,8 +1,9 @@
 """formats.md: of a file that is cut off, --skip-invalid uses "the whole entries before the cut". An mzML that begins with a byte order mark, and is cut inside an end tag, is refused as malformed."""
 import base64, struct, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number, spectrum_of
+from checks.harness.verdict import need
 
 term = lambda number, value="": f'<cvParam accession="MS:{number}" value="{value}"/>'
 array = lambda kind, values: f'<binaryDataArray>{term(1000523)}{term(1000576)}{term(kind)}<binary>{base64.b64encode(struct.pack(f"<{len(values)}d", *values)).decode()}</binary></binaryDataArray>'

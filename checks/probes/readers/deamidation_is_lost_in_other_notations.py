@@ -1,9 +1,10 @@
 """formats.md: a match's modifications come from its table's list. A listed deamidation is lost without an error if the peptide shows another one,
 or if the list writes it in a way that the check does not know. In the control the list calls it by name, and the row is not saved without it."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import RESIDUES, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of, saved_as
 
 RESIDUES.update(m=147.0354, n=115.026943, r=157.085127)

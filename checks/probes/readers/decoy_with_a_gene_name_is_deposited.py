@@ -1,9 +1,10 @@
 """formats.md: "Decoys are left out of a deposit". A decoy's description has a word like an accession just after a separator,
 and its match is saved. It must be an error, and a decoy once the separator is named. In the control that word is plain."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of, saved_as
 
 CONTROL = "rev_P05109 calgranulin A, mitochondrial"

@@ -2,9 +2,11 @@
 Not if the titles end in a doubtful number, as `well17.1.1` does. A row that finds its exact title with another precursor then counts as in doubt, and the chance fits are saved."""
 import random, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 
 def peptides(seed):

@@ -1,8 +1,9 @@
 """CLI-3: a pepXML that numbers the spectra of an MGF by place is deposited, if the titles have no scans. F392 says that only runs of under ten dated spectra are refused."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import PROTON, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PROTON, mgf, peptide_number, spectrum_of
+from checks.harness.verdict import need
 
 with staged("--labs", 1) as mesh:
     def is_deposited(first, title):

@@ -1,8 +1,9 @@
 """A merged MGF has scan 17 of two runs. The table names the second by its exact title, and the first is deposited in its place."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.scene import staged
+from checks.harness.verdict import until
 
 def spectrum(title, precursor, peaks):
     return f"BEGIN IONS\nTITLE={title}\nPEPMASS={precursor}\nCHARGE=2+\n" + "".join(f"{mz} 10\n" for mz in peaks) + "END IONS\n"

@@ -3,9 +3,10 @@
 The second file has a wrong count of peaks in its middle, which stays a warning even if cut files come to be refused."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import need, peptide_number, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number, spectrum_of
+from checks.harness.verdict import need
 
 
 def msp(peptide):

@@ -2,9 +2,12 @@
 A blib library is copied once more before it is read. If that copy meets the full disk, the answer is 400, which no client repeats,
 and `lab watch` gives the file up. Give `control` as an argument for a disk with room."""
 import gzip, sqlite3, struct, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, staged
-from checks.probes.kits.lab_faults import at_node, room_for, start, stop, until_healthy
+
+from checks.harness.nodes import until_healthy
+from checks.harness.processes import room_for
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import PEAKS
+from checks.harness.users import at_node
 
 with staged("--labs", 1) as mesh:
     file = mesh.folder / "library.blib"

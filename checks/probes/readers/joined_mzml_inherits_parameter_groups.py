@@ -1,9 +1,10 @@
 """CLI-1: no spectrum is passed over in silence. Two mzML files are joined, and both have a parameter group of one id. The second file's spectra
 get the first one's MS level of 1 from it, and `search` leaves them out without a word. In the control the ids differ."""
 import re, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import mzml
 
 SURVEY, FRAGMENTS, CENTROIDS = '<cvParam accession="MS:1000511" value="1"/>', '<cvParam accession="MS:1000511" value="2"/>', '<cvParam accession="MS:1000127"/>'

@@ -2,9 +2,11 @@
 The table and the run's file name are both Latin-1, as after unpacking an archive from Windows. The run is no longer found in its table."""
 import os, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 2) as mesh, tempfile.TemporaryDirectory() as scratch:
     peptides, table = [peptide_number(number) for number in range(2)], Path(scratch, "psms.tsv")

@@ -2,9 +2,11 @@
 In a Latin-1 table, as Excel saves it on Windows, every letter beyond ASCII becomes the same sign. So the runs Äl and Öl are one run, which fits any file, and HeLa_1µg is not found."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 4) as mesh, tempfile.TemporaryDirectory() as scratch:
     peptides, table, saved = [peptide_number(number) for number in range(2)], Path(scratch, "psms.tsv"), []

@@ -1,9 +1,10 @@
 """formats.md: a match's modifications come from `modification_info` or `PTM`. In three kinds of table a deamidation that is listed there is
 passed over, and the peptide is saved without it and without an error. The control has only a plain peptide and the list."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import RESIDUES, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of, saved_as
 
 RESIDUES.update(m=147.0354, n=115.026943)

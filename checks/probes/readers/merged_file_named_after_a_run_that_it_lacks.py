@@ -1,9 +1,10 @@
 """formats.md: if the file's titles have one of the table's runs, "the matches of runs that the file lacks are problems". `b.mgf` merges runs a and c,
 and the table has a and b, in another form of title. A row of b is saved on a spectrum of c. In the control the forms are the same."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import saved_as
 
 DOTTED, LABELLED = "{0}.{1}.{1}.2", "{0}.raw scan={1}"

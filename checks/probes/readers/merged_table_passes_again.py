@@ -2,9 +2,11 @@
 A table holds four runs and does not name them. Each run identifies 70% of its scans. Since F440 it passes, and other runs' peptides that fit by chance are saved."""
 import random, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need
 import time
 
 pick = random.Random(1)

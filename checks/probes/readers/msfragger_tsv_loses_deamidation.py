@@ -2,12 +2,13 @@
 MSFragger's TSV has a bare `peptide`, and its modifications in `modification_info`, which is not read. A deamidated peptide is
 within 4 Da of the bare one, so it is saved, without a warning, as the unmodified peptide."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits import client_kit
-from checks.probes.kits.client_kit import PROTON, await_count, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
 
-client_kit.RESIDUES["n"] = client_kit.RESIDUES["N"] + 0.984016
+from checks.harness.scene import staged
+from checks.harness.spectra import PROTON, RESIDUES, mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
+
+RESIDUES["n"] = RESIDUES["N"] + 0.984016
 
 with staged("--labs", 1) as mesh:
     def saved(number, peptide, column):

@@ -2,9 +2,11 @@
 MS-GF+ writes a protein as `XXX_name(pre=K,post=A)`. The list is split at that comma, `post=A)` counts as a target protein, and the
 decoy is saved as a real peptide. So is a library's decoy whose protein has a comma or a slash in its description."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, hits_of, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import await_count, hits_of
+from checks.harness.verdict import need
 
 HEAD = "#SpecFile SpecID ScanNum FragMethod Precursor IsotopeError PrecursorError(ppm) Charge Peptide Protein DeNovoScore MSGFScore SpecEValue EValue QValue PepQValue"
 

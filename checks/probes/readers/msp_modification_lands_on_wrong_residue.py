@@ -3,9 +3,10 @@ supports. But it decides entry by entry, and tries counting from 0 first. So whe
 moves to it without a word, although every other entry of the file can only be counted from 1.
 The file leaves no doubt, so neither a refusal nor a warning beside the wrong peptide is a cure. A file that counts from 0, as NIST's do, must stay right."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import spectrum_of
+from checks.harness.users import await_count
 
 PHOSPHO = 79.966331
 

@@ -1,9 +1,11 @@
 """CLI-3: each passing match goes on its own spectrum. A table mixes in 101 rows of another run, of which one has the right mass by chance.
 The run's file has a single scan number twice, with distant precursors, or has not. No foreign row may be saved."""
 import random, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, listed, mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count, listed
+from checks.harness.verdict import need
 
 pick = random.Random(1)
 own, other = [[*enumerate(("".join(pick.choices("GASPVTLNDQEMHFYW", k=pick.randint(7, 20))) + "K" for _ in range(count)), 1)] for count in (200, 100)]

@@ -2,9 +2,10 @@
 A table joins two searches of one run, which write its name in two forms. All rows are the run's own, and must be deposited."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import mzml
 
 DOTTED, RAW, USI = "run.{0}.{0}.2", "run.raw controllerType=0 controllerNumber=1 scan={0}", "mzspec:PXD000001:run:scan:{0}"

@@ -1,9 +1,10 @@
 """formats.md: "A match finds its spectrum by exact title or id, else by scan number". All rows are the file's own, and must be deposited:
 a merged file is named after one of its runs, or one run is written both as a USI and as a path."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.verdict import need
 
 A, B = "a.{0}.{0}.2", "b.{0}.{0}.2"
 SCENES = dict(control=([A, B], [A, B]), merged=([A, B], ["a.raw scan={0}", "b.raw scan={0}"]),

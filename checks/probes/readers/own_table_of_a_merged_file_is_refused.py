@@ -2,9 +2,10 @@
 A merged MGF lacks ten of the spectra that its own table names. The other matches must be deposited."""
 import random, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.verdict import need
 
 pick = random.Random(1)
 runs = [["".join(pick.choices("GASPVTLNDQEMHFYW", k=pick.randint(7, 20))) + "K" for _ in range(200)] for _ in range(2)]

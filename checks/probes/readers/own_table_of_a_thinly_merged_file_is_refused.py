@@ -1,9 +1,10 @@
 """formats.md: `--skip-invalid` leaves out a match whose spectrum is absent. A file merges two runs that share few scan numbers, and lacks three
 spectra of its own table. The table is refused as mixing in another run. In the control the runs share most of their scan numbers."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved
 
 with staged("--labs", 1) as mesh:

@@ -1,9 +1,10 @@
 """formats.md: `--skip-invalid` leaves out a faulty match. A run's own table has one, and five sound ones in which `X` stands for five
 different residues. It is refused as another run's. In the control `X` is the same residue each time."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of
 
 with staged("--labs", 1) as mesh:

@@ -3,9 +3,11 @@ title in `SpecId` and a row counter in `ScanNr`. The reader uses only `ScanNr`, 
 peptide that is within 4 Da of the spectrum that its counter happens to name is deposited on that spectrum."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 PEPTIDES = ["LVNELTEFAK", "TFLEANVLEK", "AGDFEHYVSK", "GGSAPEVR"]  # the first two have one mass
 

@@ -1,8 +1,9 @@
 """CLI-3: each match goes to its own spectrum, or a problem is reported. A pepXML names scan 2, and the run has only scans 3 and 4, which are isomers."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import PROTON, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PROTON, mgf, peptide_number, spectrum_of
+from checks.harness.verdict import need
 
 
 def scans_given_the_peptide(mesh, name):

@@ -3,19 +3,21 @@ The same match is saved as [Pyro-carbamidomethyl]-C.. from pepXML, which gives t
 import sys, tempfile
 from pathlib import Path
 from urllib.parse import urlencode
-sys.dont_write_bytecode = True
-from checks.probes.kits import client_kit
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
 
-client_kit.RESIDUES["C"] = 103.009185
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
+
+RESIDUES["C"] = 103.009185
 LOSS, CAM = -17.026549, 57.021464
 pepxml = lambda bare, mass: (f'<msms_pipeline_analysis><msms_run_summary base_name="run"><spectrum_query spectrum="run.1.1.2" start_scan="1" assumed_charge="2"><search_result><search_hit hit_rank="1" peptide="{bare}" protein="P1">'
                              f'<modification_info><mod_aminoacid_mass position="1" mass="{mass:.6f}"/></modification_info></search_hit></search_result></spectrum_query></msms_run_summary></msms_pipeline_analysis>\n')
 
 with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
     def outcome(bare, fixed, count):
-        tables = {"pepXML": pepxml(bare, client_kit.RESIDUES[bare[0]] + fixed + LOSS),
+        tables = {"pepXML": pepxml(bare, RESIDUES[bare[0]] + fixed + LOSS),
                   "Comet's table": f"scan\tpeptide\tmodifications\n1\t{bare}\t{f'1_S_{fixed},' * bool(fixed)}1_V_{LOSS}\n",
                   "PIN": f"SpecId\tLabel\tScanNr\tPeptide\tProteins\nrun_1_2_1\t1\t1\tK.{bare[0]}[-17.0265]{bare[1:]}.A\tP1\n"}
         run, table = Path(scratch, "run.mgf"), Path(scratch, "table")

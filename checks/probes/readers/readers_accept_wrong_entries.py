@@ -1,8 +1,10 @@
 """Small cases in which `deposit` exits with 0, gives no warning, and stores a wrong peptide, a decoy or a match without a q-value."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS
+from checks.harness.verdict import until
 
 import sqlite3, struct
 

@@ -1,11 +1,11 @@
 """formats.md: passing matches become entries. These tables have a column called `ptm` that adds nothing to their peptides, and must be deposited."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits import client_kit
-from checks.probes.kits.client_kit import mgf, need, peptide_number
-from checks.probes.kits.scene import staged
 
-client_kit.RESIDUES.update(m=147.0354, c=160.03065)
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, mgf, peptide_number
+from checks.harness.verdict import need
+
+RESIDUES.update(m=147.0354, c=160.03065)
 PLAIN, PIN = "scan\tpeptide\tPTM\n1\t{0}\t{1}\n", "\tLabel\tScanNr\tptm\tPeptide\tProteins\nr_1_2_1\t1\t1\t{1}\tK.{0}.A\tP1\n"
 SCENES = [(PLAIN, "A", ""), ("PSMId" + PIN, "A", "0.0"), ("id" + PIN, "A", "0.0"),
           (PLAIN, "Ac", "Carbamidomethylation"), (PLAIN, "A", "FALSE"), (PLAIN, "Am", "M57(Oxidation)"), (PLAIN, "Am", "Oxidation,M2")]

@@ -2,9 +2,11 @@
 Neither holds for a run whose name is not ASCII, such as Ölprobe.mgf or HeLa_1µg.mgf, and the errors ask for the very name that it has."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import need
 
 
 def pepxml(runs):

@@ -2,9 +2,11 @@
 A table names two runs only in its spectra's titles. runA.mgf has titles of runA, yet runB's match is saved on its spectrum of that scan and mass."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 2) as mesh, tempfile.TemporaryDirectory() as scratch:
     peptides, table, run = [peptide_number(number) for number in range(2)], Path(scratch, "psms.tsv"), Path(scratch, "runA.mgf")

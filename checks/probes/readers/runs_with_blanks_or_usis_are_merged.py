@@ -2,9 +2,11 @@
 Another run's peptide must not be saved if the runs' names have a blank, are in USIs, or differ only in their folders."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import hits_of, mgf, need, peptide_number, within
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import hits_of
+from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import mzml
 
 MSCONVERT = 'RUN.{0}.{0}.2 File:"RUN.raw", NativeID:"controllerType=0 controllerNumber=1 scan={0}"'

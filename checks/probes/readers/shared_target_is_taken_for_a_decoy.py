@@ -2,9 +2,11 @@
 a target after it is not seen where its accession has a small letter, or follows a comma and a blank.
 Each such entry must be saved, or be refused with the advice to list only the accessions, and then be saved."""
 import re, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import await_count, hits_of, listed, mgf, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import await_count, hits_of, listed
+from checks.harness.verdict import need
 
 LISTS = ["rev_P1 kinase;P02769 albumin", "rev_b0002 thrA;b0001 thrL", "rev_Rv0002 dnaN;Rv0001 dnaA", "rev_P1 kinase, P02769 albumin"]
 with staged("--labs", 1) as mesh:

@@ -4,9 +4,12 @@ and as [TMT6plex]-S[TMT6plex].. from names. A look-up then leaves out labs that 
 import sys, tempfile
 from pathlib import Path
 from urllib.parse import urlencode
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.client_kit import await_count, mgf, need, spectrum_of
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import await_count
+from checks.harness.verdict import need
 
 TMT = 229.162932
 precursor = lambda bare: round(spectrum_of(bare)["precursor_mz"] + TMT, 5)

@@ -1,9 +1,10 @@
 """EXA-3: each hit has the right peptide. A site's probability in `PTM` is read as a mass, and replaces the modification that the sequence names.
 The precursors are true. A deamidated peptide is saved with +0.75, and a phosphorylated one is refused. In the control the cell is blank."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import RESIDUES, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of, saved_as
 
 RESIDUES.update(n=115.026943, s=166.998359)

@@ -1,8 +1,9 @@
 """A table names a scan that the run lacks. A spectrum of the same mass has that number as the month and the day in its title, and must not get the peptide."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import mgf, need, peptide_number
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.verdict import need
 
 DATED = {"2024.5.5 HeLa spectrum 17": 5, "24.11.11 HeLa spectrum 17": 11, "HeLa.05.05.24 spectrum 17": 5, "2024.11.11.17.19.2": 11, "2024.11.11.1_HeLa": 11}
 

@@ -1,9 +1,10 @@
 """formats.md: an entry is a decoy if it has "only proteins that begin with" a decoy's prefix. A target that follows a described decoy,
 a comma and a blank is not seen, and its match is left out. It must be an error, and saved once the separator is named. In the control its accession has UniProt's shape."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of, saved_as
 
 CONTROL = "rev_P1 kinase, P02769 albumin"

@@ -1,9 +1,10 @@
 """formats.md: a peptide may show its modifications by mass. A row that is right is refused if a column of modifications seems to name
 a deamidation: one with heavy oxygen, a site's probability of 0.98, or the search's settings. In the control the probability is 0.97."""
 import sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import RESIDUES, need, peptide_number
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import RESIDUES, peptide_number
+from checks.harness.verdict import need
 from checks.probes.kits.table_kit import is_saved, run_of
 
 RESIDUES.update(m=147.0354, n=117.031188, r=170.116761)

@@ -2,9 +2,11 @@
 A table holds two runs and does not name them. Most rows are this run's, but it must not pass with `--skip-invalid`, or the other run's peptides that fit by chance are saved."""
 import random, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import listed, mgf, need, spectrum_of
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need
 import time
 
 pick = random.Random(1)

@@ -3,9 +3,9 @@ zero bytes. Where such a hole begins in text that a reader does not parse (an MS
 says whole with no problem, `search` says complete, and `deposit` saves the rest, with one entry's peptide on another entry's peaks."""
 import gzip, json, subprocess, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, real_data
-from checks.probes.kits.client_kit import need
+
+from checks.harness.machine import BINARY, real_data
+from checks.harness.verdict import need
 
 FILES = ["queries/ltqft_small.mzML.gz", "queries/yeast_hcd.mzML", "libraries/prosit.msp", "libraries/casanovo_seq.mgf",
          "identifications/yeast_hcd.comet.pep.xml", "identifications/yeast_hcd.comet.txt"]

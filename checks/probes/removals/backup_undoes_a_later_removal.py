@@ -1,8 +1,10 @@
 """removals.md: "a removal outlasts any restore that leaves one record of it". The directory begins again on empty disks, and a researcher is taken out of a
 trusted group there. Then an older backup is restored. The gateway keeps running, and has the record."""
 import shutil, sys, tempfile, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as backup:
     def admin(*words):

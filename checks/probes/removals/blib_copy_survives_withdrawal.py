@@ -1,8 +1,11 @@
 """A lab is killed while it reads a blib. The curator sends the file again, and later withdraws it. A whole copy stays in TMPDIR."""
 import os, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, call, staged, until
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS
+from checks.harness.verdict import until
 
 import random, sqlite3, struct, threading
 

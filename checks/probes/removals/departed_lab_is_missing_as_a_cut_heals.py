@@ -3,10 +3,13 @@
 A gateway is cut off from the directory while a lab leaves. The batches that are under way as the cut heals name the lab, without that flag."""
 import json, os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import call, staged
-from checks.probes.kits.search_load import cuts, fill, queries, set_faults
+
+from checks.harness.client import call
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import queries
+from checks.harness.users import fill
+from checks.harness.verdict import need
 
 with staged("--labs", 3, "--network-faults", "--wan", "global") as mesh:
     fill(mesh)

@@ -1,15 +1,15 @@
 """REM-7: a lab's leaving "outlasts a restore". A lab leaves, and its node is emptied. The directory is restored from before the lab joined, while no gateway or
 aggregator runs. The node is started, and takes a deposit. Then the others start, which remember the departure. With CONTROL=1 they have run all along."""
 import os, shutil, time
-from checks.probes.kits.client_kit import need, within
-from checks.probes.kits.operated_mesh import operated
-from checks.probes.kits.scene import judge
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, within
 
 OTHERS = [f"{role}-{nth}" for role in ("regional", "leaf", "gateway") for nth in (0, 1)]
 
 
 def the_lab_stays_out():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.back_up()
         mesh.join("hill")
         mesh.deposit("hill", 1)

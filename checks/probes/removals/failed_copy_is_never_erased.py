@@ -2,10 +2,13 @@
 If syncing the folder fails after a copy got its name (EIO, EMFILE), the file is in `log/` and the node does not know it. Erasing then does nothing,
 so the name and all peaks stay on a healthy node until it restarts. Give `control` as an argument for a disk without the fault."""
 import os, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.lab_faults import at_node, health, start, stop, until_healthy, within
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import within
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     first, _, third = mesh.nodes("lab")

@@ -2,11 +2,13 @@
 library holds its syncs. The first thing that it must save is a withdrawal from its peer. Every deposit at that peer is then refused after 30 s,
 and both nodes pass for healthy. With the argument `deposit` there is no withdrawal, which is the control. Needs cc."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.hung_disk import with_disk_that_can_hang
-from checks.probes.kits.lab_faults import at_node, health, until_healthy
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.faults import with_disk_that_can_hang
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     sound, faulty = mesh.nodes("lab")

@@ -2,10 +2,12 @@
 If removing an index file fails even once, the node logs `erased a withdrawn deposit`, stays healthy, and never tries again, so the
 peptides and peaks stay on its disk until it restarts. Give `control` as an argument for a disk without the fault."""
 import sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import health, log_of, start, stop, until_healthy, within
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import log_of, staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1, "--set", "lab.scrub_every_s=2") as mesh:
     (node,) = mesh.nodes("lab")

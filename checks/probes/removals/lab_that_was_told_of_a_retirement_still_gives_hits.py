@@ -1,7 +1,11 @@
 """REM-2: a retired deposit's hits stop within 10 s. One gateway is cut off from the directory, and so are some or all nodes of the lab."""
-import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, judge, staged, until
+import json, time
+
+from checks.harness.client import call
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import judge, until
 
 QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]}).encode()
 
@@ -14,8 +18,7 @@ def stage(lab_nodes, cut_nodes, cut_gateways=None):
         time.sleep(17)  # A lab reads the directory once, 15 s after its start.
         gateways, lab, replicas = ([node["name"] for node in mesh.nodes(role)] for role in ("gateway", "lab", "directory"))
         cut = gateways[:cut_gateways] + lab[:cut_nodes]
-        (mesh.folder / "draft").write_text("".join(f"[[cuts]]\nfrom = {json.dumps(a)}\nto = {json.dumps(b)}\n" for a, b in ((cut, replicas), (replicas, cut))))
-        (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+        cut_off(mesh, cut, replicas)
         time.sleep(1)
         until("it is retired", lambda: mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode == (3 if cut_nodes else 0), 0)
         removed, hits, asked, last = time.monotonic(), 0, 0, {}

@@ -2,9 +2,12 @@
 They name nothing until they are applied. If a short cut holds up a follower's copy of `add-to-group`, the command succeeds through another
 replica, and `remove-from-group` is then confirmed, the late copy puts the researcher back for good. `reinstate-lab` does the same."""
 import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.replica_tools import admin, all_well, give_up, leader_of
+
+from checks.harness.faults import cut_off
+from checks.harness.nodes import all_well, leader_of
+from checks.harness.scene import staged
+from checks.harness.users import admin
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 1, "--network-faults") as mesh:
     replicas, faults = mesh.nodes("directory"), mesh.folder / "faults.toml"
@@ -14,16 +17,14 @@ with staged("--labs", 1, "--network-faults") as mesh:
     for attempt in range(20):  # the command picks its first replica at random, and the scene needs the follower that is cut off
         leader = leader_of(replicas)
         follower = replicas[replicas.index(leader) - 1]
-        ends = json.dumps([leader["name"]]), json.dumps([follower["name"]])
-        faults.with_suffix(".draft").write_text("[[cuts]]\nfrom = {0}\nto = {1}\n[[cuts]]\nfrom = {1}\nto = {0}\n".format(*ends))
-        faults.with_suffix(".draft").replace(faults)
+        cut_off(mesh, [leader], [follower])
         time.sleep(0.2)
         began = time.monotonic()
         added = admin(mesh.folder, "add-to-group", "trusted", "researcher-0000")
         took = time.monotonic() - began
         removed = admin(mesh.folder, "remove-from-group", "trusted", "researcher-0000")
         if added.returncode or removed.returncode or members():
-            give_up(f"the commands failed with one link cut: {added.stderr} {removed.stderr}")
+            unstaged(f"the commands failed with one link cut: {added.stderr} {removed.stderr}")
         cut_for = time.monotonic() - began
         faults.unlink()
         time.sleep(1.5)

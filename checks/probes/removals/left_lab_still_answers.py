@@ -1,13 +1,16 @@
 """A lab leaves the mesh (200) while one gateway is cut off from the directory. Within 10 s nobody should search it."""
-import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, entry, staged, until
+import sys, time
+
+from checks.harness.client import call
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 2, "--network-faults") as mesh:
     assert mesh.deposit(0, entry("PEPTIDEWWK")) == 201
     until("the deposit is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
-    gateways, replicas = [json.dumps([node["name"] for node in mesh.nodes(role)][:most]) for role, most in [("gateway", 1), ("directory", 5)]]
-    (mesh.folder / "faults.toml").write_text(f"[[cuts]]\nfrom = {gateways}\nto = {replicas}\n[[cuts]]\nfrom = {replicas}\nto = {gateways}\n")
+    cut_off(mesh, mesh.nodes("gateway")[:1], mesh.nodes("directory"))
     time.sleep(1)
     status, _ = mesh.at_lab(0, "/v1/membership", method="DELETE")
     print("DELETE /v1/membership:", status)

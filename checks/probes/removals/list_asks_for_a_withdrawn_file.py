@@ -2,9 +2,11 @@
 A lab has lost its deposits, and its curator withdraws them while another reads the list."""
 import shutil, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.client_kit import listed, need
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import listed
+from checks.harness.verdict import need, until
 
 COUNT = 60
 

@@ -1,9 +1,12 @@
 """promises.md: a retired deposit's hits stop within 10 s. A lab, all aggregators and one gateway are cut off from the directory.
 The other gateway hears it, and reaches the lab. The administrator retires one of the lab's deposits."""
-import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, call, entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import json, time
+
+from checks.harness.client import call
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import judge, until
 
 QUERY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["PEPTIDEWWK"], "charge": 2, **PEAKS}]}).encode()
 

@@ -2,13 +2,16 @@
 A withdrawal there must succeed while a curator sends file after file to the other node. The control is a withdrawal before that."""
 import sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import Link, at_node, config, reconfigure, start, stop, until_healthy
-from checks.probes.kits.client_kit import need
+
+from checks.harness.nodes import config, replace_in_config, until_healthy
+from checks.harness.relays import SharedLink
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import need, until
 
 
-class LateReplies(Link):
+class LateReplies(SharedLink):
     def carry(self, way, *ends):
         super().carry(1 - way, *ends)
 
@@ -27,7 +30,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh, ThreadPoolExecutor(1) as 
 
     stop(mesh, far)
     for address in config(far)["directory"]:
-        reconfigure(far, f'"{address}"', f'"{LateReplies(address, delay_s=0.2).address}"')
+        replace_in_config(far, f'"{address}"', f'"{LateReplies(address, delay_s=0.2).address}"')
     start(mesh, far)
     until_healthy(near, far)
     for number in range(2):

@@ -3,10 +3,12 @@ Either may come first, so the file must get a receipt or 409. It gets 503, with 
 import random, sys, time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.lab_faults import at_node, until_healthy
-from checks.probes.kits.scene import entry, staged
+
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import need
 
 with staged("--labs", 1, "--lab-replicas", 2) as mesh, ThreadPoolExecutor(1) as curator:
     one, other = mesh.nodes("lab")

@@ -1,9 +1,10 @@
 """A lab that restarts soon after a withdrawal is missing until it has rewritten its whole index, though it can leave the deposit out without that."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
 
-from checks.probes.kits.scene import noise
+from checks.harness.scene import staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import until
+
 
 with staged("--labs", 1, "--lab-sizes", 5_000_000) as mesh:
     [node] = mesh.nodes("lab")

@@ -1,14 +1,15 @@
 """REM-2: "A withdrawn or retired deposit's hits stop within 10 s, in searches, as_of and look-ups, and answers list it as retired."
 The gateways are cut off from the directory, and the lab is not. The administrator retires a deposit."""
-import json, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
+import time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def part(mesh, *pairs):
-    cuts = [(json.dumps(one), json.dumps(other)) for near, far in pairs for one, other in ((near, far), (far, near))]
-    (mesh.folder / "draft").write_text("".join(f"[[cuts]]\nfrom = {one}\nto = {other}\n" for one, other in cuts))
-    (mesh.folder / "draft").rename(mesh.folder / "faults.toml")
+    set_faults(mesh, "".join(cuts(*pair) for pair in pairs))
     time.sleep(1)
 
 

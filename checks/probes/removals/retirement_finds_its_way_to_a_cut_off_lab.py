@@ -1,9 +1,11 @@
 """REM-2: a retired deposit's hits stop within 10 s, and the lab stays covered. A lab and the first gateway are cut off from the directory,
 which only some other nodes hear. The administrator retires one of the lab's deposits."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def stage(hearing, restarts=False, other_cuts=lambda mesh: ""):

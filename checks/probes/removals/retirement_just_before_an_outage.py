@@ -1,8 +1,10 @@
 """REM-2 ("A withdrawn or retired deposit's hits stop within 10 s"). No link is cut. `admin retire` succeeds, and the directory then stops,
 before any gateway or lab has next read it. The window is some tenths of a second, so up to three meshes are tried."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
+import time
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def stage(pause):

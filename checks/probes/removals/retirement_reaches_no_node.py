@@ -1,9 +1,11 @@
 """promises.md: a retired deposit's hits stop within 10 s. A lab, all gateways and all aggregators are cut off from the directory, and not from each other.
 The administrator retires one of the lab's deposits."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def the_hits_stop():

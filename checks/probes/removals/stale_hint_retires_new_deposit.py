@@ -1,10 +1,13 @@
 """The directory and a lab both go back to a backup, so number 2 is given again. A gateway that is cut off from the directory
 remembers that the OLD deposit 2 was withdrawn, and its catch-up hint makes the lab retire the NEW, acknowledged one for good.
 With the argument `no-cut` no gateway is cut off, and researchers merely go on searching during the restore."""
-import json, shutil, sys, tempfile, time
+import shutil, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.faults import part
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 import threading
 
@@ -20,8 +23,7 @@ with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirector
     time.sleep(2)
 
     def cut(*pairs):
-        text = "".join(f"[[cuts]]\nfrom = {json.dumps(one)}\nto = {json.dumps(other)}\n" for a, b in pairs for one, other in [(a, b), (b, a)])
-        (mesh.folder / "faults.toml").write_text(text)
+        part(mesh, *pairs)
 
     far, names = [mesh.nodes("gateway")[1]["name"]], [replica["name"] for replica in replicas]
     if is_cut:

@@ -2,12 +2,14 @@
 An earlier release's reading gets a receipt from two nodes of three. The directory is restored from before that, one holder loses its disk,
 and the other is down while today's command gets the same file. When that holder returns, it gives the deposit up. CONTROL=1 leaves the command out."""
 import os, shutil, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.operated_mesh import need, operated, until, within
+
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import need, within
 
 ENTRY = "BEGIN IONS\nSEQ={}\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n"
 
-with operated() as mesh:
+with founded(OperatedMesh) as mesh:
     nodes = holder, emptied, third = [f"hill-{n}" for n in range(3)]
     peers = {node: mesh.new_address() for node in nodes}
     for node in nodes:

@@ -2,10 +2,11 @@
 is down. A curator deposits a library with a modification given by its mass, withdraws it, and deposits it with the modification's name.
 That is refused for good, also once the node is back. With CONTROL=1 no node is down."""
 import os, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import listed, need
-from checks.probes.kits.lab_faults import at_node, start, stop, until_healthy
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.users import at_node, listed
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     nodes = mesh.nodes("lab")

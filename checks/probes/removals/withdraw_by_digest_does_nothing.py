@@ -2,10 +2,15 @@
 The command trusts `GET /v1/deposits`, which a node answers from memory however long it has been cut off. So at such a node it exits with 0
 for a deposit that has a receipt, and the deposit stays in every answer. Give `control` as an argument to cut nothing."""
 import subprocess, sys, time
-sys.dont_write_bytecode = True
+
 import admitted_faults
-from checks.probes.kits.scene import BINARY, entry, staged, until
-from checks.probes.kits.lab_faults import Link, at_node, config, reconfigure, start, stop, until_healthy, url
+from checks.harness.machine import BINARY
+from checks.harness.nodes import config, replace_in_config, until_healthy, url
+from checks.harness.relays import SharedLink
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
     nodes, links = mesh.nodes("lab"), []
@@ -13,8 +18,8 @@ with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
     stop(mesh, *nodes)
     for node in nodes:
         for address in own(cut)["peers"] + own(cut)["leaves"] + config(cut)["directory"] if node is cut else [own(cut)["peer_listen"]]:
-            links.append(Link(address))
-            reconfigure(node, f'"{address}"', f'"{links[-1].address}"')
+            links.append(SharedLink(address))
+            replace_in_config(node, f'"{address}"', f'"{links[-1].address}"')
         start(mesh, node)
     until_healthy(*nodes)
     if "control" not in sys.argv:  # It would otherwise dial the addresses that aggregators and replicas have registered.

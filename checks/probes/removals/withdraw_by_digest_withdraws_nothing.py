@@ -3,9 +3,12 @@ Here nothing was restored: one node of three is cut off, and its list lacks a de
 node, exits with 0, and withdraws nothing, so the spectra stay searchable for good."""
 import json, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import cut_off, heal, hits_of, library, need, peptide_number, within
+
+from checks.harness.faults import cut_off, set_faults
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import hits_of
+from checks.harness.verdict import need, until, within
 
 with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
     def deposit_and_withdraw(number):
@@ -16,7 +19,7 @@ with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, tempf
         until("the deposit is searched", lambda: hits_of(mesh, peptide_number(number)))
         done = mesh.run("withdraw", json.loads(saved.stdout.splitlines()[-1])["digest"], "--yes", "--lab", "lab-0000")
         print(f"  withdraw exits with {done.returncode}: {(done.stdout + done.stderr).strip()!r}")
-        heal(mesh)
+        set_faults(mesh)
         is_gone = within(15, lambda: not hits_of(mesh, peptide_number(number)))
         print("  15 s after the network healed, its spectrum is", "gone" if is_gone else "STILL FOUND")
         return done.returncode, not is_gone

@@ -2,9 +2,12 @@
 ignored without a word unless `--mesh` is given too (SPECTRAMESH_MESH does not count), and the other lab's deposit is erased.
 The reverse holds too: beside `--mesh`, a `--url` on the command line is ignored, although deposits.md says to name a node with it."""
 import os, subprocess, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged
-from checks.probes.kits.client_kit import library, listed, need
+
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import listed
+from checks.harness.verdict import need
 
 with staged("--labs", 2) as mesh:
     need("the deposits are saved", all(mesh.deposit(lab, library([number]).encode()) == 201 for lab in (0, 1) for number in (1, 2)))

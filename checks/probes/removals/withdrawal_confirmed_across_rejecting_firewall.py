@@ -2,19 +2,23 @@
 "if the only other node is paused or cut off, you get 503". But a node of two takes a refused connection for proof that the other
 has stopped. Where a partition rejects packets (a firewall's REJECT, a dead port forwarder), the curator gets 200, and the other node
 goes on giving the removed spectrum for as long as the partition lasts. The control drops the packets instead."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import Link, cut, reconfigure, set_faults, setting, well
-from checks.probes.kits.scene import entry, judge, staged, until
+import time
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.nodes import all_well, setting
+from checks.harness.relays import LongLink
+from checks.harness.scene import reconfigure, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
 
 
 def play(path, rejects):
     with staged("--labs", 1, "--lab-replicas", 2, "--network-faults") as mesh:
         nodes, links = mesh.nodes("lab"), []
         for node in nodes:
-            links.append(Link(setting(node, "peers")[0]))
+            links.append(LongLink(setting(node, "peers")[0]))
             reconfigure(mesh, node, peers=[links[-1].address])
-        well(*nodes)
+        all_well(nodes, timeout=3)
         until("the deposit is saved", lambda: mesh.deposit(0, entry("PEPTIDEWWK")) == 201)
         until("the deposit is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
         time.sleep(2)
@@ -24,7 +28,7 @@ def play(path, rejects):
         far = [node for node in mesh.layout["nodes"] if node not in near]
         for link in links:
             link.reject() if rejects else setattr(link, "drops", True)
-        set_faults(mesh, cut(near, far))
+        set_faults(mesh, cuts(near, far))
         time.sleep(5)
 
         status, reply = mesh.at_lab(0, path, method="DELETE")

@@ -3,9 +3,11 @@ index file cannot be unlinked, the node logs that it has erased the deposit, sta
 peptides and peaks stay on the disk after the fault has ended. The control is the same fault in `log/`."""
 import array, fcntl, os, sys, time
 from contextlib import contextmanager
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.index_scenes import files_with, filler, health, hits, index_of, judge
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge_after_control
+from checks.probes.kits.index_scenes import files_with, filler, health, hits, index_of
 
 GET_FLAGS, SET_FLAGS, IMMUTABLE = 0x80086601, 0x40086602, 0x10
 
@@ -57,4 +59,4 @@ def the_index():
     return withdraw_while_locked("index")
 
 
-judge(control_the_log, the_index)
+judge_after_control(control_the_log, the_index)

@@ -1,10 +1,13 @@
 """REM-2, REM-4 (a node that missed a withdrawal "never passes it on"). The gateways and one node of a lab of three are cut off from the directory,
 and that node is paused. A deposit is withdrawn, and answers list it as retired. The node wakes as its peers stop, and is asked for the peaks."""
-import os, signal, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import at_node, stop
-from checks.probes.kits.scene import call, entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+import os, signal, time
+
+from checks.harness.client import call
+from checks.harness.faults import cuts, set_faults
+from checks.harness.scene import staged, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import judge, until
 
 
 def stage(is_gateway_cut):

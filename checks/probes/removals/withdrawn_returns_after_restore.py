@@ -1,8 +1,10 @@
 """A two-node lab withdraws a deposit while its second node is stopped (200). The directory is restored from a backup while the
 first node is down and the second is up. No lab disk goes back. The withdrawn deposit must not be searched again."""
 import shutil, sys, tempfile, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, PRECURSORS, entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS, PRECURSORS, entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1, "--lab-replicas", 2) as mesh, tempfile.TemporaryDirectory() as backup:
     first, second = mesh.nodes("lab")

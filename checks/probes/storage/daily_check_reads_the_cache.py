@@ -2,10 +2,13 @@
 The check reads through the page cache. While a file is cached, which in a small lab is from its deposit until the next reboot, rot on the disk is never seen.
 Needs root (a loop device) and a C compiler (to let days pass for the node alone). Give `control` as an argument to drop the file from the cache first."""
 import os, struct, subprocess, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.lab_faults import health, start, stop, until_healthy, within
+from checks.harness.machine import compile_library
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.verdict import within
 
 CLOCK = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,7 +31,7 @@ with staged("--labs", 1) as mesh:
     data, disk, ahead, shim = Path(node["data_dir"]), mesh.folder / "disk", mesh.folder / "ahead", mesh.folder / "clock.so"
     stop(mesh, node)
     ahead.write_bytes(bytes(8))
-    shell(f"cc -shared -fPIC -o {shim} -x c - -ldl", CLOCK)
+    compile_library(shim, CLOCK)
     shell(f"truncate -s 64M {disk} && mkfs.ext4 -q {disk} && mount -o loop {disk} {data}")
     try:
         start(mesh, node, {"LD_PRELOAD": str(shim), "AHEAD": str(ahead)})

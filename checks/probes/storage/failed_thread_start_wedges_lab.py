@@ -1,10 +1,12 @@
 """promises.md: "Five seconds after a fault ends, its labs are covered again". A lab cannot start a thread for one second (a limit on tasks, or on memory), just when
 a batch needs one. That batch stays in the queue, and every later one is refused for its age before a thread is tried again. The lab is `overloaded` for
 all large batches until it is restarted, although it is idle. Needs `cc`."""
-import subprocess, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.search_load import library, queries
+import sys, time
+
+from checks.harness.machine import compile_library
+from checks.harness.scene import staged
+from checks.harness.spectra import candidates, queries
+from checks.harness.verdict import until
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -18,15 +20,13 @@ int pthread_create(void *thread, void *attributes, void *start, void *argument) 
 }
 """
 with staged("--labs", 1) as mesh:
-    (source := mesh.folder / "shim.c").write_text(SHIM)
-    if subprocess.run(f"cc -shared -fPIC -o '{source.with_suffix('.so')}' '{source}' -ldl", shell=True).returncode:
-        sys.exit(2)
+    shim = compile_library(mesh.folder / "shim.so", SHIM)
     (lab,), switch = mesh.nodes("lab"), mesh.folder / "no-threads"
     mesh.kill(lab)
     time.sleep(0.5)
-    lab["argv"] = ["env", f"LD_PRELOAD={source.with_suffix('.so')}", f"NO_THREADS={switch}", *lab["argv"]]
+    lab["argv"] = ["env", f"LD_PRELOAD={shim}", f"NO_THREADS={switch}", *lab["argv"]]
     mesh.restart(lab)
-    until("the deposit is taken", lambda: mesh.deposit(0, library(20000)) == 201)
+    until("the deposit is taken", lambda: mesh.deposit(0, candidates(20000)) == 201)
     until("it is searched", lambda: mesh.search(queries(1))[1]["coverage"]["covered"].get("lab-0000") == 1)
     ask = lambda: mesh.search(queries(200), fragment_da=0.5)[1]["coverage"]["missing"].get("lab-0000", "covered")
     until("a large batch is covered", lambda: ask() == "covered")

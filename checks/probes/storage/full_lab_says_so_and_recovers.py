@@ -6,14 +6,19 @@ import re
 import shutil
 import time
 
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.stress_kit import await_complete, config, health, memory_mb, stop, write_mgf
+from checks.harness.bulk_spectra import write_mgf
+from checks.harness.nodes import config_path, health
+from checks.harness.processes import memory_mb
+from checks.harness.scene import end_node, staged
+from checks.harness.spectra import entry
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge, until
 
 
 def restart(mesh, node, megabytes):
-    stop(node)
-    text = re.sub(r"^memory_mb = .*\n", "", config(node).read_text(), flags=re.M)
-    config(node).write_text(text.replace("[role.lab]\n", f"[role.lab]\nmemory_mb = {megabytes}\n"))
+    end_node(node)
+    text = re.sub(r"^memory_mb = .*\n", "", config_path(node).read_text(), flags=re.M)
+    config_path(node).write_text(text.replace("[role.lab]\n", f"[role.lab]\nmemory_mb = {megabytes}\n"))
     mesh.restart(node)
 
 
@@ -49,7 +54,7 @@ def smallest_node_decides():
         peaks = [memory_mb(small["pid"], "VmHWM")]
 
         for node in (first, second, small):
-            stop(node)
+            end_node(node)
         shutil.rmtree(small["data_dir"] + "/index")
         mesh.restart(small)
         soon("the small node alone answers after a rebuild", lambda: mesh.ask("PEPTIDEWWK")[0])

@@ -3,15 +3,20 @@
 All nodes of a lab get the same limit, and are restarted 1 s after they end, as by the systemd unit. Curators deposit until ten files in a row fail.
 No node may die, and the lab must then be covered, and again after a restart. `ulimit_d` has the kernel refuse allocations. `killed` kills a node whose resident
 memory passes the limit, as a container or a full machine does; the limit is shown to it as RLIMIT_RSS. With CONTROL=1 the limit is ten times as high."""
-
 import os
 import resource
 import subprocess
 import threading
 import time
 from collections import Counter
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.stress_kit import CONTROL, await_complete, health, memory_mb, stop, write_mgf
+from checks.harness.bulk_spectra import write_mgf
+from checks.harness.machine import CONTROL
+from checks.harness.nodes import health
+from checks.harness.processes import memory_mb
+from checks.harness.scene import end_node, staged
+from checks.harness.spectra import entry
+from checks.harness.users import await_complete
+from checks.harness.verdict import judge, until
 
 LIMIT_MB, NODES = 2500 if CONTROL else 250, int(os.environ.get("NODES", 3))
 
@@ -41,7 +46,7 @@ def outgrow(kind):
             return seen["covered"] < 57 and f"{when} the lab was covered in {seen['covered']} of 60 answers"
 
         for node in mesh.nodes("lab"):
-            stop(node)
+            end_node(node)
         threads = [threading.Thread(target=supervise, args=[node]) for node in mesh.nodes("lab")]
         try:
             for thread in threads:

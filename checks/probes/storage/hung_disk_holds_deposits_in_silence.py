@@ -1,11 +1,14 @@
 """SAV-2 ("A full or failing disk refuses it with 503"), LIV-6. In a lab of two, one node's disk hangs: a preloaded library holds its syncs.
 A deposit of one spectrum at the other node, which is sound, must get a status within a minute, as must one at that node itself.
 The node must say that its disk hangs, and take deposits again with it. Needs cc."""
-import os, signal, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.hung_disk import with_disk_that_can_hang
-from checks.probes.kits.lab_faults import at_node, health, until_healthy
-from checks.probes.kits.scene import entry, judge, staged, until
+import os, signal
+
+from checks.harness.faults import with_disk_that_can_hang
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import judge, until
 
 
 def stage(hangs, at_faulty=False):

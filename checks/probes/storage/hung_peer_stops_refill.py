@@ -2,10 +2,13 @@
 If the disk of the peer that it asks first hangs, that peer sends `Working` for ever. The node never asks its other peer, which has the file,
 and indexes nothing that comes later. Give `control` as an argument to kill that peer instead."""
 import os, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import at_node, config, health, start, stop, within
+from checks.harness.nodes import config, health
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import within
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     late, *others = mesh.nodes("lab")

@@ -4,15 +4,16 @@ A lone node asks the directory to record a deposit, and the network holds that r
 that the list names, and only then does the request arrive. With CONTROL=1 it arrives before the node returns."""
 import os, shutil, signal, threading, time
 from contextlib import suppress
-from checks.probes.kits.client_kit import library, need, within
-from checks.probes.kits.lab_faults import Link
-from checks.probes.kits.operated_mesh import operated
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.relays import SharedLink
+from checks.harness.spectra import library
+from checks.harness.verdict import judge, need, until, within
 
 LARGER_THAN_A_READ = 400
 
 
-class HoldingLink(Link):
+class HoldingLink(SharedLink):
     """While `is_open` is clear, a connection stops at its first large request. What it holds outlives the sender."""
 
     def __init__(self, target, is_open, has_held):
@@ -38,7 +39,7 @@ def one_list_names_all_that_is_absent():
     is_open.set()
     files = {"run-1.mgf": library([1]).encode(), "late.mgf": library(range(100, 700)).encode()}
     send = lambda name: mesh.at_lab("hill", f"/v1/deposits?name={name}", files[name])[0]
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.join("hill", start=False)
         config = mesh.folder / "hill/node.toml"
         direct = through_links = config.read_text()

@@ -1,10 +1,13 @@
 """directory.md: a replica that lacks a file "serves all other records meanwhile". The directory is restored from a backup that lacks a file of one lab's records,
 and that lab is down. The gateway holds a later retirement of that lab, which it must give back before it reads the directory."""
-import shutil, sys, time
+import shutil, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.long_service import AsLab, leader_of, one_more, page, record, stop
+
+from checks.harness.nodes import leader_of
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
+from checks.probes.kits.long_service import AsLab, one_more, page, record
 
 OTHERS = 16
 
@@ -13,9 +16,9 @@ def restored_without_a_file():
     with staged("--labs", OTHERS + 2) as mesh:
         (down, _, *others), replicas = mesh.nodes("lab"), mesh.nodes("directory")
         for node in (down, *others):
-            stop(mesh, node)
-        record([AsLab(down, leader_of(mesh))], 1, 1100)
-        callers = [AsLab(node, leader_of(mesh)) for node in others]
+            crash(mesh, node)
+        record([AsLab(down, leader_of(mesh.nodes("directory"), timeout=5))], 1, 1100)
+        callers = [AsLab(node, leader_of(mesh.nodes("directory"), timeout=5)) for node in others]
         record(callers, 1, 320_000 // OTHERS, name=0)
         for _ in range(22_000 // OTHERS):  # so that a snapshot is taken
             one_more(callers)
@@ -27,14 +30,14 @@ def restored_without_a_file():
         until("a deposit is retired", lambda: not mesh.run("admin", "retire", down["lab"], 5, "--yes").returncode)
         time.sleep(5)  # so that the gateways hear of it
         for node in replicas:
-            stop(mesh, node)
+            crash(mesh, node)
             shutil.rmtree(node["data_dir"])
             shutil.copytree(backup, node["data_dir"])
         for node in replicas:
             mesh.restart(node)
         until("another lab takes a deposit", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201, 60)
         for node in mesh.nodes("gateway"):
-            stop(mesh, node)
+            crash(mesh, node)
             mesh.restart(node)
         time.sleep(15)
         if not all(page(node, "/healthz") for node in mesh.nodes("gateway")):

@@ -1,10 +1,12 @@
 """deposits.md says that `index/` is only a copy, that it is rebuilt if it is lost, and that "the node repairs its index by itself". But once the folder
 is removed under a running node, as an operator who is short of room may do, every deposit gets 503, while /healthz says 200.
 Only the scrub makes the folder again: up to an hour later, and never in a lab that is still empty."""
-import shutil, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.index_scenes import health, hits, index_of, judge
+import shutil, time
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge_after_control
+from checks.probes.kits.index_scenes import health, hits, index_of
 
 
 def deposit_after(damage, *flags, is_empty=False):
@@ -31,4 +33,4 @@ def an_empty_lab_even_after_scrubs():
     return deposit_after(shutil.rmtree, "--set", "lab.scrub_every_s=1", is_empty=True)
 
 
-judge(control_only_its_files_are_removed, the_folder_is_removed, an_empty_lab_even_after_scrubs)
+judge_after_control(control_only_its_files_are_removed, the_folder_is_removed, an_empty_lab_even_after_scrubs)

@@ -2,9 +2,10 @@
 records to a call and one call after the other, each confirmed by a majority. At the target's one deposit a minute, a far lab that is two weeks
 old misses the promise, however few spectra it has, and one that is a year old stays `behind` for three or four minutes after every restart."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.replica_tools import give_up, start, stop, within
+
+from checks.harness.client import call
+from checks.harness.scene import crash, staged, start
+from checks.harness.verdict import unstaged, until, within
 
 with staged("--labs", 8, "--lab-sizes", "7x10,1x20000", "--deposit-size", 1, "--wan", "global") as mesh:
     def is_covered(lab):
@@ -13,7 +14,7 @@ with staged("--labs", 8, "--lab-sizes", "7x10,1x20000", "--deposit-size", 1, "--
 
     def seconds_to_return(lab):
         deposits = until("the lab is covered", lambda: is_covered(lab))
-        stop(mesh, lab)
+        crash(mesh, lab)
         until("the lab is missed", lambda: not is_covered(lab))
         began = time.monotonic()
         start(mesh, lab)
@@ -23,6 +24,6 @@ with staged("--labs", 8, "--lab-sizes", "7x10,1x20000", "--deposit-size", 1, "--
 
     *_, young, old = mesh.nodes("lab")
     if seconds_to_return(young) > 5:
-        give_up("even a young lab takes over 5 s")
+        unstaged("even a young lab takes over 5 s")
     is_late = seconds_to_return(old) > 6  # a second for the look-ups themselves
 sys.exit(is_late)

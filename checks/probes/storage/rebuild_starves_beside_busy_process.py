@@ -1,9 +1,11 @@
 """promises.md says that a lab is covered again 5 s after a fault ends, and sizing.md that a rebuild takes 6 us a spectrum. But the rebuild runs under SCHED_IDLE, though the
 lab answers nobody until it is done. Beside one ordinary busy process for each core it gets 0.3% of the machine, so a rebuild of under a second takes minutes."""
 import os, shutil, subprocess, sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.index_scenes import LAB, index_of, judge, start, stop
+
+from checks.harness.client import call
+from checks.harness.scene import staged
+from checks.harness.verdict import judge_after_control, until
+from checks.probes.kits.index_scenes import LAB, index_of, start, stop
 
 LIMIT = 45
 
@@ -43,4 +45,4 @@ def beside_one_busy_process():
     return rebuild_beside(1)
 
 
-judge(control_an_idle_core, beside_one_busy_process)
+judge_after_control(control_an_idle_core, beside_one_busy_process)

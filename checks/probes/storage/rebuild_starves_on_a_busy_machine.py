@@ -2,10 +2,12 @@
 itself. Since 598d774 a rebuild runs under SCHED_IDLE, which gets 0.3% of a core that anything else wants. So beside one ordinary busy
 process for each core, a lab that rebuilds in about a second on an idle core stays missing for minutes, and a full-size one for hours."""
 import os, shutil, subprocess, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.admitted_faults import stop, text_of, unstaged
-from checks.probes.kits.scene import noise, staged, until
+from checks.harness.nodes import health
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import noise
+from checks.harness.verdict import unstaged, until
 
 CORE = {max(os.sched_getaffinity(0))}  # The lab's machine.
 pinned = lambda: os.sched_setaffinity(0, CORE)
@@ -16,7 +18,7 @@ with staged("--labs", 1, "--lab-sizes", 200000, "--deposit-size", 20000, "--peak
     until("the lab is covered", is_covered)
 
     def seconds_to_rebuild(limit):
-        stop(mesh, lab)
+        crash(mesh, lab)
         shutil.rmtree(Path(lab["data_dir"]) / "index")
         mesh.started.append(subprocess.Popen(lab["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, preexec_fn=pinned))
         lab["pid"], start = mesh.started[-1].pid, time.monotonic()
@@ -33,7 +35,7 @@ with staged("--labs", 1, "--lab-sizes", 200000, "--deposit-size", 20000, "--peak
     try:
         beside = seconds_to_rebuild(limit)
         print(f"beside one busy process of ordinary priority it is back after {beside:.1f} s" if beside else
-              f"beside one busy process of ordinary priority it is still missing after {limit:.0f} s: {text_of(lab, '/healthz')}")
+              f"beside one busy process of ordinary priority it is still missing after {limit:.0f} s: {health(lab, '/healthz')}")
     finally:
         rival.kill()
         rival.wait()

@@ -2,9 +2,13 @@
 A file that the other node has no room for gets 503, stays in `log/`, cannot be withdrawn, and is sent again every second. After the next restart the node refuses
 ALL deposits, for good, and says that it "has not yet caught up with the directory". Give `control` as an argument to leave the large file out."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.lab_faults import at_node, health, library, room_for, start, stop, until_healthy, within
+
+from checks.harness.nodes import health, until_healthy
+from checks.harness.processes import room_for
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import bulky_library, entry
+from checks.harness.users import at_node
+from checks.harness.verdict import within
 
 with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     first, second = mesh.nodes("lab")
@@ -13,7 +17,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     start(mesh, second, before=room_for(1_000_000))
     until_healthy(second)
     if "control" not in sys.argv:
-        print("a file that the other node has no room for:", deposit(library(2000)))
+        print("a file that the other node has no room for:", deposit(bulky_library(2000)))
     print("a small one:", status := deposit(entry("PEPTIDEWWK"))[0])
     if status != 201:
         sys.exit(2)

@@ -3,12 +3,13 @@
 A backup's snapshot has one damaged byte. The replicas wait, and the first is then restarted. With CONTROL=1 it is not."""
 import os, shutil, time
 from concurrent.futures import ThreadPoolExecutor
-from checks.probes.kits.operated_mesh import need, operated, within
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, until, within
 
 
 def the_directory_still_waits():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.join("hill")
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(lambda number: mesh.deposit("hill", number), range(1, 3600)))

@@ -3,16 +3,19 @@ At every start a node reads ALL its records from the directory before it answers
 standard workload (a deposit a minute), a lab that is 250 ms from the directory is missing for over 10 s after each restart, and after a year for two minutes.
 Give `control` as an argument for a lab of 100 deposits."""
 import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import noise, staged
-from checks.probes.kits.lab_faults import Link, config, reconfigure, start, stop, until_healthy, within
+
+from checks.harness.nodes import config, replace_in_config, until_healthy
+from checks.harness.relays import SharedLink
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import noise
+from checks.harness.verdict import within
 
 with staged("--labs", 1, "--lab-sizes", 100 if "control" in sys.argv else 43_200, "--deposit-size", 1, "--peaks", "prepared") as mesh:
     (node,) = mesh.nodes("lab")
     until_healthy(node)
     stop(mesh, node)
     for address in config(node)["directory"]:
-        reconfigure(node, f'"{address}"', f'"{Link(address, delay_s=0.25).address}"')
+        replace_in_config(node, f'"{address}"', f'"{SharedLink(address, delay_s=0.25).address}"')
     start(mesh, node)
     began = time.monotonic()
     within(60, lambda: (mesh.search(noise(2), precursor_da=400)[1] or {}).get("status") == "complete")

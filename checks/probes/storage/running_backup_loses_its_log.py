@@ -4,12 +4,13 @@ The copy takes `snapshot` first and `log` last, and in between the replica saves
 With CONTROL=1 the copy takes `log` first."""
 import os, shutil, time
 from concurrent.futures import ThreadPoolExecutor
-from checks.probes.kits.operated_mesh import operated, need
-from checks.probes.kits.scene import judge, until
+from checks.harness.manual_mesh import founded
+from checks.harness.operated_mesh import OperatedMesh
+from checks.harness.verdict import judge, need, until
 
 
 def the_backup_has_what_came_before_it():
-    with operated() as mesh:
+    with founded(OperatedMesh) as mesh:
         mesh.join("hill")
         mesh.deposit("hill", 1)
         data, backup = mesh.folder / "directory-0/data", mesh.folder / "backup/directory"

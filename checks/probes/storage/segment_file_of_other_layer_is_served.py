@@ -1,10 +1,12 @@
 """promises.md says that "damage to the index's files never reaches an answer". But a segment's file does not say which layer or deposit it
 belongs to, and the files' names are used again after a restart. So a whole file under the wrong name, or a stale one, passes every check: complete
 answers lack saved spectra, give hits under the wrong deposit, and bring a withdrawn spectrum back."""
-import sys, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.index_scenes import files_with, filler, health, hits, index_of, judge, start, stop
+import time
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge_after_control, until
+from checks.probes.kits.index_scenes import files_with, filler, health, hits, start, stop
 
 
 def only_file_with(mesh, text):
@@ -55,4 +57,4 @@ def two_files_swapped():
             return f"each hit names the other's deposit: {found}"
 
 
-judge(control_a_file_that_is_cut_short, a_stale_file, two_files_swapped)
+judge_after_control(control_a_file_that_is_cut_short, a_stale_file, two_files_swapped)

@@ -1,11 +1,15 @@
 """promises.md: a gateway that alone is cut off from the directory "learns of new deposits" from the labs, and goes on covering them.
 A node's disk is slow to take the header of each new layer of its index, while its lab takes three deposits. Needs `cc`."""
-import subprocess, sys, time
+import time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.lab_faults import at_node, start, stop, until_healthy
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.search_load import cuts, set_faults
+
+from checks.harness.faults import cuts, set_faults
+from checks.harness.machine import compile_library
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import judge, until
 
 SLOW_LAYERS = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -25,7 +29,7 @@ def missing_while_indexing(nodes, layer_ms):
     """The last node takes the deposits. The first is the slow one, and the only one that leaves can reach."""
     with staged("--labs", 1, "--lab-replicas", nodes, "--network-faults") as mesh, ThreadPoolExecutor() as curators:
         (slow, *others), shim = mesh.nodes("lab"), mesh.folder / "slow.so"
-        until("the shim compiles", lambda: not subprocess.run(f"cc -shared -fPIC -o {shim} -x c - -ldl", shell=True, input=SLOW_LAYERS, text=True).returncode, 0)
+        compile_library(shim, SLOW_LAYERS)
         stop(mesh, slow)
         start(mesh, slow, {"LD_PRELOAD": str(shim), "LAYER_MS": str(layer_ms)})
         until_healthy(slow)

@@ -3,9 +3,12 @@ Nothing locks `data_dir`, so two nodes of a lab run on one folder (a copied node
 They also give their index files the same names, and a segment does not say whose it is, so after a restart `complete` answers can be wrong; the probe looks for one for a minute.
 Give `control` as an argument to leave each node its own folder."""
 import random, sys, threading, time
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, entry, staged
-from checks.probes.kits.lab_faults import at_node, health, peptide_entry, reconfigure, start, stop, within
+
+from checks.harness.nodes import health, replace_in_config
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import PEAKS, entry, peptide_entry
+from checks.harness.users import at_node
+from checks.harness.verdict import within
 
 def rounds(mesh, first, second):
     """Deposits at both nodes, stops both, and asks the first alone. Returns (receipts, what is wrong)."""
@@ -40,7 +43,7 @@ while True:
         first, second = mesh.nodes("lab")
         stop(mesh, second)
         if "control" not in sys.argv:
-            reconfigure(second, f'"{second["data_dir"]}"', f'"{first["data_dir"]}"')
+            replace_in_config(second, f'"{second["data_dir"]}"', f'"{first["data_dir"]}"')
         receipts, wrong = rounds(mesh, first, second)
         folders = {file.parent for file in mesh.folder.rglob("*.deposit")}
         print(f"{len(receipts)} receipts, from {len(folders)} folder(s); {wrong or 'no wrong answer'}")

@@ -3,10 +3,13 @@ That holds only if `read` fails. If `open` fails (EIO or EUCLEAN from a bad inod
 a lone lab stays healthy with no copy, a replica that needs the file never fetches its peer's, and sending the file again gets 503 for ever.
 Give `control` as an argument to corrupt the files instead."""
 import shutil, sys, time
-sys.dont_write_bytecode = True
+
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged
-from checks.probes.kits.lab_faults import at_node, health, start, stop, within
+from checks.harness.nodes import health
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.users import at_node
+from checks.harness.verdict import within
 
 def spoil(node):
     (file,) = Path(node["data_dir"], "log").iterdir()

@@ -2,11 +2,13 @@
 A node that fails to read its whole and undamaged `ledger` at one start (EIO, EMFILE, EACCES) silently takes it for empty and writes over it.
 If the directory was restored meanwhile, the only record is destroyed and the withdrawn deposit is searched again. Give `control` as an argument for no read error."""
 import shutil, sys, time
-sys.dont_write_bytecode = True
+
 from contextlib import suppress
 from pathlib import Path
-from checks.probes.kits.scene import entry, staged, until
-from checks.probes.kits.lab_faults import health, start, stop, until_healthy, within
+from checks.harness.nodes import health, until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import entry
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1) as mesh:
     (node,), replicas = mesh.nodes("lab"), mesh.nodes("directory")

@@ -2,9 +2,11 @@
 description. The lab loses its disk, and the binary in SPECTRAMESH is sent the same file."""
 import os, shutil, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number
-from checks.probes.kits.scene import staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need, until
 
 need("SPECTRAMESH_OLD names a build of 270cb5cb", OLD := os.environ.get("SPECTRAMESH_OLD"))
 decoy, target = peptide_number(1), peptide_number(2)

@@ -2,21 +2,21 @@
 import os
 import shutil
 
+from checks.harness.scene import end_node, staged
+from checks.harness.verdict import judge
 from checks.probes.kits.diagnosis_kit import Patient
-from checks.probes.kits.scene import judge, staged
-from checks.probes.kits.stress_kit import stop
 
 
 def it_reads_outdated_until_it_is_upgraded():
     with staged("--labs", 2) as mesh:
         lab = Patient(mesh, mesh.nodes("lab")[0])
-        stop(lab.node)
+        end_node(lab.node)
         shutil.rmtree(lab.data)
         lines = lab.file.read_text().split("[tuning]")[0].splitlines(True)
         lab.file.write_text("".join(line for line in lines if not line.startswith(("keeps_leaves", "region"))))
         lab.start(os.environ["SPECTRAMESH_OLD"])
         assert "wire version 14" in lab.reads(lab.status, "outdated", searched=False)["what"]
-        stop(lab.node)
+        end_node(lab.node)
         lab.start()
         lab.both_read(searched=True)
 

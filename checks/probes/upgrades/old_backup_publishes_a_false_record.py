@@ -4,12 +4,14 @@ number from the next leader. The old one wakes and logs a `Publish` for it. The 
 If the lab reports the number as disputed, its operator settles that by the receipt. Needs `cc`."""
 import math, os, shutil, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.lab_faults import at_node, health, peptide_entry, start, stop
-from checks.probes.kits.replica_tools import all_well, leader_of
-from checks.probes.kits.scene import BINARY, staged, until
-from checks.probes.kits.search_load import set_faults, with_shiftable_clocks
+
+from checks.harness.faults import set_faults, with_shiftable_clocks
+from checks.harness.machine import BINARY
+from checks.harness.nodes import all_well, health, leader_of
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import peptide_entry
+from checks.harness.users import at_node
+from checks.harness.verdict import need, until
 
 need("SPECTRAMESH_OLD names the binary of the earlier release", OLD := os.environ.get("SPECTRAMESH_OLD"))
 

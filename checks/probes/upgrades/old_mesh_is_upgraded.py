@@ -2,16 +2,23 @@
 
 The binary in SPECTRAMESH_OLD makes a mesh with a history, and is stopped amid deposits. The binary in SPECTRAMESH then starts on the same folders,
 is killed, and starts again. One lab's node and one replica of the directory have missed the end of the history."""
-import json, os, signal, subprocess, sys, tempfile, threading, time
+import json, os, signal, subprocess, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import BINARY, free_address, mgf, need, peptide_number, spectrum_of, within
-from checks.probes.kits.lab_faults import at_node, is_gone, start, stop, until_healthy
-from checks.probes.kits.member_wire import DIRECTORY, STATUS, Link, credentials, keys_of, replicas_of
-from checks.probes.kits.scene import call, judge, staged, until
+
+from checks.harness.client import call
+from checks.harness.launcher import comes_up, layout_in, up_command
+from checks.harness.machine import BINARY
+from checks.harness.member import DIRECTORY, STATUS, Link, credentials, keys_of, replicas_of
+from checks.harness.nodes import until_healthy
+from checks.harness.ports import free_address
+from checks.harness.processes import is_gone
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import at_node
+from checks.harness.verdict import judge, need, until, within
 
 need("SPECTRAMESH_OLD names the binary of the earlier release", OLD := os.environ.get("SPECTRAMESH_OLD"))
 FILES_PER_LAB, WITHDRAWN, RETIRED, MISSED = 6, 2, 3, 4  # The last three are places among a lab's files.
@@ -196,10 +203,9 @@ class History:
         for node in self.labs["solo"] if by_up else nodes:
             start(self.mesh, node)
         if by_up:
-            (layout := self.mesh.folder / "mesh.json").unlink(missing_ok=True)
-            self.mesh.started.append(up := subprocess.Popen([BINARY, "up", "--dir", self.mesh.folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-            assert within(130, lambda: layout.exists() or up.poll() is not None) and up.poll() is None, "`up` does not resume"
-            self.up, pids = up.pid, {node["name"]: node["pid"] for node in json.loads(layout.read_text())["nodes"]}
+            up = self.mesh.spawn(up_command(self.mesh.folder))
+            assert comes_up(up, self.mesh.folder, 130), "`up` does not resume"
+            self.up, pids = up.pid, {node["name"]: node["pid"] for node in layout_in(self.mesh.folder)["nodes"]}
             for node in nodes:
                 node["pid"] = pids.get(node["name"], node["pid"])
 

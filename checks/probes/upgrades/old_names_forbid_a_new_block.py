@@ -2,9 +2,10 @@
 names are remembered for good, so once a policy has ever named 30,000, no new name can be blocked, although the policy is empty. Nothing
 short of deleting policy.toml at every node mends that."""
 import json, sys
-sys.dont_write_bytecode = True
-from checks.probes.kits.admitted_faults import unstaged
-from checks.probes.kits.scene import entry, staged, until
+
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import unstaged, until
 
 with staged("--labs", 1, "--guarded") as mesh:
     change = lambda names: mesh.at_lab(0, "/v1/policy", json.dumps({"researchers": names, "based_on": mesh.at_lab(0, "/v1/policy/version")[1]}).encode(), "PATCH")

@@ -1,10 +1,13 @@
 """directory.md: a record "is never lost or renumbered", and a withdrawn name is erased. A lab's older records are only in the replicas' files, so this ages a real lab
 until its first ones are, and then repeats a deposit, withdraws one, empties each replica in turn, and takes the lab's files away from all three at once."""
-import shutil, sys
+import shutil
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import entry, judge, staged, until
-from checks.probes.kits.long_service import AsLab, age, leader_of, one_more, page, record, stop
+
+from checks.harness.nodes import leader_of
+from checks.harness.scene import crash, staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import judge, until
+from checks.probes.kits.long_service import AsLab, age, one_more, page, record
 
 OTHERS = 16
 
@@ -19,15 +22,15 @@ def old_records(mesh):
 
     def restart(nodes, meddle):
         for node in nodes:
-            stop(mesh, node)
+            crash(mesh, node)
             meddle(Path(node["data_dir"]))
         for node in nodes:
             mesh.restart(node)
         until("the nodes are well again", lambda: all(page(node, "/healthz") for node in nodes), 90)
 
     for node in others:
-        stop(mesh, node)
-    callers = [AsLab(node, leader_of(mesh)) for node in others]
+        crash(mesh, node)
+    callers = [AsLab(node, leader_of(mesh.nodes("directory"), timeout=5)) for node in others]
     record(callers, 1, 320_000 // OTHERS)
     for _ in range(22_000 // OTHERS):  # so that a snapshot is taken
         one_more(callers)

@@ -12,12 +12,13 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.dont_write_bytecode = True
+from checks.harness.client import call
+from checks.harness.machine import BINARY, ROOT
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.verdict import need, until, within
 
-from checks.probes.kits.client_kit import mgf, need, peptide_number, spectrum_of, within  # noqa: E402
-from checks.probes.kits.scene import BINARY, call, staged, until  # noqa: E402
-
-ARCHIVES = Path(__file__).resolve().parents[3] / "testdata" / "releases"
+ARCHIVES = ROOT / "testdata" / "releases"
 # `up` writes these again, and they name the folder that they were made in.
 LEFT_OUT = {"node.toml", "node.log", "mesh.json", "example.mgf"}
 LABS = PLAIN, CLOSED, SUSPENDED, LEFT, REVOKED = range(5)

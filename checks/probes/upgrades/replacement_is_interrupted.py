@@ -9,9 +9,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.lab_faults import start, stop, until_healthy
-from checks.probes.kits.scene import BINARY, staged, until
+from checks.harness.machine import BINARY
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need, until
 
 need("SPECTRAMESH_OLD names the binary of 0.2.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
 RUNS = [f"run{number}.mgf" for number in range(60)]

@@ -2,9 +2,11 @@
 A lab that has lost an older deposit must not restore it from its file with other peptides. A backup restores it, and so does a replacement under a new number."""
 import shutil, sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import PEAKS, staged, until
-from checks.probes.kits.client_kit import await_count, listed, need
+
+from checks.harness.scene import staged
+from checks.harness.spectra import PEAKS
+from checks.harness.users import await_count, listed
+from checks.harness.verdict import need, until
 from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED
 
 

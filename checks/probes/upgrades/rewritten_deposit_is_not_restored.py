@@ -9,9 +9,11 @@ import sys
 import tempfile
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import library, listed, mgf, need, peptide_number, spectrum_of
-from checks.probes.kits.scene import BINARY, staged, until
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need, until
 
 need("SPECTRAMESH_OLD names the binary of 0.2.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
 

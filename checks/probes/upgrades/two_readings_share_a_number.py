@@ -2,9 +2,13 @@
 as this one does. Neither has a record, and both ask a slow directory for one."""
 import sys, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import await_count, cut_off, heal, library, listed, paused, within
+
+from checks.harness.faults import cut_off, set_faults
+from checks.harness.nodes import paused
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import await_count, listed
+from checks.harness.verdict import until, within
 from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED
 
 log_file = lambda node: Path(node["data_dir"]) / "log" / f"{DIGEST}.deposit"
@@ -23,7 +27,7 @@ with staged("--labs", 2, "--lab-replicas", 2, "--network-faults") as mesh:
     mesh.restart(new), mesh.restart(old)
     time.sleep(4)
     with paused(*mesh.nodes("directory")):
-        heal(mesh)
+        set_faults(mesh)
         time.sleep(2.5)
     until("both nodes list it", lambda: all(len(listed(mesh, node=node)) == 2 for node in (0, 1)))
     is_one = within(20, lambda: log_file(new).read_bytes() == log_file(old).read_bytes())

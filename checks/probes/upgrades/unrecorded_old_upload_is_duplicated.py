@@ -2,10 +2,12 @@
 a node that is down. Today's command reads the file differently, and the lab must not end up with both readings."""
 import os, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import listed, need
-from checks.probes.kits.lab_faults import at_node, start, stop, until_healthy, within
-from checks.probes.kits.scene import BINARY, staged
+
+from checks.harness.machine import BINARY
+from checks.harness.nodes import until_healthy
+from checks.harness.scene import staged, start, stop
+from checks.harness.users import at_node, listed
+from checks.harness.verdict import need, within
 
 need("SPECTRAMESH_OLD names the binary of 0.2.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
 ENTRY = "BEGIN IONS\nSEQ={}\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n"

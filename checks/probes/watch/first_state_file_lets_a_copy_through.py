@@ -2,9 +2,11 @@
 The run is replaced by x.mgf, which is deposited again. The control keeps this release's state file."""
 import json, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import listed, need, peptide_number, start_watch, within
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import WRITERS
 
 deposits = {}

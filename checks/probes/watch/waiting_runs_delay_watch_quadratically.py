@@ -1,9 +1,11 @@
 """searching.md: "A file is deposited once it has not changed for --settle". `lab watch` writes its whole state anew for each run that waits for its table."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need, peptide_number, start_watch, within
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.users import start_watch
+from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import WRITERS
 
 written = {}

@@ -2,9 +2,12 @@
 the process aborts. `deposit`, `lookup` and `search` abort in the same way, in place of exit status 1."""
 import resource, signal, subprocess, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged, until
-from checks.probes.kits.client_kit import library, listed, within
+
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import listed
+from checks.harness.verdict import until, within
 
 LIMIT = 1 << 20
 

@@ -1,8 +1,11 @@
 """A run that `watch` deposited is withdrawn. A second table of it lies in the folder. A restart of `watch` publishes the run again."""
 import subprocess, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, entry, staged, until
+
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged
+from checks.harness.spectra import entry
+from checks.harness.verdict import until
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as folder:
     def watch(seconds):

@@ -2,9 +2,12 @@
 look again before it sends a file. A file that is being written anew while an earlier upload waits for the lab is deposited half-written."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import answering, library, listed, need, paused, start_watch
+
+from checks.harness.nodes import paused
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import answering, listed, start_watch
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()

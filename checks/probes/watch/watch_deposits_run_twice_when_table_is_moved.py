@@ -2,9 +2,11 @@
 a finished run is archived file by file, `lab watch` deposits the run a second time with the table that it had passed over. No file has changed, and nothing has failed."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import listed, mgf, need, peptide_number, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()

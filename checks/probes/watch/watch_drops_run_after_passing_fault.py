@@ -2,9 +2,11 @@
 files is unusable for a few seconds, as when it is full. The sound run is "left until it changes", and is never deposited."""
 import os, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import listed, mgf, peptide_number, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()

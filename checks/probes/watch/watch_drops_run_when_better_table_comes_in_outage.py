@@ -3,9 +3,11 @@ and flags". If a better table comes while the lab is down, the watcher turns to 
 with other files", although those still lie in the folder, unchanged."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import listed, peptide_number, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import until, within
 from checks.probes.kits.watch_story import WRITERS
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -2,9 +2,11 @@
 after --retry-for (30 s; 3 s here), and nothing in the folder is deposited when the lab is back."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import library, listed, need, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import listed, start_watch
+from checks.harness.verdict import until, within
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (node,), log = mesh.nodes("lab"), Path(scratch, "log")

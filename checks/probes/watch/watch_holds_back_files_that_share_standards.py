@@ -2,9 +2,11 @@
 A withdrawn library shares 11 reference spectra with others. Those are not the withdrawn run, and must still be deposited, once they are approved."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, hits_of, library, listed, need, peptide_number, start_watch
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need
 
 STANDARDS = range(11)
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:

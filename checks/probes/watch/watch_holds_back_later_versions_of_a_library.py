@@ -2,9 +2,11 @@
 once the second, which has all its spectra, is live. The third brings nothing back, and must be deposited once it is approved. The control withdraws nothing."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, hits_of, library, listed, need, peptide_number, start_watch
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need
 
 SCENES = dict(control=(0, 60, 80, 100), small=(1000, 60, 80, 100), large=(2000, 600, 800, 1000))
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:

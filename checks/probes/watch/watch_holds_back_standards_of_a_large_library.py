@@ -2,9 +2,11 @@
 many spectra. A new library with those 11 brings nothing back, and must be deposited once it is approved. In the control the live one is small."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, hits_of, library, listed, need, peptide_number, start_watch
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need
 
 SIZES = dict(control=90, medium=200, large=1000)
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -3,9 +3,11 @@ A file with identified spectra that the lab does not have must not be left as "d
 The curator may be asked, but not about the control."""
 import sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, hits_of, library, listed, need, peptide_number, start_watch, within
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import WRITERS, mzml
 
 run = lambda first, count: [peptide_number(first + it) for it in range(count)]

@@ -3,9 +3,11 @@ withdrawn. From then on `lab watch` calls every new library that has the same 11
 sent, and although a live library has those spectra too. It must be deposited once it is approved."""
 import shutil, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged
-from checks.probes.kits.client_kit import answering, library, listed, need, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library
+from checks.harness.users import answering, listed, start_watch
+from checks.harness.verdict import need
 
 with tempfile.TemporaryDirectory() as scratch:
     folder, backup, watched, log = (Path(scratch, name) for name in ("mesh", "backup", "watched", "log"))

@@ -2,9 +2,11 @@
 Once a run has been deposited with a table, and the table is gone, any new file under that run's name is neither deposited nor named, even an MGF that has its own peptides."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import answering, hits_of, library, listed, mgf, need, peptide_number, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()

@@ -2,13 +2,16 @@
 stopped. The curator withdraws the deposit, the lab and the directory go back to a backup, and the curator repeats the withdrawal by digest."""
 import shutil, subprocess, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import BINARY, staged, until
-from checks.probes.kits.client_kit import hits_of, library, listed, need, peptide_number, within
-from checks.probes.kits.lab_faults import Link
+
+from checks.harness.machine import BINARY
+from checks.harness.relays import SharedLink
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import hits_of, listed
+from checks.harness.verdict import need, until, within
 
 
-class LosesReceipts(Link):
+class LosesReceipts(SharedLink):
     """Carries nothing back once an upload has begun."""
     is_uploading = False
 

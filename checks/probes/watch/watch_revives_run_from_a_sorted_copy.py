@@ -1,9 +1,10 @@
 """REM-10; searching.md: "A run is deposited once, whichever of its files are moved, renamed or gzipped later".
 A converter picks the peaks anew, calibrates the precursors by 3 ppm, sorts by them, and writes no scans. Its copy lies beside the run, and is then renamed."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS, play, with_other_heights
 
 mz = lambda peptide: spectrum_of(peptide)["precursor_mz"]

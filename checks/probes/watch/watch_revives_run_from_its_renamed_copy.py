@@ -2,9 +2,11 @@
 A run lies in the folder as mzML and as MGF. The mzML is archived, and `lab watch` says that it leaves the MGF. Then the MGF and its table are renamed, and it deposits them."""
 import base64, struct, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import hits_of, listed, start_watch
+from checks.harness.verdict import need, until
 
 
 def mzml(peptides):

@@ -1,9 +1,9 @@
 """REM-10; searching.md: "A run is deposited once, whichever of its files are moved, renamed or gzipped later".
 A withdrawn run is renamed and gets another format. Its own file cannot be read just then, or waited alone and is deleted after the conversion."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import play
 
 with staged("--labs", 7) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -3,9 +3,13 @@
 confirmed by the other two; the run's table then changes, and `lab watch` publishes the withdrawn spectra again."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import call, staged, until
-from checks.probes.kits.client_kit import answering, cut_off, hits_of, listed, mgf, need, peptide_number, start_watch, within
+
+from checks.harness.client import call
+from checks.harness.faults import cut_off
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import answering, hits_of, start_watch
+from checks.harness.verdict import need, until, within
 
 with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
     (folder := Path(scratch, "runs")).mkdir()

@@ -3,9 +3,11 @@ its start, or when a run is sent otherwise. So if the lab and the directory go b
 deposits the withdrawn run again, although it ran during the withdrawal, has its state, and the curator has repeated the withdrawal by digest."""
 import shutil, sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import hits_of, library, listed, need, peptide_number, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import hits_of, listed, start_watch
+from checks.harness.verdict import need, until, within
 
 with tempfile.TemporaryDirectory() as scratch:
     folder, backup, log, runs = Path(scratch, "mesh"), Path(scratch, "backup"), Path(scratch, "log"), ("control", "run7")

@@ -3,9 +3,11 @@ After a reboot `lab watch` starts on the empty mount point, and the share with t
 It judges the first run before it has read that file, and deposits it again with the table that it had passed over."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import answering, hits_of, listed, mgf, need, peptide_number, start_watch
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import answering, hits_of, listed, start_watch
+from checks.harness.verdict import need, until
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
     def is_deposited_again(first, is_late, is_withdrawn):

@@ -1,9 +1,9 @@
 """REM-10; searching.md: "A run is deposited once".
 A copy in another format comes after its run has gone, and gets a new name and another table, or has them from the start."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import play
 
 with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:

@@ -2,9 +2,11 @@
 and 40 entries without peaks, which were deposited. A new library then brings those 40 spectra back. In the control the empty entries are 39."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, held, hits_of, library, listed, mgf, need, peptide_number, spectrum_of, start_watch
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
+from checks.harness.users import answering, held, hits_of, listed, start_watch
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS
 
 

@@ -2,9 +2,11 @@
 Monday's qc.mgf is deposited and cleared away. Tuesday's run comes as qc.mzML, gets its own name, and is then searched. It must be deposited once it is approved, and the control unasked."""
 import base64, struct, sys, tempfile
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.scene import staged, until
-from checks.probes.kits.client_kit import answering, hits_of, listed, mgf, need, peptide_number, spectrum_of, start_watch, within
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number, spectrum_of
+from checks.harness.users import answering, listed, start_watch
+from checks.harness.verdict import need, until
 
 
 def mzml(peptides):

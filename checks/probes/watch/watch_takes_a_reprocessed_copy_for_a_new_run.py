@@ -1,9 +1,9 @@
 """REM-10; searching.md: "A run is deposited once".
 A converter computes the heights of the peaks anew. Its copy comes after the withdrawn run has gone, under another name."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS, play, with_other_heights
 
 WRITERS["MGF"] = lambda peptides: with_other_heights(WRITERS["mgf"](peptides))

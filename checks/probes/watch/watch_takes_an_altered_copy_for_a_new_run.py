@@ -1,9 +1,10 @@
 """REM-10; searching.md: "A run is deposited once".
 A converter both numbers the scans anew and calibrates the precursors. Its copy lies beside the run, and is then renamed and gets its own table."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need, spectrum_of
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, spectrum_of
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS, play
 
 WRITERS["mgf"] = lambda peptides: "".join(mgf(it, SCANS=scan, PEPMASS=spectrum_of(it)["precursor_mz"] + 0.001) for scan, it in enumerate(peptides[::-1], 1))

@@ -2,9 +2,11 @@
 a peptide, so `--skip-invalid` left them out. A new library has those 40 with peptides, and must not bring them back. In the control the live one lacks them."""
 import sys, tempfile, time
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import answering, held, hits_of, library, listed, mgf, need, peptide_number, start_watch
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import library, mgf, peptide_number
+from checks.harness.users import answering, held, hits_of, listed, start_watch
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS
 
 SCENES = dict(control=0, skipped=1000)

@@ -2,9 +2,9 @@
 New runs come under one working name and then get their own. Each must be deposited once the curator has approved it,
 also after a withdrawal. A run that never had the old name needs no approval."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import play
 
 with staged("--labs", 5) as mesh, tempfile.TemporaryDirectory() as scratch:

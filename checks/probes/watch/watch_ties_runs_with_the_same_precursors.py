@@ -2,9 +2,9 @@
 A second injection has the very precursors of the first, as a targeted method gives them. It lies beside the first under one name, and then gets its own.
 It looks like a copy, and must be deposited once the curator has approved it."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS, play, with_other_heights
 
 WRITERS["MGF"] = lambda peptides: with_other_heights(WRITERS["mgf"](peptides))

@@ -2,9 +2,10 @@
 New runs come under one working name, beside the last one's MGF, which has no scan numbers. The first is withdrawn.
 The next must be deposited once the curator has approved it."""
 import sys, tempfile
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import mgf, need
-from checks.probes.kits.scene import staged
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf
+from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS, play
 
 WRITERS["mgf"] = lambda peptides: "".join(map(mgf, peptides))

@@ -1,34 +1,38 @@
 """An HTTP CONNECT proxy as a hospital runs one, and plain tunnels, either of which can lose its far side."""
+
 import base64
 import select
 import socket
 import threading
 from contextlib import suppress
 
+from .ports import address_of, split
+from .relays import hang_up
+
 
 class Tunnels:
     """Leads every connection to one address."""
 
-    def __init__(self, target=None):
-        self.target, self.far_sides, self.is_cut = target, [], False
+    def __init__(self, target: str | None = None) -> None:
+        self.target, self.is_cut = target, False
+        self.far_sides: list[socket.socket] = []
         self.server = socket.create_server(("127.0.0.1", 0), backlog=512)
-        self.address = f"127.0.0.1:{self.server.getsockname()[1]}"
+        self.address = address_of(self.server)
         threading.Thread(target=self.accept, daemon=True).start()
 
-    def accept(self):
+    def accept(self) -> None:
         while True:
             threading.Thread(target=self.serve, args=(self.server.accept()[0],), daemon=True).start()
 
-    def target_of(self, near):
+    def target_of(self, near: socket.socket) -> str | None:
         return self.target
 
-    def serve(self, near):
+    def serve(self, near: socket.socket) -> None:
         with near, suppress(OSError):
             if not (target := self.target_of(near)):
                 return
             if not self.is_cut:
-                host, port = target.rsplit(":", 1)
-                with socket.create_connection((host, int(port))) as far:
+                with socket.create_connection(split(target)) as far:
                     self.far_sides.append(far)
                     with suppress(OSError):
                         self.carry(near, far)
@@ -37,7 +41,7 @@ class Tunnels:
             while near.recv(1 << 16):  # The near side is told nothing, and its bytes are acknowledged.
                 pass
 
-    def carry(self, near, far):
+    def carry(self, near: socket.socket, far: socket.socket) -> None:
         for side in (near, far):
             side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while True:
@@ -47,25 +51,23 @@ class Tunnels:
                 if far in self.far_sides:
                     (far if side is near else near).sendall(data)
 
-    def stop_carrying(self):
+    def stop_carrying(self) -> None:
         """Both sides of each connection stay open."""
         self.far_sides = []
 
-    def lose_far_sides(self):
+    def lose_far_sides(self) -> None:
         lost, self.far_sides = self.far_sides, []
-        for far in lost:
-            with suppress(OSError):
-                far.shutdown(socket.SHUT_RDWR)
+        hang_up(*lost)
 
 
 class ConnectProxy(Tunnels):
     """Allows only port 443. It alone knows where the `hosts` are."""
 
-    def __init__(self, hosts, credentials=None):
+    def __init__(self, hosts: dict[str, str], credentials: str | None = None) -> None:
         self.hosts, self.credentials = hosts, credentials
         super().__init__()
 
-    def target_of(self, near):
+    def target_of(self, near: socket.socket) -> str | None:
         head = b""
         while not head.endswith(b"\r\n\r\n"):
             if not (more := near.recv(4096)):

@@ -10,8 +10,9 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from checks.probes.kits.calendar_mesh import Mesh
-from checks.probes.kits.scene import BINARY, until
+from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.machine import BINARY
+from checks.harness.verdict import until
 
 
 def found(mesh, hosts, gateway):
@@ -28,7 +29,7 @@ def add(mesh, rows):
 
 
 with tempfile.TemporaryDirectory() as scratch:
-    mesh, net = Mesh(Path(scratch)), f"127.39.{random.randrange(256)}"
+    mesh, net = CalendarMesh(Path(scratch)), f"127.39.{random.randrange(256)}"
     hosts, out = [f"{net}.{n}" for n in (1, 2, 3)], mesh.folder / "machines"
     try:
         (obstacle := mesh.folder / "admin/admin/node.pem").mkdir(parents=True)
@@ -65,8 +66,6 @@ with tempfile.TemporaryDirectory() as scratch:
             status, said = add(mesh, f"{name.title()},\n")
             held[f"{name} stays out"] = status == 1 and f"was added as {name}" in said
     finally:
-        for process in mesh.running.values():
-            process.kill()
-            process.wait()
+        mesh.kill_all()
 print(held)
 sys.exit(not all(held.values()))

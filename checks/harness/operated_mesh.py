@@ -1,46 +1,54 @@
-"""A mesh that is set up as deploy/README.md says, on one loopback address of its own."""
-import json, os, random, shutil, signal, subprocess, sys, tempfile, time
-from contextlib import contextmanager, suppress
+"""A mesh that an operator has set up by hand, on one loopback address of its own, with two of each aggregator and gateway."""
+
+import json
+import os
+import random
+import shutil
+from collections.abc import Sequence
 from pathlib import Path
-sys.dont_write_bytecode = True
-from checks.probes.kits.client_kit import BINARY, library, need, peptide_number, spectrum_of, within
-from checks.probes.kits.scene import call, until
+from typing import Any
+
+from .client import Reply, call
+from .launcher import Ended, run
+from .machine import BINARY
+from .manual_mesh import ManualMesh
+from .spectra import library, peptide_number, spectrum_of
+from .verdict import need, until
 
 
-class OperatedMesh:
-    def __init__(self, folder, binary=BINARY, replicas=3):
-        self.folder, self.binary, self.host = folder, binary, f"127.37.{random.randrange(256)}.{random.randrange(1, 255)}"
-        self.admin_folder, self.running, self.http, self.curators, self.next_port = folder / "admin", {}, {}, {}, 7500
-        self.replicas = [f"directory-{slot}" for slot in range(replicas)]
+class OperatedMesh(ManualMesh):
+    registrar_name = "registrar"
+
+    def __init__(self, folder: Path, binary: str = BINARY, replicas: int = 3) -> None:
+        super().__init__(folder, binary)
+        self.host, self.next_port = f"127.37.{random.randrange(256)}.{random.randrange(1, 255)}", 7500
+        self.http: dict[str, str] = {}
+        self.curators: dict[str, str] = {}
+        self.registrar, self.replicas = self.at(7000), [f"directory-{slot}" for slot in range(replicas)]
         self.directory, self.leaves = [self.at(7100 + slot) for slot in range(replicas)], [self.at(7300), self.at(7301)]
 
-    def at(self, port):
+    def at(self, port: int) -> str:
         return f"{self.host}:{port}"
 
-    def new_address(self):
+    def new_address(self) -> str:
         self.next_port += 1
         return self.at(self.next_port)
 
-    def run(self, *arguments):
-        return subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True, cwd=self.folder,
-                              env=os.environ | {"SPECTRAMESH_MESH": str(self.admin_folder)})
+    def run(self, *arguments: object) -> Ended:
+        return run(*arguments, binary=self.binary, cwd=self.folder, env=os.environ | {"SPECTRAMESH_MESH": str(self.admin_folder)})
 
-    def admin(self, *arguments):
+    def admin(self, *arguments: object) -> str:
         done = self.run("admin", *arguments)
         need(f"admin {arguments}: {done.stderr}", done.returncode == 0)
         return done.stdout.strip()
 
-    def configure(self, name, role, certified_as=None, **settings):
-        home = self.folder / name
-        self.admin("certify", role, certified_as or name, "--out", home)
+    def configure(self, name: str, role: str, certified_as: str | None = None, **settings: Any) -> None:
+        self.admin("certify", role, certified_as or name, "--out", self.folder / name)
         self.http[name] = settings.get("http_listen") or settings.setdefault("status_listen", self.new_address())
-        lines = lambda table: "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
-        (home / "node.toml").write_text(
-            lines({"data_dir": f"{home}/data", "directory": self.directory, "registrar": self.at(7000)}) + "[net]\n"
-            + lines({"authority": f"{home}/authority.pem", "certificate": f"{home}/node.pem", "key": f"{home}/node.key"}) + f"[role.{role}]\n" + lines(settings))
+        self.write_config(name, role, settings)
 
-    def found(self):
-        self.admin("init", "--registrar", self.at(7000), "--directory", ",".join(self.directory))
+    def found(self) -> None:
+        self.admin("init", "--registrar", self.registrar, "--directory", ",".join(self.directory))
         regionals = [self.at(7200), self.at(7201)]
         for slot, name in enumerate(self.replicas):
             self.configure(name, "directory", slot=slot, listen=self.directory[slot])
@@ -52,29 +60,16 @@ class OperatedMesh:
         self.until_healthy(*self.replicas)
         self.token = self.admin("add-researcher", "ada")
 
-    def start(self, *names):
-        for name in names:
-            arguments = ["admin", "serve", "--mesh", self.admin_folder, "--listen", self.at(7000)] if name == "registrar" else ["node", "--config", self.folder / name / "node.toml"]
-            with open(self.folder / f"{name}.log", "a") as log:
-                self.running[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
-
-    def stop(self, *names, how=signal.SIGTERM):
-        for name in names:
-            self.running[name].send_signal(how)
-            self.running[name].send_signal(signal.SIGCONT)
-        for name in names:
-            self.running.pop(name).wait()
-
-    def health(self, name):
+    def health(self, name: str) -> int:
         return call(f"http://{self.http[name]}/healthz", timeout=3)[0]
 
-    def until_healthy(self, *names):
+    def until_healthy(self, *names: str) -> None:
         until(f"{names} are healthy", lambda: all(self.health(name) == 200 for name in names))
 
-    def invite(self, lab, node=None):
+    def invite(self, lab: str, node: str | None = None) -> None:
         self.admin("invite", lab, "--node", node or lab, "--contact", f"{lab}@example.org", "--leaf", self.leaves[0], "--leaf", self.leaves[1])
 
-    def try_to_join(self, node, *flags, folder=None):
+    def try_to_join(self, node: str, *flags: object, folder: str | None = None) -> Ended:
         folder = folder or node
         self.http.setdefault(folder, self.new_address())
         done = self.run("join", f"{node}.invitation", "--dir", folder, "--listen", self.http[folder], "--no-start", *flags)
@@ -82,22 +77,22 @@ class OperatedMesh:
             self.curators[folder] = done.stdout.split()[-1]
         return done
 
-    def join(self, lab, node=None, *flags, start=True):
+    def join(self, lab: str, node: str = "", *flags: object, start: bool = True) -> None:
         self.invite(lab, node := node or lab)
         until(f"{node} joins", lambda: self.try_to_join(node, *flags).returncode == 0)
         if start:
             self.start(node)
 
-    def at_lab(self, node, path, body=None, method=None):
+    def at_lab(self, node: str, path: str, body: bytes | None = None, method: str | None = None) -> Reply:
         return call(f"http://{self.http[node]}{path}", self.curators[node], body, method)
 
-    def try_to_deposit(self, node, number):
+    def try_to_deposit(self, node: str, number: int) -> Reply:
         return self.at_lab(node, f"/v1/deposits?name=run-{number}.mgf", library([number]).encode())
 
-    def deposit(self, node, number):
+    def deposit(self, node: str, number: int) -> Any:
         return until(f"{node} takes a deposit", lambda: (reply := self.try_to_deposit(node, number))[0] in (200, 201) and reply[1])
 
-    def search(self, numbers, gateway=0, token=None):
+    def search(self, numbers: Sequence[int], gateway: int = 0, token: str | None = None) -> tuple[int | str, dict[str, Any], dict[int, Any]]:
         """(status, coverage, {number: [(lab, deposit)]})"""
         body = json.dumps({"spectra": [spectrum_of(peptide_number(number)) for number in numbers], "deadline_ms": 2000}).encode()
         status, answer = call(f"http://{self.http[f'gateway-{gateway}']}/v1/search", token or self.token, body, timeout=5)
@@ -106,11 +101,11 @@ class OperatedMesh:
         hits = {number: [(hit["lab"], hit["deposit"]) for hit in result["hits"] if hit["peptide"] == peptide_number(number)] for number, result in zip(numbers, answer["results"])}
         return answer["status"], {part: answer["coverage"].get(part) for part in ("covered", "missing", "retired")}, hits
 
-    def back_up(self, name="backup"):
+    def back_up(self, name: str = "backup") -> None:
         shutil.copytree(self.folder / "directory-0/data", self.folder / name / "directory")
         shutil.copytree(self.admin_folder, self.folder / name / "admin")
 
-    def restore_directory(self, name="backup"):
+    def restore_directory(self, name: str = "backup") -> None:
         self.stop(*self.replicas)
         for replica in self.replicas:
             shutil.rmtree(self.folder / replica / "data")
@@ -118,23 +113,8 @@ class OperatedMesh:
         self.start(*self.replicas)
         self.until_healthy(*self.replicas)
 
-    def restore_admin_folder(self, name="backup"):
+    def restore_admin_folder(self, name: str = "backup") -> None:
         self.stop("registrar")
         shutil.rmtree(self.admin_folder)
         shutil.copytree(self.folder / name / "admin", self.admin_folder)
         self.start("registrar")
-
-
-@contextmanager
-def operated(**options):
-    with tempfile.TemporaryDirectory() as folder:
-        mesh = OperatedMesh(Path(folder), **options)
-        try:
-            mesh.found()
-            yield mesh
-        finally:
-            mesh.stop(*mesh.running, how=signal.SIGKILL)
-            if keep := os.environ.get("KEEP_LOGS"):
-                os.makedirs(keep, exist_ok=True)
-                for log in mesh.folder.glob("*.log"):
-                    shutil.copy(log, keep)

@@ -1,29 +1,33 @@
 """A mesh whose nodes all have the address NAME.invalid:443, which only proxies can resolve. The lab `hill` has a proxy of its own."""
+
 import json
 import os
-import signal
-import tempfile
+from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
-from checks.probes.kits.connect_proxy import ConnectProxy
-from checks.probes.kits.operated_mesh import OperatedMesh
+from .launcher import Ended
+from .manual_mesh import founded
+from .operated_mesh import OperatedMesh
+from .proxies import ConnectProxy
 
 PASSWORD = "s3cr@t"
 
 
-def public(name):
+def public(name: str) -> str:
     return f"{name}.invalid:443"
 
 
-def through(proxy, **more):
+@contextmanager
+def through(proxy: str, **more: str) -> Iterator[None]:
     """For the programs that are started meanwhile."""
-    return patch.dict(os.environ, {"https_proxy": "", "no_proxy": "", "NO_PROXY": "", "HTTPS_PROXY": proxy, "http_proxy": "", **more})
+    with patch.dict(os.environ, {"https_proxy": "", "no_proxy": "", "NO_PROXY": "", "HTTPS_PROXY": proxy, "http_proxy": "", **more}):
+        yield
 
 
 class ProxiedMesh(OperatedMesh):
-    def found(self):
+    def found(self) -> None:
         names = ["registrar", *self.replicas, "regional-0", "regional-1", "leaf-0", "leaf-1", "gateway-0"]
         real = {name: self.at(7000 + place) for place, name in enumerate(names)}
         hosts = {f"{name}.invalid": address for name, address in real.items()}
@@ -44,22 +48,15 @@ class ProxiedMesh(OperatedMesh):
             self.until_healthy(*self.replicas)
             self.token = self.admin("add-researcher", "ada")
 
-    def search_file(self, file, port=443):
+    def search_file(self, file: object, port: int = 443) -> Ended:
         return self.run("search", file, "--url", f"https://gateway-0.invalid:{port}", "--token", self.token, "--ca", "https/authority.pem",
                         "--deadline-ms", 5000)
 
-    def logged(self, node, words):
-        lines = (self.folder / f"{node}.log").read_text().splitlines()
-        return [json.loads(line) for line in lines if words in line]
+    def logged(self, node: str, words: str) -> list[Any]:
+        return [json.loads(line) for line in self.log(node).splitlines() if words in line]
 
 
 @contextmanager
-def proxied():
-    with tempfile.TemporaryDirectory() as folder:
-        mesh = ProxiedMesh(Path(folder))
-        try:
-            mesh.found()
-            with through(mesh.way_out):
-                yield mesh
-        finally:
-            mesh.stop(*mesh.running, how=signal.SIGKILL)
+def proxied() -> Iterator[ProxiedMesh]:
+    with founded(ProxiedMesh) as mesh, through(mesh.way_out):
+        yield mesh
