@@ -13,6 +13,7 @@ from pathlib import Path
 
 from . import costs, earlier
 from .catalogue import PROBES, ROOT, Catalogue, Probe
+from .imports import broken_imports
 from .job import Job, Launcher, Outcome, can_run_apart
 from .schedule import PLACES_PER_SET, Cores, run_all
 
@@ -33,7 +34,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--promises", choices=["short", "whole"], help="run the promise check too; the whole one takes new seeds")
     parser.add_argument("--alone", action="store_true", help="give every probe four cores of its own, as those that rest on timing always get")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
-    parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal")
+    parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal, and follow all imports")
     return parser.parse_args()
 
 
@@ -89,7 +90,7 @@ def report(outcomes: list[Outcome], seconds: float) -> None:
 def main() -> int | str:
     options, catalogue = parse(), Catalogue((PROBES / "bugs.toml").read_text())
     if options.check:
-        return "\n".join(catalogue.disagreements()) or 0
+        return "\n".join([*catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     probes = choose(catalogue.probes(), options)
     # Like the tests on real data, these are left out aloud, unless they were asked for by name.
