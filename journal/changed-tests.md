@@ -24,9 +24,9 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | Python's `conftest.py` | The mesh has a session of its own | The old one was wrong, since a stopped node could be woken. No check changed |
 | `chaos`, `bench`, `audit` and `check` | An answer may omit a long list of retired deposits | As strict: any omission is a violation, so none can hide a missing entry. They cannot judge a run that retires over 10,000 |
 | F30's two tests in `revoked_keys.rs` | They read the directory as a gateway in the 2 s after a restart, which is now refused | The first is stricter: it waits with a check-in, and a revoked gateway is a third thief. The second is as strict: it takes the highest revision of any replica, with the same limits. Each fails when its rule is switched off |
-| `checks/probes/kits/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
+| `probes/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
 | `checks/probes/access/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
-| `checks/probes/kits/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
+| `probes/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
 | `witnesses.rs`: `labs_must_vouch` became `has_witness_elsewhere` (F114) | Witnesses on the gateway's own machine no longer suffice | The dropped assertion was wrong: it said that they do, which is the bug. The new test asserts the opposite of the same gateway, and the case with a witness elsewhere is still asserted |
 | `members.rs`: `sole_machine` | The directory no longer says which machine it is on | Only that field's assertion is gone, with the field |
 | `eras.rs`: the first page after a restore | The function moved to `ChangeFeed` | As strict. Each call still starts from the beginning, and no assertion changed |
@@ -61,7 +61,7 @@ These were checked later, by reading unless the verdict says otherwise:
 | `renumbering.rs` (F251) | Fresh pins excuse what the lab's clock did | As strict. It reaches the same check with the same cases and assertions |
 | `new_link.rs`, `clock_slips.rs`, the simulations' labs (F251) | A new name, and the new fields | No assertion or seed changed. The lab simulation now holds requests, so its seeds give other schedules |
 | `plant-bugs`: a stale view, and seven entries that moved | The view's age no longer decides who vouches | The new entry makes the same mistake where that is now decided, and the same checker must find it. It was not run |
-| `checks/probes/kits/member_wire.py` | A request has a fourth flag | It only follows the protocol. That flag is now `has_fresh_pins` |
+| `probes/member_wire.py` | A request has a fourth flag | It only follows the protocol. That flag is now `has_fresh_pins` |
 | `checks/probes/floods/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sends 1.9 times what the labs can take, instead of 47 batches a second | The old one no longer overloaded the mesh, and so gave no verdict. The new one is as strict: at 8bd944f it sends 46 a second, and was run again and fails. The times and the verdict are unchanged |
 | `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | It required the plain command to publish a withdrawn file again | Stricter. It requires a refusal first, and keeps every old assertion for the command with `--replace-withdrawn` |
 | `federation.rs` (F207) | It can keep a fixed number of batches in flight | No older test sets that, and their draws are the same |
@@ -112,7 +112,7 @@ These were checked later, by reading:
 | `retirements_by_the_leaf.rs` | It went with the first fix of F450, whose messages it tested | Obsolete, and each half of what it showed is still tested. The lab's `notices.rs` shows which retirements a node insists on, and that a hint is none of them and hides none. `cut_off_gateway.rs` shows that a lab names those and is then covered, and the lab simulation forges hints. The directory's `notices.rs` shows that no gateway can sign one. A word of another era now counts, on purpose. **Something was lost:** none of these takes a notice all the way to a reply. The probes of F450 and F485 do, and were run and pass |
 | `an_aggregator_hears_once_of_the_administrators_retirement_at_a_confirmed_lab` | It went with the same fix | Stricter. Its successor in the directory's `notices.rs` keeps all three assertions, and adds gateways, labs, records in a volume and a new era |
 | `a_lab_whose_long_frame_keeps_coming_is_not_stalled`, `a_lab_would_get_past_two_frozen_replicas_within_ten_seconds` (F450) | A function that each calls takes a board for notices | The same steps, times and assertions |
-| `checks/probes/kits/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
+| `probes/member_wire.py` | A route has one more byte, a request a fifth flag, and a reply one more list | It only follows the protocol. Both probes that use its lab were run, and pass. That lab cannot read a notice, and is sent none unless the administrator retires one of its deposits |
 | The helper `admin` in `custody/removals.rs` (F542) | It returns what the command printed | The same command, retries and condition for success |
 | Ten entries of `switch-off-rules` | In a full run, the test that each named passed without its rule | Three name another old test, and seven a new one. Each was seen to fail without its rule, and no old test changed. "A cut ends" no longer also switches off the rule for an idle node. `has_queue` in `shedding.rs` has an entry again, with a new test. Not checked by a second person |
 | `checks/probes/access/forgotten_lab_cannot_be_revoked.py` (F546), against its tester's original | If the refusal names `--forgotten`, it repeats the command with that flag | **Looser in that one step.** The scene, times and verdict are the same. Both were run: the original still fails with the fix, since plain `revoke-lab` is still refused. The new one fails before the fix and passes with it. The step is sound, since nothing tells a forgotten lab from a misspelt name, and the tester's report had itself proposed asking first. But "repeating the command works" now holds only with the flag |
@@ -266,7 +266,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
 | `checks/probes/upgrades/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
 | Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | As strict. The node's own waiting for a read, which two of them ran, is now left to the probes |
-| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `checks/probes/kits/member_wire.py`, `checks/probes/operating/one_lab_says_that_it_differs.py`, `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `checks/probes/operating/one_lab_says_that_it_differs.py`, `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | As strict |
 | The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | As strict. The simulation catches the new one |
 
@@ -298,7 +298,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 | `proteins_are_grouped_by_the_peptides_that_they_share` | It also reads a FASTA file whose lines end in CR alone | Stricter |
 | `another_injection_of_the_same_sample_is_another_run`, `spectra_without_heights_or_with_few_peaks_show_nothing` (F820) | They came back with the fingerprint, which no longer has `is_mostly_in` | As strict for `overlaps`, which is the one question left |
 | The lab simulation's `directory_host.rs`, `faults.rs` and `world.rs`, the directory's `revocation_tests.rs` and `sealing_tests.rs` | Restores are counted, and some functions are shared with new tests | No draw or assertion changed |
-| `checks/probes/kits/client_kit.py`, `checks/probes/kits/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
+| `probes/client_kit.py`, `probes/lab_faults.py`, `scripts/probe_privacy.py`, `scripts/probe_lookups.py` | New functions and measurements. An attack that runs out of cells now counts as failed, where the script stopped | No old verdict changed |
 
 ## Whole runs, and Python on the Rust client
 
@@ -320,7 +320,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 
 ## The context of a deposit
 
-- `checks/probes/kits/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
+- `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
 - `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Checked by somebody else: as strict.
 - `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Checked by somebody else: the same brute force decides, but that quarter is no longer searched without a filter.
 - `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Checked by somebody else, by reading the checker: as strict.
@@ -376,7 +376,7 @@ The simulation demands more. The deleted test was of a rule that is gone. The un
 | `a_node_names_a_count_that_it_has_yet_to_index`, `a_node_of_three_vouches_only_with_a_round_…`, `a_node_of_an_earlier_era_leaves_a_pin_…`, `a_lab_does_not_leave_out_other_deposits_…`, and the model lab of `cut_off_gateway.rs` | The same names | The node searches the state that it names, where it used to refuse. The same counts are demanded |
 | `a_count_of_the_next_era_is_not_pinned_in_this_one` | The same name | The view no longer keeps counts ahead of its roster, so it asks `route` |
 | `answers_are_exact_and_have_all_that_was_recorded_before_their_batches_came` | The same name and seeds | It drives the new stages, changes labs between all of them, has labs that cannot vouch and wild guesses, and demands retirements too. `check` no longer excuses a lab that is ahead |
-| `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `checks/probes/kits/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
+| `a_reply_names_a_pin_that_may_have_been_extended`, `retirements_follow_only_a_reply_with_a_lab_that_is_ahead`, the tests in `reads.rs` and `freshness.rs`, `probes/member_wire.py`, one line of `scripts/plant-bugs` | The same names | Only names and bytes follow the change |
 | The three tests of F781, F782 and F783 | The same names, in `two_histories.rs` | Staged scenes in place of seeds, which shift with the schedules |
 ## A quota for heavy researchers (F950)
 
@@ -514,7 +514,7 @@ All are in `crates/search/tests`.
 | The stand-in for labs in `overload/tests/quota.rs` | The same | It says how busy they are, and reports the batches that they had no time for. Checked by reading: as strict, since they serve the same batches at the same delays |
 | `a_heavy_researcher_who_began_with_a_fault_is_not_refused_after_it` | The same | It is no longer expected to fail. Checked by reading: the same scene, seeds and limit |
 | `the_second_leaf_is_first_while_the_first_is_gone` | The same | It shows again that the link is told of each change. Checked by reading: stricter |
-| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `checks/probes/kits/member_wire.py` | The same | A backlog and a route each have one more field. Checked by reading: as strict. The simulation's labs follow the route too |
+| `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the lab of `probes/member_wire.py` | The same | A backlog and a route each have one more field. Checked by reading: as strict. The simulation's labs follow the route too |
 
 ## The kernel's vectors
 

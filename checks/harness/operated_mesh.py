@@ -4,7 +4,7 @@ import json
 import os
 import random
 import shutil
-from collections.abc import Sequence
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -92,13 +92,14 @@ class OperatedMesh(ManualMesh):
     def deposit(self, node: str, number: int) -> Any:
         return until(f"{node} takes a deposit", lambda: (reply := self.try_to_deposit(node, number))[0] in (200, 201) and reply[1])
 
-    def search(self, numbers: Sequence[int], gateway: int = 0, token: str | None = None) -> tuple[int | str, dict[str, Any], dict[int, Any]]:
+    def search(self, numbers: Collection[int], gateway: int = 0, token: str | None = None) -> tuple[int | str, dict[str, Any], dict[int, Any]]:
         """(status, coverage, {number: [(lab, deposit)]})"""
         body = json.dumps({"spectra": [spectrum_of(peptide_number(number)) for number in numbers], "deadline_ms": 2000}).encode()
         status, answer = call(f"http://{self.http[f'gateway-{gateway}']}/v1/search", token or self.token, body, timeout=5)
         if status != 200:
             return status, {}, {}
-        hits = {number: [(hit["lab"], hit["deposit"]) for hit in result["hits"] if hit["peptide"] == peptide_number(number)] for number, result in zip(numbers, answer["results"])}
+        hits = {number: [(hit["lab"], hit["deposit"]) for hit in result["hits"] if hit["peptide"] == peptide_number(number)]
+                for number, result in zip(numbers, answer["results"])}
         return answer["status"], {part: answer["coverage"].get(part) for part in ("covered", "missing", "retired")}, hits
 
     def back_up(self, name: str = "backup") -> None:

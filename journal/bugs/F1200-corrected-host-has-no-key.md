@@ -15,4 +15,4 @@ A key counts only if it was made for the node's hosts. The command names the ear
 
 ## Test
 
-`checks/probes/readers/corrected_descriptions_and_sheets.py`, which failed so without the fix.
+`checks/probes/operating/corrected_descriptions_and_sheets.py`, which failed so without the fix.

@@ -14,4 +14,4 @@ That token ends in the last second of its day.
 
 ## Test
 
-`checks/probes/readers/corrected_descriptions_and_sheets.py`, which failed so without the fix.
+`checks/probes/operating/corrected_descriptions_and_sheets.py`, which failed so without the fix.

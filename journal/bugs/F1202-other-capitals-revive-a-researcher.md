@@ -14,4 +14,4 @@ A new name is a fault of its row if the folder has given it with other capitals.
 
 ## Test
 
-`checks/probes/readers/corrected_descriptions_and_sheets.py`, which failed so without the fix.
+`checks/probes/operating/corrected_descriptions_and_sheets.py`, which failed so without the fix.

@@ -14,4 +14,4 @@ A file `unfinished` is written before the authority, and removed after the setti
 
 ## Test
 
-`checks/probes/readers/corrected_descriptions_and_sheets.py` makes a write fail half way, and failed without the fix.
+`checks/probes/operating/corrected_descriptions_and_sheets.py` makes a write fail half way, and failed without the fix.

@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import candidates, queries
 from checks.harness.streams import Stream, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 4, "--network-faults", "--set", "lab.daily_budget=1000000000") as mesh, tempfile.TemporaryDirectory() as folder:
     fill(mesh)
@@ -21,8 +22,7 @@ with staged("--labs", 4, "--network-faults", "--set", "lab.daily_budget=10000000
         return bool(lines)
 
     if lacks_the_lab("alone"):
-        print("the scene could not be staged: the lab could not serve the run alone")
-        sys.exit(2)
+        unstaged("the lab could not serve the run alone")
     other = Stream(mesh, [1], {"spectra": queries(2, 1)}, rate=2, connections=4)
     time.sleep(2)
     is_shed = lacks_the_lab("in-company")

@@ -9,6 +9,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 
 def scene(name, seconds_frozen, shift):
@@ -32,7 +33,6 @@ def scene(name, seconds_frozen, shift):
 
 
 if scene("gateway-0-0", 2, 0) < 0.9:
-    print("the scene could not be staged: the control, whose clock runs on, did not recover")
-    sys.exit(2)
+    unstaged("the control, whose clock runs on, did not recover")
 shares = [scene("gateway-0-0", 2, -2), scene("leaf-0-0", 2, -2), scene("lab-0000", 0, 2)]
 sys.exit(min(shares) < 0.9)

@@ -8,7 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import candidates, queries
 from checks.harness.streams import Stream, tally
 from checks.harness.users import fill
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 USI = b"USI=mzspec:PXD000561:Adult_Frontalcortex_bRP_Elite_85_f09:scan:17555:LVNELTEFAK/2\nSEQ="
 with staged("--labs", 2, "--network-faults") as mesh:
@@ -28,6 +28,5 @@ with staged("--labs", 2, "--network-faults") as mesh:
         covered[mbit_per_s] = sum(outcome == "covered" for outcome, _ in outcomes)
         print(f"{mbit_per_s} Mbit/s: lab-0000 in five searches, with the seconds that each took: {outcomes}\n  another researcher meanwhile: {tally(others.outcomes)}")
 if covered[1000] < 5:
-    print("the scene could not be staged: the lab was missing on a quick link too")
-    sys.exit(2)
+    unstaged("the lab was missing on a quick link too")
 sys.exit(covered[20] < 4)

@@ -8,7 +8,7 @@ from pathlib import Path
 from checks.harness.client import call
 from checks.harness.scene import staged
 from checks.harness.spectra import PEAKS, PRECURSORS, entry
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 LEAVES = re.compile(r"^leaves = \[.*?\]", re.M | re.S)
 BODY = json.dumps({"spectra": [{"precursor_mz": PRECURSORS["LVNELTEFAK"], "charge": 2, **PEAKS}], "deadline_ms": 3000}).encode()
@@ -46,6 +46,5 @@ def scene(moved):
 
 
 if scene([]):
-    print("the scene could not be staged: the lab was missing in the control too")
-    sys.exit(2)
+    unstaged("the lab was missing in the control too")
 sys.exit(scene(["lab-0000-1", "lab-0000-2"]) > 0)

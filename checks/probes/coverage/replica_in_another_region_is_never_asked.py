@@ -9,7 +9,7 @@ from checks.harness.client import call
 from checks.harness.faults import set_faults
 from checks.harness.scene import staged
 from checks.harness.spectra import PEAKS, PRECURSORS, entry
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 import tempfile
 
 LEAVES = re.compile(r"^leaves = \[.*?\]", re.M | re.S)
@@ -48,6 +48,5 @@ def scene(moved, regions_apart):
 
 
 if scene([], False) < 0.9:
-    print("the scene could not be staged: the lab was missing in the control too")
-    sys.exit(2)
+    unstaged("the lab was missing in the control too")
 sys.exit(min(scene(moved, True) for moved in (["lab-0000"], ["lab-0000-1", "lab-0000-2"])) < 0.9)

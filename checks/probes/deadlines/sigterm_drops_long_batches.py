@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from checks.harness.faults import set_faults, slow_links
 from checks.harness.scene import staged
 from checks.harness.spectra import noise
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 with staged("--labs", 1, "--spectra-per-lab", 20000, "--network-faults") as mesh:
     until("a batch is complete", lambda: (mesh.search(noise(1))[1] or {}).get("status") == "complete")
@@ -22,8 +22,7 @@ with staged("--labs", 1, "--spectra-per-lab", 20000, "--network-faults") as mesh
 
     print("without the signal:", control := search())
     if control[:2] != (200, "complete") or control[2] < 3:
-        print("the scene could not be staged: the batch must be complete, and take over 3 s")
-        sys.exit(2)
+        unstaged("the batch must be complete, and take over 3 s")
     time.sleep(2)
     with ThreadPoolExecutor(1) as pool:
         pending = pool.submit(search)

@@ -8,7 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import candidates, queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 USI = b"USI=mzspec:PXD000561:Adult_Frontalcortex_bRP_Elite_85_f09:scan:17555:LVNELTEFAK/2\nSEQ="
 with staged("--labs", 4, "--network-faults") as mesh:
@@ -27,6 +27,5 @@ with staged("--labs", 4, "--network-faults") as mesh:
         print(f"one researcher with k {k}: {tally(heavy.between(began + 5, began + 13))}\n  another researcher: {tally(seen)}", flush=True)
         time.sleep(4)
 if shares[0] < 0.9:
-    print("the scene could not be staged: the other researcher lost the lab in the control too")
-    sys.exit(2)
+    unstaged("the other researcher lost the lab in the control too")
 sys.exit(shares[1] < 0.8)

@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, tally, word
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 2, "--guarded", "--set", "gateway.threads=2") as mesh:
     fill(mesh)
@@ -32,6 +33,5 @@ with staged("--labs", 2, "--guarded", "--set", "gateway.threads=2") as mesh:
         late = sum(outcome.took > 1 for outcome in other.outcomes)
         print(f"look-ups of {peptide[:24]}...: another researcher gets {tally(other.outcomes)}, {late} of them after the deadline", flush=True)
 if shares[0] < 0.95:
-    print("the scene could not be staged: the other researcher suffered in the control too")
-    sys.exit(2)
+    unstaged("the other researcher suffered in the control too")
 sys.exit(shares[1] < 0.9)

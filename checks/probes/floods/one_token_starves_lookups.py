@@ -8,6 +8,7 @@ from checks.harness.client import call
 from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, tally
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 1, "--lab-sizes", 2000000, "--set", "lab.search_threads=4") as mesh:
     def look_ups():
@@ -29,6 +30,5 @@ with staged("--labs", 1, "--lab-sizes", 2000000, "--set", "lab.search_threads=4"
             stream.stop(wait)
     print("those searches:", tally(streams[0].outcomes + streams[1].outcomes))
 if before["covered"] < 10:
-    print("the scene could not be staged: look-ups failed on the quiet mesh")
-    sys.exit(2)
+    unstaged("look-ups failed on the quiet mesh")
 sys.exit(during["covered"] < 8)

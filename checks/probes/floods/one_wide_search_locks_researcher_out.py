@@ -9,7 +9,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, tally
 from checks.harness.users import fill
-from checks.harness.verdict import need, until
+from checks.harness.verdict import need, unstaged, until
 
 OVERLOAD = 1.9  # So nearly half of the crowd's batches are refused.
 
@@ -59,6 +59,5 @@ for name, stream in *(("a researcher who made an open search", each) for each in
     admitted.append(sum(outcome.status == 200 for outcome in seen) / len(seen))
     print(f"15 to 45 s later, {name}: {tally(seen)}")
 if admitted[-1] < 0.25:
-    print("the scene could not be staged: the control was refused nearly always")
-    sys.exit(2)
+    unstaged("the control was refused nearly always")
 sys.exit(min(admitted) < admitted[-1] / 3)

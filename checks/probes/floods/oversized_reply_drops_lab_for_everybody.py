@@ -7,7 +7,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import PRECURSOR, queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 with staged("--labs", 2) as mesh:
     fill(mesh)
@@ -28,6 +28,5 @@ with staged("--labs", 2) as mesh:
         shares.append(good_share(light.outcomes))
         print(f"one researcher with {spectra} spectra: {tally(heavy.outcomes)}\n  another researcher: {tally(light.outcomes)}", flush=True)
 if shares[0] < 0.9:
-    print("the scene could not be staged: the other researcher lost the lab in the control too")
-    sys.exit(2)
+    unstaged("the other researcher lost the lab in the control too")
 sys.exit(shares[1] < 0.9)

@@ -7,7 +7,7 @@ from checks.harness.nodes import config, config_path
 from checks.harness.scene import staged, start, stop
 from checks.harness.silent_cuts import isolate, nft
 from checks.harness.spectra import entry
-from checks.harness.verdict import judge, until, within
+from checks.harness.verdict import judge, unstaged, until, within
 isolate()
 
 FIRST, SECOND, DEAD_ADDRESS = "127.0.0.53", "127.0.0.54", "::1"
@@ -42,8 +42,7 @@ def restart_lab(host, dropped):
         other = subprocess.Popen([*with_resolver, sys.executable, "-c", f"import socket; socket.create_connection(('{host}', {port}), 8)"])
         is_covered = within(35, lambda: mesh.ask("PEPTIDEWWK")[0])
         if other.wait():
-            print("the scene could not be staged: no other program reaches the leaf either")
-            sys.exit(2)
+            unstaged("no other program reaches the leaf either")
         return None if is_covered else f"35 s after its start the lab is {mesh.ask('PEPTIDEWWK')[1]['missing']}, though Python connects to its leaf"
 
 

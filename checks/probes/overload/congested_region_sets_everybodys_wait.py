@@ -4,7 +4,6 @@ One region of eight falls back on a thin line: each of its two regionals has 8 M
 should be shed, as labs on thin links are. So the median batch must not wait for its deadline. With CONTROL=1 the regionals restart with 1,000 Mbit/s."""
 import os
 import re
-import sys
 import time
 from checks.harness.machine import CONTROL
 from checks.harness.nodes import configure, health
@@ -12,7 +11,7 @@ from checks.harness.random_load import Load, good_share, tally
 from checks.harness.scene import end_node, staged
 from checks.harness.spectra import noise
 from checks.harness.users import await_complete
-from checks.harness.verdict import judge
+from checks.harness.verdict import judge, unstaged
 
 REGION, MBIT = 3, 1000.0 if CONTROL else float(os.environ.get("MBIT", 8))
 
@@ -41,8 +40,7 @@ def nobody_waits_for_it():
         counts = [re.findall(r"wire_bytes_(\w+)_total (\d+)", text) for text in metrics]
         print("Mbit/s at its regionals:", [{way: round(float(count) * 8e-6 / (ended - began)) for way, count in each} for each in counts])
         if others.get("lacks deadline", 0) > others["all"] / 10:
-            print("the scene could not be staged: the machine is too busy")
-            sys.exit(2)
+            unstaged("the machine is too busy")
         if whole["p50_ms"] > 800:
             return f"the median batch waits {whole['p50_ms']} ms of 1,000, and {good_share(whole):.0%} cover the region"
         if good_share(others) < 0.9:

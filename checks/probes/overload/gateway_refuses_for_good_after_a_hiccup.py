@@ -9,6 +9,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)
@@ -38,6 +39,5 @@ with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
         done.set()
         host.join()
 if good_share(before) < 0.98:
-    print("the scene could not be staged: the mesh did not carry the load before the fault")
-    sys.exit(2)
+    unstaged("the mesh did not carry the load before the fault")
 sys.exit(good_share(stream.between(ended + 30, ended + 50)) < 0.95)

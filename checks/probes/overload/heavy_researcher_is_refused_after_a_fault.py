@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 6, "--network-faults", "--set", "lab.daily_budget=1000000000") as mesh:
     fill(mesh)
@@ -22,6 +23,5 @@ with staged("--labs", 6, "--network-faults", "--set", "lab.daily_budget=10000000
     for start in range(0, 24, 2):
         print(f"{start} to {start + 2} s after it:", tally(stream.between(ended + start, ended + start + 2)))
 if good_share(stream.between(ended + 20, ended + 24)) < 0.98:
-    print("the scene could not be staged: the mesh does not carry the load")
-    sys.exit(2)
+    unstaged("the mesh does not carry the load")
 sys.exit(good_share(stream.between(ended + 5, ended + 9)) < 0.95)

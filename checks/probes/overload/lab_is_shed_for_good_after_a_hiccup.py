@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)
@@ -36,6 +37,5 @@ with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
         done.set()
         host.join()
 if good_share(before) < 0.98:
-    print("the scene could not be staged: the lab was not covered before the fault")
-    sys.exit(2)
+    unstaged("the lab was not covered before the fault")
 sys.exit(good_share(stream.between(ended + 30, ended + 50)) < 0.95)

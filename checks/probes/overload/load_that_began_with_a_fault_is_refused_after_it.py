@@ -1,7 +1,6 @@
 """promises.md: "Five seconds after a fault ends, its labs are covered again".
 
 The labs' links get slow, and only then does one researcher begin to send 12,000 spectra a second, which the mesh would carry with ease."""
-import sys
 import time
 
 from checks.harness.faults import set_faults, slow_links
@@ -9,7 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
-from checks.harness.verdict import judge
+from checks.harness.verdict import judge, unstaged
 
 
 def the_load_is_whole_five_seconds_after_the_fault():
@@ -26,8 +25,7 @@ def the_load_is_whole_five_seconds_after_the_fault():
         for start in range(20):
             print(f"{start} s after it:", tally(stream.between(ended + start, ended + start + 1)))
     if good_share(stream.between(ended + 24, ended + 28)) < 0.98:
-        print("the scene could not be staged: the mesh does not carry the load")
-        sys.exit(2)
+        unstaged("the mesh does not carry the load")
     good = good_share(stream.between(ended + 5, ended + 9))
     return good < 0.95 and f"only {good:.0%} of the batches were good from 5 to 9 s after the fault"
 

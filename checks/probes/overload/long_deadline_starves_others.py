@@ -8,7 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import candidates, queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 
 def compare(mesh, heavy_request, connections):
@@ -42,6 +42,5 @@ with staged("--labs", 4, "--guarded", "--set", "lab.daily_budget=1000000000", "-
 
 staged_well = [shares for shares in (by_link, by_cpu) if shares[0] >= 0.85]
 if not staged_well:
-    print("the scene could not be staged: the light researcher lost the lab even in the control")
-    sys.exit(2)
+    unstaged("the light researcher lost the lab even in the control")
 sys.exit(any(with_long_deadline < 0.8 for _, with_long_deadline in staged_well))

@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)
@@ -41,6 +42,5 @@ with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
         host.join()
 print("the control:", tally(control.outcomes), "and from 5 s after the fault:", tally(after := stream.between(ended + 5, ended + 15)))
 if good_share(control.outcomes) < 0.98:
-    print("the scene could not be staged: the mesh does not carry the load")
-    sys.exit(2)
+    unstaged("the mesh does not carry the load")
 sys.exit(good_share(after) < 0.95)

@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 12, "--network-faults") as mesh:
     fill(mesh)
@@ -25,6 +26,5 @@ with staged("--labs", 12, "--network-faults") as mesh:
         refused.append(sum(outcome.status in (429, 503) for outcome in seen) / len(seen))
         print(f"one researcher searches {selection or 'all labs'}. The others, leaving lab-0003 aside: {tally(seen, ['lab-0003'])}", flush=True)
 if refused[0] > 0.02:
-    print("the scene could not be staged: batches were refused in the control too")
-    sys.exit(2)
+    unstaged("batches were refused in the control too")
 sys.exit(refused[1] > 0.05)

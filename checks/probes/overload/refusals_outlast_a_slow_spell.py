@@ -8,6 +8,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import queries
 from checks.harness.streams import Stream, good_share, tally
 from checks.harness.users import fill
+from checks.harness.verdict import unstaged
 
 with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     fill(mesh)
@@ -23,6 +24,5 @@ with staged("--labs", 6, "--network-faults", "--researchers", 16) as mesh:
     for start in range(0, 20, 2):
         print(f"{start} to {start + 2} s after it:", tally(stream.between(ended + start, ended + start + 2)))
 if good_share(before) < 0.98:
-    print("the scene could not be staged: the mesh did not carry the load before the fault")
-    sys.exit(2)
+    unstaged("the mesh did not carry the load before the fault")
 sys.exit(good_share(stream.between(ended + 6, ended + 10)) < 0.95)

@@ -4,14 +4,13 @@ Twenty researchers each search or identify one run with the default options, whi
 each send one spectrum every five seconds. Nine in ten of those must get a complete answer. With CONTROL=1 the same twenty runs use one token."""
 import os
 import subprocess
-import sys
 import time
 from checks.harness.bulk_spectra import write_mgf
 from checks.harness.machine import CONTROL
 from checks.harness.random_load import Load, good_share, tally
 from checks.harness.scene import staged
 from checks.harness.users import await_complete, command
-from checks.harness.verdict import judge
+from checks.harness.verdict import judge, unstaged
 
 
 def single_spectra_are_served_beside_runs():
@@ -31,8 +30,7 @@ def single_spectra_are_served_beside_runs():
         before, beside = tally(outcomes, end=began), tally(outcomes, began + 8)
         print(f"before: {before}\nfrom 8 s after the runs began: {beside}")
         if good_share(before) < 0.9 or sum(one.poll() is None for one in runs) < 15:
-            print("the scene could not be staged: the machine is too busy, or the runs ended early")
-            sys.exit(2)
+            unstaged("the machine is too busy, or the runs ended early")
         if good_share(beside) < 0.9:
             return f"only {good_share(beside):.0%} of the single spectra got a complete answer"
 

@@ -1,12 +1,12 @@
 """withdrawal.md says that every running node erases a withdrawn deposit's part of the index, and "if it cannot erase, /healthz says why". But when an
 index file cannot be unlinked, the node logs that it has erased the deposit, stays healthy, and never tries again while it runs: the
 peptides and peaks stay on the disk after the fault has ended. The control is the same fault in `log/`."""
-import array, fcntl, os, sys, time
+import array, fcntl, os, time
 from contextlib import contextmanager
 
 from checks.harness.scene import staged
 from checks.harness.spectra import entry
-from checks.harness.verdict import judge_after_control
+from checks.harness.verdict import judge_after_control, unstaged
 from checks.probes.kits.index_scenes import files_with, filler, health, hits, index_of
 
 GET_FLAGS, SET_FLAGS, IMMUTABLE = 0x80086601, 0x40086602, 0x10
@@ -25,8 +25,7 @@ def nothing_can_be_unlinked_in(folder):
     try:
         lock(True)
     except OSError as error:
-        print("the scene could not be staged:", error)
-        sys.exit(2)
+        unstaged(error)
     try:
         yield
     finally:

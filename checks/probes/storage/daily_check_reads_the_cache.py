@@ -8,7 +8,7 @@ from checks.harness.machine import compile_library
 from checks.harness.nodes import health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import entry
-from checks.harness.verdict import within
+from checks.harness.verdict import unstaged, within
 
 CLOCK = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -23,8 +23,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) { if (!real) begin(); 
 
 def shell(command, text=None):
     if subprocess.run(command, shell=True, input=text, text=True).returncode:
-        print("the scene could not be staged:", command)
-        sys.exit(2)
+        unstaged(command)
 
 with staged("--labs", 1) as mesh:
     (node,) = mesh.nodes("lab")

@@ -6,7 +6,7 @@ import sys, time
 from checks.harness.machine import compile_library
 from checks.harness.scene import staged
 from checks.harness.spectra import candidates, queries
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -35,7 +35,6 @@ with staged("--labs", 1) as mesh:
     print("during the fault:", ask())
     switch.unlink()
     if mesh.started[-1].poll() is not None:
-        print("the scene could not be staged: the lab exited, which a supervisor would mend")
-        sys.exit(2)
+        unstaged("the lab exited, which a supervisor would mend")
     print("6, 12, 18 and 24 s after it:", later := [time.sleep(6) or ask() for _ in range(4)])
 sys.exit(set(later) != {"covered"})
