@@ -2,9 +2,13 @@
 
 import ast
 import symtable
+import sys
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
+
+INSTALLED = {"numpy", "pandas", "playwright", "spectramesh"}
+"""By .ci/environment."""
 
 
 @cache
@@ -17,12 +21,17 @@ def names_in(module: Path) -> set[str]:
     return {symbol.get_name() for symbol in symbols if symbol.is_assigned() or symbol.is_imported()}
 
 
+def lost_names(node: ast.AST, file: Path, package: Path) -> list[str]:
+    strangers = [alias.name for alias in node.names] if isinstance(node, ast.Import) else []
+    if isinstance(node, ast.ImportFrom):
+        module = (file.parents[node.level - 1] if node.level else package.parent).joinpath(*(node.module or "").split("."))
+        if module.is_relative_to(package):
+            return [f"{module.name}.{alias.name}" for alias in node.names if alias.name not in names_in(module)]
+        strangers = [str(node.module)]
+    return [name for name in strangers if name.split(".")[0] not in sys.stdlib_module_names | INSTALLED]
+
+
 def broken_imports(package: Path) -> Iterator[str]:
     for file in sorted(package.rglob("*.py")):
         for node in ast.walk(ast.parse(file.read_text(), file)):
-            if not isinstance(node, ast.ImportFrom):
-                continue
-            module = (file.parents[node.level - 1] if node.level else package.parent).joinpath(*(node.module or "").split("."))
-            if module.is_relative_to(package):
-                lost = [alias.name for alias in node.names if alias.name not in names_in(module)]
-                yield from (f"{file.relative_to(package.parent)}: {module.relative_to(package.parent)} has no {name}" for name in lost)
+            yield from (f"{file.relative_to(package.parent)} cannot import {name}" for name in lost_names(node, file, package))

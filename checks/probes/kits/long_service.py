@@ -72,7 +72,7 @@ def age(mesh, nodes, first, last, how="withdrawn", restart=True, **options):
     """Afterwards these labs run as if they had made the deposits with these numbers, and taken each back again."""
     for node in nodes:
         crash(mesh, node)
-    leader = leader_of(mesh)
+    leader = leader_of(mesh.nodes("directory"), timeout=5)
     labs = [AsLab(node, leader) for node in nodes]
     record(labs, first, last, **options)
     remove(labs, first, last, how)

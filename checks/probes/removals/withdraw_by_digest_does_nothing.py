@@ -3,7 +3,7 @@ The command trusts `GET /v1/deposits`, which a node answers from memory however 
 for a deposit that has a receipt, and the deposit stays in every answer. Give `control` as an argument to cut nothing."""
 import subprocess, sys, time
 
-import admitted_faults
+from checks.harness.faults import cuts, set_faults
 from checks.harness.machine import BINARY
 from checks.harness.nodes import config, replace_in_config, until_healthy, url
 from checks.harness.relays import SharedLink
@@ -23,7 +23,7 @@ with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh:
         start(mesh, node)
     until_healthy(*nodes)
     if "control" not in sys.argv:  # It would otherwise dial the addresses that aggregators and replicas have registered.
-        admitted_faults.set_faults(mesh, admitted_faults.cut([cut], mesh.nodes("aggregator") + mesh.nodes("directory")))
+        set_faults(mesh, cuts([cut], mesh.nodes("aggregator") + mesh.nodes("directory")))
         time.sleep(0.2)
     for link in links if "control" not in sys.argv else []:
         link.close()

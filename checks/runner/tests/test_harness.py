@@ -67,5 +67,5 @@ class Harness(unittest.TestCase):
         with tempfile.TemporaryDirectory() as scratch:
             (package := Path(scratch, "checks")).mkdir()
             (package / "kit.py").write_text("def here(): pass")
-            (package / "probe.py").write_text("from os import path\nfrom . import kit\nfrom .kit import here, gone\nfrom checks.lost import thing")
-            self.assertEqual([*broken_imports(package)], ["checks/probe.py: checks/kit has no gone", "checks/probe.py: checks/lost has no thing"])
+            (package / "probe.py").write_text("import os, kit\nfrom . import kit\nfrom .kit import here, gone\nfrom checks.lost import thing")
+            self.assertEqual([*broken_imports(package)], [f"checks/probe.py cannot import {name}" for name in ("kit", "kit.gone", "lost.thing")])
