@@ -7,7 +7,7 @@ Later runs have superseded these. [The full-size run](../docs/evaluation/full-si
 
 This is 4b646e7, with the earlier index and the earlier handling of overload.
 
-![The first run: the wait, and the shares of covered labs and of good and refused batches, against the offered load](../docs/images/full-size.png)
+![The first run: the wait, and the shares of covered labs and of good and refused batches, against the offered load](reports/full-size.png)
 
 Every step offered 400 batches a second. A [good batch](../docs/evaluation/measuring.md#good-batches) is fresh, on time and covers every healthy lab.
 The share of good batches does not read the hits, of which only a small sample was checked.
@@ -104,4 +104,4 @@ At 625cc1d, before the fix, the second run's machines gave 49.94% good batches a
 
 ## The commits of the raw reports
 
-`second-8-machines.json` is of 38066bc, `full-size.json` of 4b646e7, `second-network-real-before.json` of 625cc1d, `real-network.json` of c566a19 and `real-network-64.json` of dadc861.
+They are in [reports/](reports). `second-8-machines.json` is of 38066bc, `full-size.json` of 4b646e7, `second-network-real-before.json` of 625cc1d, `real-network.json` of c566a19 and `real-network-64.json` of dadc861.

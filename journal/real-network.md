@@ -98,6 +98,17 @@ With the fix, one link [behaves as `global` says](../docs/design/wan.md#against-
 We set its two rates of pacing from the traced runs, and changed nothing after the run that it is compared with. It gave 99.75% against the real 99.83%, with waits about 30 ms too long.
 Part of that may be the machines' own round trips, which come on top at every hop. A full batch on a new connection is a quarter too quick, and its test allows just that much.
 
+This is that one link at 0938926, in milliseconds, beside what it gave before the fix:
+
+| Round trip | Mbit/s | Real: p50, p90, p99 | Simulated | Real, before nodes restarted BBR |
+|---|---|---|---|---|
+| 40 ms | 16 | 43, 45, 86 | 44, 45, 84 | 67, 83, 313 |
+| 40 ms | 40 | 43, 84, 88 | 45, 83, 85 | 72, 96, 291 |
+| 40 ms | 128 | 50-52, 90-93, 103-107 | 49, 87-88, 90-94 | 51-82, 92-111, 155-311 |
+| 250 ms | 16 | 255, 433, 514 | 255, 463, 528 | 263, 502, 717 |
+| 250 ms | 40 | 343, 507, 523 | 342, 504, 569 | 404, 528, 837 |
+| 250 ms | 128 | 473, 547, **991** | 469-470, 512, 636-706 | 482, 677, 1,183 |
+
 ## What is not done
 
 - **A full batch on a new connection takes 0.6 s for the way alone,** at 40 ms. The load shares connections among researchers, so it seldom pays that. Requests

@@ -23,4 +23,4 @@ scrape_configs:
       # Leave this out if the gateways have public certificates.
       ca_file: authority.pem
     static_configs:
-      - targets: ["m0.example:7400", "m1.example:7400"]
+      - targets: ["m0.example:443", "m1.example:443"]

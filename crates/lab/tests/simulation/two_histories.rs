@@ -269,7 +269,7 @@ fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
     }
 }
 
-/// F783, which is open.
+/// A known issue: nothing is lost, but the lab waits for `lab settle`.
 #[test]
 #[should_panic(expected = "an ordinary restore needs an operator")]
 fn two_numbers_that_were_never_published_need_no_operator() {

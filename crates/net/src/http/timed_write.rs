@@ -29,7 +29,7 @@ fn write_after_look(
     if let written @ 1.. = alarm::write(socket.as_fd(), bytes, limit, look)? {
         return Ok(written);
     }
-    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have (F260).
+    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have.
     look()?;
     Ok(rustix::io::write(socket, bytes)?)
 }
