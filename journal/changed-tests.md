@@ -533,3 +533,9 @@ These were found by comparing with ce1d702e, and checked by reading. One more, i
 | `checks/promises/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
 | `Gateway` in `crates/search/tests/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |
 | `chaos` in `crates/testbed` | It reads the gateways' counts of guesses and repairs | As strict. It only reports them |
+
+## The folders of earlier releases
+
+| Old | New | Why |
+|---|---|---|
+| `released_folders_open_whole` | The same | Every check is as it was. It now goes on to reinstate the suspended lab, to withdraw an old deposit and to restore a lab from its files. `--record` sends `based_on`, without which it failed on 0.3, and stores contexts and a token that ends. Not yet checked |

@@ -5,6 +5,7 @@ testdata/releases/ has a small mesh that each release has really written, with w
     SPECTRAMESH=the/released/binary python3 -m checks.probes.upgrades.released_folders_open_whole --record NAME
 """
 import json
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -13,12 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.harness.client import call
-from checks.harness.machine import BINARY, ROOT
-from checks.harness.scene import staged
+from checks.harness.machine import BINARY
+from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number, spectrum_of
 from checks.harness.verdict import need, until, within
 
-ARCHIVES = ROOT / "testdata" / "releases"
+ARCHIVES = Path(__file__).resolve().parents[3] / "testdata" / "releases"
 # `up` writes these again, and they name the folder that they were made in.
 LEFT_OUT = {"node.toml", "node.log", "mesh.json", "example.mgf"}
 LABS = PLAIN, CLOSED, SUSPENDED, LEFT, REVOKED = range(5)
@@ -42,6 +43,11 @@ def admin(mesh, *words):
     return done.stdout.strip()
 
 
+def set_policy(mesh, lab, change):
+    status, version = mesh.at_lab(lab, "/v1/policy/version")
+    return mesh.at_lab(lab, "/v1/policy", json.dumps(change | ({"based_on": version} if status == 200 else {})).encode(), "PATCH")[0]
+
+
 def make_history(mesh, can_withdraw):
     """Returns the researchers' tokens. The first release had no withdrawals, policies, groups or suspensions."""
     tokens = {name: admin(mesh, "add-researcher", name) for name in ("ada", "bo", "gone", "renewed")}
@@ -54,7 +60,7 @@ def make_history(mesh, can_withdraw):
         admin(mesh, "add-to-group", "consortium", "ada", "bo")
         admin(mesh, "remove-from-group", "consortium", "bo")
         policies = {PLAIN: {"researchers": {"bo": "blocked"}, "daily_budget": 900_000}, CLOSED: {"everyone": "blocked", "groups": {"consortium": "standard"}}}
-        need("the policies are saved", all(mesh.at_lab(lab, "/v1/policy", json.dumps(it).encode(), "PATCH")[0] in (200, 202) for lab, it in policies.items()))
+        need("the policies are saved", all(set_policy(mesh, lab, it) in (200, 202) for lab, it in policies.items()))
         admin(mesh, "suspend-lab", name_of(SUSPENDED))
         need("a lab leaves", mesh.at_lab(LEFT, "/v1/membership", method="DELETE")[0] == 200)
     admin(mesh, "revoke-lab", name_of(REVOKED))
@@ -63,9 +69,16 @@ def make_history(mesh, can_withdraw):
     return {**tokens, "replaced": tokens["renewed"], "renewed": admin(mesh, "add-researcher", "renewed", *replace)}
 
 
-def search(mesh, gateway, token):
+def add_later_history(mesh):
+    """What only 0.3 and later releases store. Returns a token that ends, though not while this probe is in use."""
+    for file, context in ((1, {"organism": "mouse"}), (1, {"organism": "human", "collected": "2026-11"}), (FILES, {"organism": "mouse"})):
+        need("a context is saved", mesh.at_lab(PLAIN, f"/v1/deposits/{file}/context", json.dumps(context).encode(), "PUT")[0] == 200)
+    return {"visitor": admin(mesh, "add-researcher", "visitor", "--expires", 7000)}
+
+
+def search(mesh, gateway, token, **options):
     spectra = [spectrum_of(peptide) for lab in LABS for file in range(1, FILES + 1) for peptide in peptides(lab, file)]
-    status, answer = call(gateway + "/v1/search", token, json.dumps({"spectra": spectra, "deadline_ms": 5000}).encode())
+    status, answer = call(gateway + "/v1/search", token, json.dumps({"spectra": spectra, "deadline_ms": 5000, **options}).encode())
     if status != 200:
         return {"status": status}
     fields = "lab", "deposit", "index", "peptide", "charge", "precursor_mz", "score", "matched_peaks"
@@ -94,6 +107,10 @@ def observe(mesh, tokens, can_withdraw):
     seen["researchers, and any warning"] = pick([status], "researchers", "warning")
     if can_withdraw:
         seen["groups"] = mesh.run("admin", "groups").stdout
+    if "visitor" in tokens:
+        seen["search with a filter"] = search(mesh, mesh.layout["gateways"][0], tokens["ada"], where={"organism": ["human"]})
+        seen["contexts"] = pick((mesh.at_lab(PLAIN, "/v1/deposits")[1] or {}).get("deposits", []), "deposit", "context")
+        seen["researchers"] = pick(json.loads(admin(mesh, "researchers", "--json"))["researchers"], "name", "groups", "expires")
     return seen
 
 
@@ -102,6 +119,7 @@ def record(name):
     with tempfile.TemporaryDirectory() as folder:
         with staged("--labs", len(LABS), "--lab-replicas", 2, "--spectra-per-lab", 0, "--researchers", 1, folder=folder) as mesh:
             tokens = make_history(mesh, can_withdraw)
+            tokens |= add_later_history(mesh) if mesh.run("lab", "context", "--help").returncode == 0 else {}
             # By then every change holds, and what was withdrawn is erased. A node of the first release hears of a retirement only when it is searched.
             within(35, lambda: not observe(mesh, tokens, can_withdraw))
             seen = observe(mesh, tokens, can_withdraw)
@@ -138,6 +156,38 @@ def faults_in_use(mesh, can_withdraw):
             yield f"file {file} got {status} {receipt}"
 
 
+def faults_of_later_changes(mesh, token, can_withdraw):
+    """The old deposits are searched, looked up, withdrawn and restored as new ones are. What is due follows from the history alone."""
+    gateway, files = mesh.layout["gateways"][0], set(range(1, FILES + 1)) - {RETIRED} - ({WITHDRAWN} if can_withdraw else set())
+    live = {(lab, file) for lab in range(LEFT if can_withdraw else REVOKED) for file in files} | {(PLAIN, FILES + 1)}
+    every = [peptide for lab in LABS for file in range(1, FILES + 2) for peptide in peptides(lab, file)]
+
+    def differences():
+        ask = lambda path, **body: (call(gateway + path, token, json.dumps({**body, "deadline_ms": 5000}).encode())[1] or {}).get("results", [])
+        due = {(name_of(lab), peptide, file, index) for lab, file in live for index, peptide in enumerate(peptides(lab, file))}
+        results = ask("/v1/search", spectra=[*map(spectrum_of, every)])
+        hits = {(hit["lab"], hit["peptide"], hit["deposit"], hit["index"]) for it in results for hit in it["hits"]}
+        counts = {(row["lab"], it["sequence"], row["spectra"]) for it in ask("/v1/peptides", sequences=every) for row in it["labs"]}
+        return hits ^ due | counts ^ {(lab, peptide, 1) for lab, peptide, *_ in due}
+
+    def faults_after(change):
+        return [] if within(60, lambda: not differences()) else [f"after {change}, these are lost or revived: {sorted(differences())!s:.500}"]
+
+    if can_withdraw:
+        admin(mesh, "reinstate-lab", name_of(SUSPENDED))
+    yield from faults_after("the end of a suspension")
+    until("an old deposit is withdrawn", lambda: mesh.at_lab(PLAIN, "/v1/deposits/1", method="DELETE")[0] == 200)
+    live.remove((PLAIN, 1))
+    yield from faults_after("a withdrawal")
+    stop(mesh, *(nodes := [node for node in mesh.nodes("lab") if node["lab"] == name_of(CLOSED)]))
+    for node in nodes:
+        shutil.rmtree(node["data_dir"])
+        mesh.restart(node)
+    for file in range(FILES, 0, -1):
+        until("the lab answers", lambda file=file: deposit(mesh, CLOSED, file)[0] not in (0, 503))
+    yield from faults_after("a lab lost both its disks and was sent all its files again")
+
+
 def faults_of(archive):
     with tempfile.TemporaryDirectory() as folder:
         subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "--directory", folder], check=True)
@@ -146,6 +196,7 @@ def faults_of(archive):
             with staged(folder=folder) as mesh:
                 faults += faults_of_a_start(mesh, **then)
                 faults += faults_in_use(mesh, then["can_withdraw"]) if is_converted else []
+                faults += faults_of_later_changes(mesh, then["tokens"]["ada"], then["can_withdraw"]) if is_converted else []
         print(f"{archive.name}:", "\n  ".join(faults[:20]) or "holds", flush=True)
         return faults
 
