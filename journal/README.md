@@ -109,6 +109,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [review.md](review.md) | What an independent review found |
 | [promise-check.md](promise-check.md) | Every promise, checked against what clients got while nodes failed |
 | [safety-net.md](safety-net.md) | Which probes and checks CI runs, how they share the cores, and what they caught |
+| [one-harness.md](one-harness.md) | How the audit, the promise check and the probes came to share one harness, and what stays apart |
 | [checks-of-the-redesigns.md](checks-of-the-redesigns.md) | Four millions of schedules, the probes, and what the testers of the redesigns found |
 | [last-checks.md](last-checks.md) | The probes, audits and simulations after the last fix, and what they still found |
 

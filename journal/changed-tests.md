@@ -539,3 +539,21 @@ These were found by comparing with ce1d702e, and checked by reading. One more, i
 | Old | New | Why |
 |---|---|---|
 | `released_folders_open_whole` | The same | Every check is as it was. It now goes on to reinstate the suspended lab, to withdraw an old deposit and to restore a lab from its files. `--record` sends `based_on`, without which it failed on 0.3, and stores contexts and a token that ends. Not yet checked |
+
+## One harness for the outside checks
+
+Every probe keeps its name, in a folder of its subject. [one-harness.md](one-harness.md) has the runs. These are the changes beyond imports and names. They are not yet checked.
+
+| Old | New | Why, and what differs |
+|---|---|---|
+| `call` and six readers of `/healthz` and `/metrics`, on `urllib` | `harness/client.py`, on `http.client` | Each keeps its timeout, and still asks the server to close. Without a token, no `Bearer None` is sent. Texts are stripped, and a page that is reset halfway counts as no reply |
+| `stop` in `replica_tools`, `long_service` and `admitted_faults` | `crash` | It looks every 20 ms whether the process has ended, as the first two did. The third waited for the port to close. A node that lives on for 40 s now ends the probe |
+| `stop` in `stress_kit` | `end_node` | It waits for the last thread, and not for the memory to go |
+| `start` in `replica_tools` | `start` | The replica logs to a file of its own, and obeys files' permissions even as root |
+| `Caller`, `AsLab`, and the promise check's `Link` | `harness/member.py` | Requests and timeouts are as before. The promise check now tries again at once when it has learnt the version, and numbers its calls. `AsLab` notices when it is not welcome |
+| `disk_mb` in `member_wire` | `disk_mb` in `harness/nodes.py` | It counts subfolders too, which is stricter |
+| `configure` and `reconfigure` in two kits | `configure` | It fails if the setting is not there |
+| Probes that wrote `faults.toml` in place | `set_faults` | It always renames a draft |
+| Probes that ran `cc`, or gave up, by themselves | `compile_library`, `unstaged` | A compiler that fails is always "not staged" |
+| The audit's `speak_tls` | The same | It looks for healthy gateways every 0.3 s, and not 0.1 s, before its 5 s of rest |
+| | `checks/runner/tests/test_harness.py` | New. A cut reply, a failed check and a lost import must show |
