@@ -14,12 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.harness.client import call
-from checks.harness.machine import BINARY
+from checks.harness.machine import BINARY, ROOT
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number, spectrum_of
 from checks.harness.verdict import need, until, within
 
-ARCHIVES = Path(__file__).resolve().parents[3] / "testdata" / "releases"
+ARCHIVES = ROOT / "testdata" / "releases"
 # `up` writes these again, and they name the folder that they were made in.
 LEFT_OUT = {"node.toml", "node.log", "mesh.json", "example.mgf"}
 LABS = PLAIN, CLOSED, SUSPENDED, LEFT, REVOKED = range(5)
