@@ -51,6 +51,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
+| [releasing-0.3.md](releasing-0.3.md) | The old guides against the new release, the old folders, the wheel, and what was not tried |
 | [levels.md](levels.md) | Rolling upgrades: where the level lives, the second build for CI, sample bytes, and the folders of old releases |
 | [wire-versions.md](wire-versions.md) | How two nodes agree on a version |
 
