@@ -51,10 +51,9 @@ impl Drop for Unlisted {
 }
 
 impl Writer {
-    /// Makes a segment of the spectra in `scratch`.
-    pub fn write_segment(
+    /// Makes a segment of the spectra in `scratch`. It has no file yet.
+    pub fn build_segment(
         &self,
-        layer: u64,
         stamp: Stamp,
         layer_spectra: u64,
         places: Range<Place>,
@@ -64,12 +63,22 @@ impl Writer {
         spectra.sort();
         let as_dense_as = layer_spectra.max(lab_as_dense_as(spectra));
         let has_sheets = as_dense_as >= self.tuning.fragment_index_rows;
-        let segment = Segment::build(stamp, spectra, places, has_sheets, bytes, &self.alarm)?;
+        Segment::build(stamp, spectra, places, has_sheets, bytes, &self.alarm)
+    }
+
+    /// Gives a segment its file. After an error it can still be searched.
+    pub fn save_segment(
+        &self,
+        layer: u64,
+        stamp: Stamp,
+        layer_spectra: u64,
+        segment: &mut Segment,
+    ) -> Result<()> {
         self.folder.write(segment.file(layer), segment.bytes(), must_last(layer_spectra))?;
         if self.folder.is_shared {
-            return Segment::parse(self.folder.read(segment.file(layer))?, stamp, &self.alarm);
+            *segment = Segment::parse(self.folder.read(segment.file(layer))?, stamp, &self.alarm)?;
         }
-        Ok(segment)
+        Ok(())
     }
 
     /// Makes all the segments of a layer, of those deposits that are wanted.
@@ -91,7 +100,8 @@ impl Writer {
                 let next = sorted.lock().unwrap().take(per_segment, &mut scratch.spectra);
                 let Some(places) = next else { return Ok(()) };
                 scratch.spectra.retain(&is_wanted);
-                let segment = self.write_segment(layer, stamp, spectra, places, &mut scratch)?;
+                let mut segment = self.build_segment(stamp, spectra, places, &mut scratch)?;
+                self.save_segment(layer, stamp, spectra, &mut segment)?;
                 written.lock().unwrap().segments.push(segment);
                 room.check()?;
             }

@@ -5,6 +5,7 @@
 //! second index, and after a restart it goes on from where it was.
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::sort::Batch;
 use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::writer::Scratch;
-use crate::{Error, Result, Room, Snapshot, cuts};
+use crate::{Error, Result, Snapshot, cuts};
 
 /// The largest merge under way and the smallest take turns, so that neither waits for the other.
 #[derive(Default)]
@@ -26,23 +27,30 @@ pub(super) struct Turns {
 
 type Policy = fn(&[u64]) -> Option<usize>;
 
+/// A purge needs no room, since it makes some.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Merge,
+    Purge,
+}
+
 impl Index {
     /// Does one step of a merge if one is due, and says whether it did. It blocks, for up to about
     /// a second, while searches and installs go on. After an error the answers are as they were.
     ///
     /// Call it until it says no, and drop older snapshots in between.
     pub fn merge_step(&self) -> Result<bool> {
-        self.step(policy::first_to_merge, &self.room)
+        self.step(policy::first_to_merge, Purpose::Merge)
     }
 
     /// The same, but a large layer is rewritten much sooner. See [`MergeBudget`](super::MergeBudget).
     pub fn eager_merge_step(&self) -> Result<bool> {
-        self.step(policy::first_to_merge_eagerly, &self.room)
+        self.step(policy::first_to_merge_eagerly, Purpose::Merge)
     }
 
     /// Merges everything into one layer.
     pub fn merge_all(&self) -> Result<()> {
-        while self.step(|sizes| (sizes.len() > 1).then_some(0), &self.room)? {}
+        while self.step(|sizes| (sizes.len() > 1).then_some(0), Purpose::Merge)? {}
         Ok(())
     }
 
@@ -56,30 +64,33 @@ impl Index {
         drop(state);
         match is_left {
             // Another thread may have done the last step meanwhile, so the caller must look again.
-            true => self.step(|_| None, &Room::default()).map(|_| true),
+            true => self.step(|_| None, Purpose::Purge).map(|_| true),
             false => self.remove_leftovers().map(|()| false),
         }
     }
 
-    fn step(&self, policy: Policy, room: &Room) -> Result<bool> {
+    fn step(&self, policy: Policy, purpose: Purpose) -> Result<bool> {
         let mut turns = lock(&self.rewriting);
         if self.snapshot().is_damaged() {
             return Err(Error::Damaged("some bytes in memory have changed"));
         }
-        let has_begun = self.begin_merge(policy)?;
+        let has_begun = self.begin_merge(policy, purpose)?;
         let snapshot = self.snapshot();
         let mut outputs = snapshot.layers().iter().filter(|layer| layer.is_unfinished());
         turns.is_for_largest ^= true;
         match if turns.is_for_largest { outputs.next() } else { outputs.next_back() } {
             Some(output) => {
-                room.check().and_then(|()| self.extend(&snapshot, output)).map(|()| true)
+                if purpose == Purpose::Merge {
+                    self.room.check()?;
+                }
+                self.extend(&snapshot, output, purpose).map(|()| true)
             }
             None => Ok(has_begun),
         }
     }
 
     /// Adds the empty output of a merge, if one is due among the layers that are in none.
-    fn begin_merge(&self, policy: Policy) -> Result<bool> {
+    fn begin_merge(&self, policy: Policy, purpose: Purpose) -> Result<bool> {
         let state = lock(&self.state);
         let (snapshot, purged) = (state.current.clone(), state.purged.clone());
         drop(state);
@@ -102,13 +113,13 @@ impl Index {
             return Ok(true);
         }
         let header = Header::new(self.writer.folder.new_layer_id(), Stamp::draw(), ids, deposits);
-        self.save_header(&header)?;
+        self.excuse_full_memory(self.save_header(&header), purpose)?;
         lock(&self.state).change(|layers| layers.push(Layer::new(header, Vec::new())));
         Ok(true)
     }
 
     /// Gives a merge's output its next segment.
-    fn extend(&self, snapshot: &Snapshot, output: &Layer) -> Result<()> {
+    fn extend(&self, snapshot: &Snapshot, output: &Layer, purpose: Purpose) -> Result<()> {
         let header = &output.header;
         let inputs = snapshot.layers().iter().filter(|layer| header.inputs.contains(&layer.id()));
         let inputs: Vec<&Layer> = inputs.collect();
@@ -120,12 +131,33 @@ impl Index {
         }
         let end = places.end;
         let Header { id, stamp, spectra, .. } = **header;
-        let segment = self.writer.write_segment(id, stamp, spectra, places, &mut scratch)?;
+        let mut segment = self.writer.build_segment(stamp, spectra, places, &mut scratch)?;
+        let saved = self.writer.save_segment(id, stamp, spectra, &mut segment);
+        self.excuse_full_memory(saved, purpose)?;
         self.advance(&header.inputs, end, |layers| {
             let output = layers.iter_mut().find(|layer| layer.id() == id);
             output.expect("only a rewriter removes a layer").segments.push(Arc::new(segment));
         });
         Ok(())
+    }
+
+    /// Erasing a deposit's log makes room on a disk, but none in shared memory. So there a purge does
+    /// without a file that does not fit. The next start finds the gap, and builds the layer again.
+    fn excuse_full_memory(&self, saved: Result<()>, purpose: Purpose) -> Result<()> {
+        match saved {
+            Err(Error::Io { path, source })
+                if purpose == Purpose::Purge
+                    && self.writer.folder.is_shared
+                    && matches!(
+                        source.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) =>
+            {
+                tracing::warn!(?path, "shared memory is full, so a restart may take longer");
+                Ok(())
+            }
+            saved => saved,
+        }
     }
 
     /// Makes the inputs answer only from `start` on, in one step with `also`.

@@ -125,6 +125,35 @@ fn an_index_in_shared_memory_outlasts_its_process_but_not_its_log() {
     assert_eq!(fs::read_dir(own).unwrap().count(), 0);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_deposit_is_purged_from_shared_memory_that_is_full() {
+    let (folder, shared) = (tempdir().unwrap(), tempdir().unwrap());
+    let open = || Library::open_with_index_in(folder.path(), shared.path()).unwrap();
+    let library = open();
+    for seed in [1, 2] {
+        stage(&library, seed, 300).unwrap();
+        library.install(&digest(seed), seed.into()).unwrap();
+    }
+    library.index().merge_all().unwrap();
+    let peaks = Some(library.index().snapshot().peaks_of(2, 7).unwrap());
+    let own = fs::read_dir(shared.path()).unwrap().next().unwrap().unwrap().path();
+    for next_file in ["00000003.layer", "00000003-0000000000.segment"] {
+        std::os::unix::fs::symlink("/dev/full", own.join(next_file)).unwrap();
+    }
+
+    library.erase(&digest(1)).unwrap();
+    while library.index().purge_step(&[digest(1)].into()).unwrap() {}
+    assert_eq!(library.index().deposits(), [(2, digest(2))]);
+    assert_eq!(library.index().snapshot().peaks_of(2, 7), peaks);
+    assert_eq!(fs::read_dir(own).unwrap().count(), 0);
+    drop(library);
+
+    let library = open();
+    library.install(&digest(2), 2).unwrap();
+    assert_eq!(library.index().snapshot().peaks_of(2, 7), peaks);
+}
+
 #[test]
 fn a_library_that_moves_leaves_no_index_behind_in_shared_memory() {
     let (disk, shared) = (tempdir().unwrap(), tempdir().unwrap());
