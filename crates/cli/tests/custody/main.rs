@@ -10,6 +10,7 @@ mod index;
 mod lab;
 mod naming;
 mod old_deposits;
+mod racing_copies;
 mod removals;
 mod renumbering;
 mod replicas;

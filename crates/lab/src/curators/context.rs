@@ -12,6 +12,7 @@ use directory::DirectoryClient;
 use library::Digest;
 use tokio::sync::{Semaphore, watch};
 
+use super::arrivals::Arrivals;
 use super::block_spread::SpreadWatch;
 use super::samples::Samples;
 use super::upload_places::UploadPlaces;
@@ -41,6 +42,7 @@ pub struct CuratorApi {
     pub(super) access: Arc<AccessStore>,
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
+    pub(super) arrivals: Arrivals,
     pub(super) parsers: Semaphore,
     pub(super) samples: Samples,
     pub(super) are_old_uploads_settled: watch::Receiver<bool>,
@@ -66,6 +68,7 @@ impl CuratorApi {
             access,
             searches,
             uploads,
+            arrivals: Arrivals::default(),
             parsers,
             samples: Samples::default(),
             are_old_uploads_settled,

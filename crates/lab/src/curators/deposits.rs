@@ -121,6 +121,8 @@ pub async fn deposit(
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
+    // A file that must be new comes after all that begin while it is being received.
+    let arrival = (!only_new).then(|| api.arrivals.arrive());
     api.driver.request(Request::Admit).await?;
     let mut body = upload::Incoming::of(body);
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
@@ -139,8 +141,9 @@ pub async fn deposit(
             answer,
             context,
         };
-        let saved = save(&api, request).await;
-        drop((place, under_way));
+        let arrival = arrival.unwrap_or_else(|| api.arrivals.arrive());
+        let saved = save(&api, request, &arrival).await;
+        drop((place, under_way, arrival));
         saved.inspect_err(|refusal| {
             tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
         })

@@ -40,6 +40,11 @@ pub enum DepositError {
          `spectramesh lab deposits` lists the numbers, and `spectramesh withdraw` takes one back"
     )]
     NotOfTheseFiles(u32),
+    #[error(
+        "another deposit is under way, and this file may be a copy of it; send it again when that \
+         one has its number"
+    )]
+    AfterAnother,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -76,9 +81,10 @@ impl From<DepositError> for Problem {
             DepositError::Removed(_)
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
-            DepositError::Disk(_) | DepositError::NoRoom(_) | DepositError::Library(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            DepositError::AfterAnother
+            | DepositError::Disk(_)
+            | DepositError::NoRoom(_)
+            | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, error.to_string())
     }

@@ -1,5 +1,6 @@
 //! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
 
+mod arrivals;
 mod block_spread;
 pub mod context;
 mod corrections;

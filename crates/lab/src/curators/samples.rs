@@ -18,6 +18,15 @@ pub struct Sample {
     coarse: Vec<u64>,
 }
 
+impl Sample {
+    fn of(disk: &Storage, digest: &Digest) -> Option<Arc<Sample>> {
+        let entries = disk.library.sample(digest).ok()?;
+        let spectra = || entries.iter().map(|entry| &entry.spectrum);
+        let exact = spectra().map(marks::exact).collect();
+        Some(Arc::new(Sample { exact, coarse: spectra().filter_map(marks::coarse).collect() }))
+    }
+}
+
 /// A deposit's file is sampled once for each start.
 #[derive(Default)]
 pub struct Samples(Mutex<HashMap<Digest, Arc<Sample>>>);
@@ -32,13 +41,22 @@ impl Samples {
         if let Some(sample) = self.0.lock().unwrap().get(digest) {
             return Some(sample.clone());
         }
-        let entries = disk.library.sample(digest).ok()?;
-        let spectra = || entries.iter().map(|entry| &entry.spectrum);
-        let exact = spectra().map(marks::exact).collect();
-        let sample =
-            Arc::new(Sample { exact, coarse: spectra().filter_map(marks::coarse).collect() });
+        let sample = Sample::of(disk, digest)?;
         self.0.lock().unwrap().insert(*digest, sample.clone());
         Some(sample)
+    }
+}
+
+/// No question can name a file that has no number yet, so its copy must come again.
+pub fn refuse_copy_of_unnumbered(
+    request: &DepositRequest,
+    files: &[Digest],
+    disk: &Storage,
+) -> Result<(), DepositError> {
+    let samples = files.iter().filter_map(|digest| Sample::of(disk, digest));
+    match repeated_by(request, &Vec::from_iter(samples.enumerate()))?.is_empty() {
+        true => Ok(()),
+        false => Err(DepositError::AfterAnother),
     }
 }
 

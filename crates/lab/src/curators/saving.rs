@@ -11,22 +11,33 @@ use library::{Damage, Digest};
 use spectra::{ShortDigest, shorten};
 use tokio::time::timeout;
 
+use super::arrivals::Arrival;
 use super::context::CuratorApi;
 use super::doubts::Doubts;
 use super::error::DepositError;
 use super::known_files::{self, Staged};
 use super::parse::{DepositRequest, ParseReport};
+use super::samples::refuse_copy_of_unnumbered;
 use crate::machine::{Recognised, Refusal, Request, Response};
 
 /// For so long a converted run waits for a node that has just started to hear from its peers.
 const WAIT_FOR_PEERS: Duration = Duration::from_secs(3);
+/// For so long a file that must be new waits for the uploads before it. A client waits 15 s.
+const WAIT_FOR_UPLOADS: Duration = Duration::from_secs(10);
 
 /// Says too whether this node had not known the deposit by its number.
 pub async fn save(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
+    arrival: &Arrival,
 ) -> Result<(DepositReceipt, bool), DepositError> {
     let (driver, given) = (&api.driver, request.context.clone());
+    if request.only_new {
+        let waiting = timeout(WAIT_FOR_UPLOADS, arrival.await_earlier_ones());
+        waiting.await.map_err(|_| DepositError::AfterAnother)?;
+        // The lab's other nodes may have saved a deposit just now.
+        driver.request(Request::CatchUp).await?;
+    }
     let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
     let is_new = known != Some(digest);
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
@@ -102,6 +113,7 @@ async fn stage(
             known_files::stage(disk, &request, &found)
         }
         Some(earlier) => {
+            refuse_copy_of_unnumbered(&request, &earlier.unnumbered, disk)?;
             let doubts = Doubts::about(&request, &earlier, has_unheard_node, (disk, &own.samples));
             let replaced = doubts?.settle(&request)?;
             Staged::anew(disk, &request, found.digest, replaced.as_ref())

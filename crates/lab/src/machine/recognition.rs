@@ -37,6 +37,8 @@ pub struct ToCompare {
     pub recorded: Vec<ListedDeposit>,
     /// Withdrawn, and without a record that would say which release made them.
     pub unrecorded: Vec<Digest>,
+    /// On this disk, and still to be recorded.
+    pub unnumbered: Vec<Digest>,
 }
 
 impl LabMachine {
@@ -94,8 +96,10 @@ impl LabMachine {
             !it.reading.provenance.revision.has_digests() || all && !ledger.is_withdrawn(&it.digest)
         };
         let mut old = ledger.records_after(0).filter(counts).peekable();
+        let uncommitted = self.services.inventory.uncommitted().keys();
+        let unnumbered = uncommitted.filter(|_| all).copied().collect();
         if old.peek().is_none() {
-            return ToCompare::default();
+            return ToCompare { unnumbered, ..ToCompare::default() };
         }
         let replaced = ledger.records_after(0).filter_map(|it| it.reading.provenance.replaces);
         let replaced = HashSet::<ShortDigest>::from_iter(replaced);
@@ -108,7 +112,11 @@ impl LabMachine {
         };
         let recorded = old.filter(|it| !replaced.contains(&shorten(&it.digest))).map(listed);
         let unrecorded = ledger.withdrawn().iter().filter(|it| ledger.number_of(it).is_none());
-        ToCompare { recorded: recorded.collect(), unrecorded: unrecorded.copied().collect() }
+        ToCompare {
+            recorded: recorded.collect(),
+            unrecorded: unrecorded.copied().collect(),
+            unnumbered,
+        }
     }
 
     /// Whether this node holds no upload without a record, and each peer has said so of itself

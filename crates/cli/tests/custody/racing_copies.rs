@@ -1,0 +1,71 @@
+//! A watched copy that comes while its original is still being deposited by hand.
+
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::lab::*;
+
+const WATCHED: &str = "name=copy.mgf&only_new=true";
+
+fn copy_of(seed: u32) -> Vec<u8> {
+    [&file(seed)[..], b"\n"].concat()
+}
+
+/// Sends all of a file but its last byte, which is a line break.
+async fn begin_by_hand(lab: &Lab, seed: u32) -> TcpStream {
+    let (Curator { url, token }, bytes) = (lab.curator(LAB), file(seed));
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let head = format!(
+        "POST /v1/deposits?name=original.mgf HTTP/1.1\r\nHost: lab\r\n\
+         Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n",
+        bytes.len()
+    );
+    socket.write_all(&[head.as_bytes(), &bytes[..bytes.len() - 1]].concat()).await.unwrap();
+    let drafts = lab.data(LAB).join("drafts");
+    eventually(async || files_in(&drafts).pop().ok_or("no upload has begun".to_owned())).await;
+    socket
+}
+
+/// Sends the copy as the watcher does, until the lab decides.
+async fn assert_asks_about(curator: &Curator, seed: u32, number: u32) {
+    let reply = eventually(async || match curator.post(WATCHED, copy_of(seed)).await {
+        Ok(reply) if reply.status != 503 => Ok(reply),
+        outcome => Err(format!("{outcome:?}")),
+    })
+    .await;
+    assert_eq!(reply.status, 409, "{reply:?}");
+    assert!(problem(&reply).contains(&format!("spectra of deposit {number},")), "{reply:?}");
+}
+
+#[tokio::test]
+async fn a_copy_is_compared_with_an_upload_that_is_under_way() {
+    let lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let mut original = begin_by_hand(&lab, 1).await;
+    let finishing = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        // The copy that waits holds up nobody else.
+        curator.deposit(2).await;
+        original.write_all(b"\n").await.unwrap();
+    };
+    tokio::join!(assert_asks_about(&curator, 1, 2), finishing);
+    assert_eq!(curator.save(WATCHED, file(3)).await.deposit, 3);
+    lab.await_covered(&[2, 1, 3]).await;
+}
+
+#[tokio::test]
+async fn a_copy_is_compared_with_a_file_that_has_no_number_yet() {
+    let mut lab = Lab::of_nodes(2).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let mut original = begin_by_hand(&lab, 2).await;
+    lab.mesh.kill(NODES[1]);
+    original.write_all(b"\n").await.unwrap();
+    assert_eq!(curator.post(WATCHED, copy_of(2)).await.unwrap().status, 503);
+
+    lab.mesh.restart(NODES[1]).unwrap();
+    assert_asks_about(&curator, 2, 2).await;
+    lab.await_covered(&[1, 2]).await;
+}
