@@ -5,7 +5,7 @@ use std::fs;
 use formats::Composition;
 use testbed::mesh::MeshOptions;
 
-use crate::fixture::{Federation, request, spectrum};
+use crate::fixture::{Federation, keep_clear_of_midnight, request, spectrum};
 use crate::identify::{rows, spectramesh};
 
 const HELD: [&str; 4] = ["LVNELTEFAK", "TVMENFVAFVDK", "HLVDEPQNLIK", "DAFLGSFLYEYSR"];
@@ -73,4 +73,41 @@ async fn variants_come_with_their_shift_site_and_explanations() {
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(advice), "{said}");
     }
+}
+
+#[tokio::test]
+async fn a_budget_that_ends_among_the_variants_does_not_cost_the_first_search_again() {
+    keep_clear_of_midnight().await;
+    let options = MeshOptions { labs: 2, guarded: true, ..Default::default() };
+    let federation = Federation::with(options).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    let library = HELD.map(|it| mgf(&format!("SEQ={it}"), it, 0.0)).concat();
+    for lab in [0, 1] {
+        federation.deposit(lab, library.clone().into_bytes()).await;
+    }
+    federation.search_through(&request(spectrum(500.0, &[200.0])), &[1, 1]).await;
+    let held = mgf("TITLE=held", "HLVDEPQNLIK", 0.0).repeat(20);
+    fs::write(work.join("run.mgf"), held + &mgf("TITLE=new", "LVNEVTEFAK", 0.0)).unwrap();
+    fs::write(work.join("p.fasta"), format!(">P1\n{}\n", HELD.concat())).unwrap();
+
+    let missing_within = async |budget: u64| {
+        let line = format!("policy budget {budget} --lab lab-0000");
+        assert!(spectramesh(mesh, work, &line).await.status.success());
+        let line = "identify run.mgf -o out --fasta p.fasta --variants --json";
+        let output = spectramesh(mesh, work, line).await;
+        assert!(output.status.success(), "{output:?}");
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        [&summary, &summary["variants"]].map(|it| it["coverage"]["missing"].to_string())
+    };
+    let spent_after_a_first_search = async || {
+        assert!(spectramesh(mesh, work, "identify run.mgf -o plain").await.status.success());
+        let log = spectramesh(mesh, work, "lab log --lab lab-0000 --json").await.stdout;
+        serde_json::from_slice::<api::SearchLog>(&log).unwrap().searchers[0].budget_used
+    };
+    let (once, twice) = (spent_after_a_first_search().await, spent_after_a_first_search().await);
+    let thrice = 2 * twice - once;
+    assert_eq!(missing_within(thrice).await, ["{}", r#"{"lab-0000":"declined"}"#]);
+    assert_eq!(missing_within(thrice + 10).await, ["{}", "{}"]);
+    assert!(!work.join("out/unfinished.jsonl").exists());
 }

@@ -250,7 +250,13 @@ fn identify_into_folder(
         );
         return Ok(ExitCode::from(INCOMPLETE));
     }
-    checkpoint.remove().with_context(cannot_write)?;
+    // A budget that has ended in the second search would end there again, after the first.
+    let mut missed = of_variants.into_iter().flat_map(|it| it.coverage.missing.keys());
+    if missed.any(|lab| !run.summary.coverage.missing.contains_key(lab)) {
+        eprintln!("The first search is saved. The same command searches only the variants again.");
+    } else {
+        checkpoint.remove().with_context(cannot_write)?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 
