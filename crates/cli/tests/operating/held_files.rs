@@ -226,3 +226,17 @@ async fn renamed_copies_of_what_was_deposited_by_hand_are_held_and_a_replicate_i
     answer(&operator, "b.mgf c.mgf", "c.mgf").await;
     assert_eq!(deposits_through(&operator, "c.mgf").await, format!("{before} a.mgf:1 c.mgf:1"));
 }
+
+#[tokio::test]
+async fn a_held_copy_names_every_deposit_that_has_its_spectra() {
+    let operator = Operator::of_labs(1).await;
+    for (name, scans) in [("part.mgf", 1..2), ("whole.mgf", 1..4)] {
+        fs::write(operator.path(name), library(scans)).unwrap();
+        operator.run(&format!("deposit {name} {LAB}"));
+    }
+    put(&operator, "copy.mgf", library(1..4) + "\n");
+    let _watcher = operator.start("watch", &watch());
+    await_held(&operator, "copy.mgf").await;
+    let question = held(&operator)[0].to_string();
+    assert!(question.contains("deposit 2, deposit 3"), "{question}");
+}

@@ -378,14 +378,14 @@ fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
         counts.identified_spectra,
         counts.identified_peptides,
     );
-    if let Some(groups) = counts.protein_groups {
-        eprintln!("There are {groups} protein groups.");
+    match counts.protein_groups {
+        Some(1) => eprintln!("There is 1 protein group."),
+        Some(groups) => eprintln!("There are {groups} protein groups."),
+        None => {}
     }
     if let Some(variants) = &run.variants {
         let (shifts, confident) = (variants.summary.spectra, variants.confident());
-        eprintln!(
-            "{shifts} shifts were tried, and variants.tsv has {confident} confident candidates."
-        );
+        eprintln!("Shifts tried: {shifts}. Confident candidates in variants.tsv: {confident}.");
         if shifts > 0 {
             eprint!("{}", variants.summary);
         }

@@ -71,13 +71,10 @@ pub fn judge(offer: &Offer, memory: &Memory, list: &DepositList, now: i64) -> Ve
         }
     }
     let is_later = |time| (memory.gone_at + SLACK_S..now + EASTMOST_S).contains(&time);
-    if !earlier.is_empty() {
-        earlier.dedup();
-        // A withdrawn one must not be lost among many others.
-        earlier.sort_by_key(|text| !text.contains("WITHDRAWN"));
-        let more = if earlier.len() > 3 { " and others" } else { "" };
-        earlier.truncate(3);
-        Verdict::MayRepeat(earlier.join(", ") + more)
+    // A withdrawn one must not be lost among many others.
+    earlier.sort_by_key(|text| !text.contains("WITHDRAWN"));
+    if let Some(earlier) = in_a_list(earlier) {
+        Verdict::MayRepeat(earlier)
     } else if memory.gone.is_empty() || offer.measured_at.is_some_and(is_later) {
         Verdict::Send
     } else {
@@ -91,10 +88,10 @@ pub fn weigh(question: &Question, memory: &Memory) -> Option<(Risk, String)> {
         memory.gone.contains(&it.digest) || memory.links_of(&it.digest).next().is_some()
     };
     let open = question.same.iter().chain(question.possible.iter().filter(|it| !is_judged(it)));
-    let earlier = match open.map(|it| it.deposit).next()? {
+    let earlier = in_a_list(Vec::from_iter(open.map(|it| match it.deposit {
         0 => "an upload of an earlier release".to_owned(),
         number => format!("deposit {number}"),
-    };
+    })))?;
     Some(match question.must_replace {
         true => (
             Risk::Replaces,
@@ -106,6 +103,14 @@ pub fn weigh(question: &Question, memory: &Memory) -> Option<(Risk, String)> {
             (Risk::MayRepeat, format!("the lab finds that it may be the same run as {earlier}"))
         }
     })
+}
+
+fn in_a_list(mut earlier: Vec<String>) -> Option<String> {
+    const MOST_NAMED: usize = 10;
+    earlier.dedup();
+    let more = if earlier.len() > MOST_NAMED { " and others" } else { "" };
+    earlier.truncate(MOST_NAMED);
+    (!earlier.is_empty()).then(|| earlier.join(", ") + more)
 }
 
 #[cfg(test)]
