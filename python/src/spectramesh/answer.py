@@ -175,10 +175,14 @@ class Result:
     coverage: Coverage
 
     @classmethod
-    def _of(cls, id: str, unread: _UnreadHits, coverage: Coverage) -> Result:
-        made = object.__new__(cls)
-        vars(made).update(id=id, coverage=coverage, _unread=unread)
-        return made
+    def _all_of(cls, batch: Mapping[str, Any]) -> list[Result]:
+        """They get their coverage in `Answer._of`, since later batches can add to it."""
+        of_labs = {name: batch.get(name, {}) for name in ("contacts", "deposits")}
+        results = []
+        for id, lines in batch["results"]:
+            results.append(object.__new__(cls))
+            vars(results[-1]).update(id=id, coverage=None, _unread=_UnreadHits(lines, of_labs))
+        return results
 
     def _hit(self, place: int) -> Hit:
         """As `hits[place]`, without making the others."""
@@ -227,8 +231,9 @@ class Answer:
         coverages = [Coverage._of(batch) for batch in batches]
         results: list[Result] = []
         for batch, coverage in zip(batches, coverages):
-            of_labs = {name: batch.get(name, {}) for name in ("contacts", "deposits")}
-            results += (Result._of(id, _UnreadHits(lines, of_labs), coverage) for id, lines in batch["results"])
+            for result in batch["results"]:
+                vars(result)["coverage"] = coverage
+            results += batch["results"]
         return cls(results, Coverage.common_to(coverages), skipped, options)
 
     def __iter__(self) -> Iterator[Result]:

@@ -7,15 +7,16 @@ import json
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Any, Literal
 
 from . import _native
-from .answer import Answer, Coverage
+from .answer import Answer, Coverage, Result
 from .context import Where, lists_of, text_of
 from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
-from .identification import Identifications
+from .identification import Identifications, MatchCollector
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .variants import Variants
 
@@ -101,7 +102,7 @@ class Client:
             "where": lists_of(where),
         }
         options = _with_earlier_options(options, as_of)
-        return self._search_all("search", spectra, options, skip_invalid, as_of, after)[0]
+        return self._search_all("search", spectra, options, skip_invalid, as_of, after)
 
     def identify(
         self,
@@ -146,10 +147,8 @@ class Client:
         options = _with_earlier_options(options, as_of)
         if options["isotope_errors"] is None:
             options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
-        answer, batches = self._search_all("identify", spectra, options, skip_invalid, as_of, after)
-        assessments = [assessment for batch in batches for assessment in batch["assessments"]]
-        winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
-        return Identifications._of(answer, assessments, json.loads(_native.q_values(json.dumps(winners), fdr)))
+        matches = MatchCollector()
+        return matches.finish(self._search_all("identify", spectra, options, skip_invalid, as_of, after, matches), fdr)
 
     def variants(self, spectra: Any, fasta: str | os.PathLike[str], *, fdr: float = 0.01, **options: Any) -> Variants:
         """Identifies the spectra, and searches those without a confident match for one substitution or modification.
@@ -263,15 +262,21 @@ class Client:
         skip_invalid: bool,
         as_of: Answer | Mapping[str, int] | None,
         after: Answer | Mapping[str, int] | None,
-    ) -> tuple[Answer, list[Any]]:
-        """The answer, and each batch's as it came."""
+        matches: MatchCollector | None = None,
+    ) -> Answer:
         given = {name: value for name, value in options.items() if value is not None}
         if isinstance(after, Answer) and (labs := self._renumbered(given["after"], after, self._current_coverage(given))):
             warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
         batches = self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None)
-        answers = list(batches)
+        answers = []
+        with closing(batches):
+            for batch in batches:
+                batch["results"] = Result._all_of(batch)
+                if matches:
+                    matches.add(batch["results"], batch.pop("assessments"))
+                answers.append(batch)
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
@@ -285,7 +290,7 @@ class Client:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
-        return answer, answers
+        return answer
 
 
 def _text_of(path: str | os.PathLike[str]) -> str:

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, fields
 from operator import itemgetter
 from typing import TYPE_CHECKING, Any, Literal
 
-from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit
+from . import _native
+from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit, Result
 from .context import cell_of
 
 if TYPE_CHECKING:
@@ -53,23 +55,6 @@ class Identifications:
     #: All hits of all spectra, the coverage of the whole run, and what was skipped.
     answer: Answer
 
-    @classmethod
-    def _of(
-        cls, answer: Answer, assessments: Sequence[Mapping[str, Any]], q_values: Sequence[Mapping[str, Any]]
-    ) -> Identifications:
-        matches, of_winners = [], iter(q_values)
-        names = [column.name for column in fields(Match)]
-        in_order = itemgetter(*names)
-        for result, assessment in zip(answer, assessments):
-            counted = next(of_winners) if assessment["winner"] else _NO_Q_VALUES
-            if target := assessment["target"]:
-                values = {**assessment, **target, **counted, "id": result.id, "coverage": result.coverage}
-                values |= {"confident": assessment["verdict"] == "confident", "hit": result._hit(target["rank"] - 1)}
-                # As for a hit, the frozen class's own constructor would be slow.
-                matches.append(object.__new__(Match))
-                vars(matches[-1]).update(zip(names, in_order(values)))
-        return cls(matches, answer)
-
     @property
     def coverage(self) -> Coverage:
         return self.answer.coverage
@@ -112,3 +97,32 @@ class Identifications:
         frame = pandas.DataFrame(rows, columns=[*own, *of_hit, *COVERAGE_COLUMNS, "context"])
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame
+
+
+class MatchCollector:
+    """Makes each batch's matches while the next batches are searched. Only the q-values need the whole run."""
+
+    def __init__(self) -> None:
+        #: Each with its result, and its place among the winners if it has one.
+        self._matches: list[tuple[Match, Result, int | None]] = []
+        self._winners: list[Mapping[str, Any]] = []
+
+    def add(self, results: Sequence[Result], assessments: Sequence[Mapping[str, Any]]) -> None:
+        names = [column.name for column in fields(Match)]
+        in_order = itemgetter(*names)
+        for result, assessment in zip(results, assessments):
+            if target := assessment["target"]:
+                values = {**assessment, **target, **_NO_Q_VALUES, "id": result.id, "coverage": None}
+                values |= {"confident": assessment["verdict"] == "confident", "hit": result._hit(target["rank"] - 1)}
+                # As for a hit, the frozen class's own constructor would be slow.
+                match = object.__new__(Match)
+                vars(match).update(zip(names, in_order(values)))
+                self._matches.append((match, result, len(self._winners) if assessment["winner"] else None))
+            if assessment["winner"]:
+                self._winners.append(assessment["winner"])
+
+    def finish(self, answer: Answer, fdr: float) -> Identifications:
+        q_values = json.loads(_native.q_values(json.dumps(self._winners), fdr))
+        for match, result, place in self._matches:
+            vars(match).update({} if place is None else q_values[place], coverage=result.coverage)
+        return Identifications([match for match, _, _ in self._matches], answer)
