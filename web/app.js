@@ -15,6 +15,8 @@ import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 import { showVariants } from "./variants.js";
 
 const REDRAW_MS = 300;
+/** A long run takes long to draw, and its answers wait meanwhile. So the page rests this many times as long. */
+const REST_FOR_DRAWING = 20;
 
 const list = new SpectrumList((result) => {
   showResult(result);
@@ -125,15 +127,16 @@ async function start(source, signal) {
 
 async function goOn(signal) {
   const mine = run;
-  let drawn = -Infinity;
+  let nextDrawing = 0;
   mine.isWorking = true;
   byId("variants").hidden = true;
   showRun();
   try {
     await mine.goOn(token(), signal, () => {
-      if (performance.now() - drawn < REDRAW_MS) return;
+      const began = performance.now();
+      if (began < nextDrawing) return;
       showRun();
-      drawn = performance.now();
+      nextDrawing = performance.now() + Math.max(REDRAW_MS, REST_FOR_DRAWING * (performance.now() - began));
     });
   } finally {
     // Work that was overtaken must not call its successor stopped.
