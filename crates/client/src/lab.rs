@@ -23,7 +23,10 @@ use crate::{Credentials, Error};
 const SILENCE: Duration = Duration::from_secs(15);
 /// After the last byte, a lab may still have all of the file to read, index and copy to its peers.
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+/// Small, so that an upload over a slow line is seen to move.
 const CHUNK_BYTES: usize = 256 << 10;
+/// Large, since each read wakes two threads.
+const READ_BYTES: usize = 2 << 20;
 
 /// A curator's connection to their lab.
 pub struct Lab {
@@ -226,16 +229,21 @@ impl Lab {
 fn chunks_of(file: File) -> impl Stream<Item = io::Result<Vec<u8>>> {
     futures::stream::try_unfold((file, 0), |(file, offset)| async move {
         let read = move || {
-            let mut chunk = vec![0; CHUNK_BYTES];
+            let mut chunk = vec![0; READ_BYTES];
             #[cfg(unix)]
             let length = std::os::unix::fs::FileExt::read_at(&file, &mut chunk, offset)?;
             #[cfg(windows)]
             let length = std::os::windows::fs::FileExt::seek_read(&file, &mut chunk, offset)?;
-            chunk.truncate(length);
-            Ok((length > 0).then_some((chunk, (file, offset + length as u64))))
+            let chunks =
+                Vec::from_iter(chunk[..length].chunks(CHUNK_BYTES).map(|it| Ok(it.to_vec())));
+            io::Result::Ok(
+                (length > 0)
+                    .then_some((futures::stream::iter(chunks), (file, offset + length as u64))),
+            )
         };
         tokio::task::spawn_blocking(read).await?
     })
+    .try_flatten()
 }
 
 /// Ends when the upload has stalled, or is over and the answer is overdue.

@@ -57,7 +57,7 @@ impl SegmentBuilder {
 /// A curator waits for a large deposit. Half of the cores are left to searches all the same.
 fn threads_for(spectra: u64) -> usize {
     const SPECTRA_PER_THREAD: u64 = 100_000;
-    match (spectra / SPECTRA_PER_THREAD).min(4) as usize {
+    match (spectra / SPECTRA_PER_THREAD) as usize {
         0 | 1 => 1,
         useful => {
             std::thread::available_parallelism().map_or(1, |it| (it.get() / 2).clamp(1, useful))

@@ -16,7 +16,9 @@ use library::{Digest, TempFile};
 use super::error::DepositError;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
-const WRITE_BYTES: usize = 256 << 10;
+/// Each write wakes two threads, so the writes of a long upload grow.
+const FIRST_WRITE_BYTES: u64 = 256 << 10;
+const MAX_WRITE_BYTES: u64 = 2 << 20;
 
 pub struct Upload {
     pub digest: Digest,
@@ -72,10 +74,11 @@ pub async fn receive(
     let mut file = storage.unless_hung(0, create).await?.map_err(DepositError::from)?;
     let mut hasher = Box::new(blake3::Hasher::new());
     loop {
-        let bytes = next_bytes(body, most - hasher.count()).await?;
+        let enough = (hasher.count() / 16).clamp(FIRST_WRITE_BYTES, MAX_WRITE_BYTES) as usize;
+        let bytes = next_bytes(body, enough, most - hasher.count()).await?;
         let length = hasher.count() + bytes.len() as u64;
         check_length(length)?;
-        let is_last = bytes.len() < WRITE_BYTES;
+        let is_last = bytes.len() < enough;
         let write = storage.blocking(move |_| {
             file.append(&bytes)?;
             hasher.update(&bytes);
@@ -90,9 +93,10 @@ pub async fn receive(
 }
 
 /// Enough bytes to be worth a write, or fewer at the body's end or the `most`.
-async fn next_bytes(body: &mut Incoming, most: u64) -> Result<Vec<u8>, Problem> {
+async fn next_bytes(body: &mut Incoming, enough: usize, most: u64) -> Result<Vec<u8>, Problem> {
     let mut bytes = std::mem::take(&mut body.taken);
-    while bytes.len() < WRITE_BYTES
+    bytes.reserve(enough + enough / 4);
+    while bytes.len() < enough
         && let Some(chunk) = body.stream.next().await
     {
         bytes.extend_from_slice(&chunk.map_err(|error| {
