@@ -368,6 +368,10 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F781 | [A forged hint let the retirement of an unpublished number cross a restore](F781-hint-lets-an-unpublished-retirement-through.md) |
 | F782 | [An old page of the directory disputed a peer's newer record](F782-old-page-disputes-a-newer-record.md) |
 | F890 | [`as_of` with a gateway's own counts finds healthy labs `behind`](F890-as-of-with-own-counts-is-behind.md) |
+| F1340 | [A lab with full shared memory keeps a withdrawn deposit there](F1340-full-shared-memory-keeps-a-withdrawn-deposit.md) |
+| F1341 | [A watched copy is saved beside a deposit by hand that is under way](F1341-watched-copy-races-a-deposit-by-hand.md) |
+| F1342 | [A budget that ends among the variants costs the first search again](F1342-budget-among-variants-costs-the-first-search.md) |
+| F1343 | [A held file names only the first deposit that it may repeat](F1343-held-copy-names-one-deposit.md) |
 | F930 | [`lab watch` doubled a renamed copy of a run that was deposited by hand](F930-watch-doubles-a-run-deposited-by-hand.md) |
 | F1020 | [`--preset massive-kb` saved a hidden carbamyl as an acetyl](F1020-hidden-carbamyl-read-as-acetyl.md) |
 | F970 | [A node waited for an unconfirmed context that a restore had lost](F970-node-waits-for-a-lost-unconfirmed-context.md) |
