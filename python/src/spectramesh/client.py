@@ -7,7 +7,6 @@ import json
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
 from pathlib import Path
 from typing import Any, Literal
 
@@ -269,14 +268,13 @@ class Client:
             warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
-        batches = self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None)
         answers = []
-        with closing(batches):
-            for batch in batches:
-                batch["results"] = Result._all_of(batch)
-                if matches:
-                    matches.add(batch["results"], batch.pop("assessments"))
-                answers.append(batch)
+        # The run has no name here, so that an interruption drops it, which cancels it.
+        for batch in self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None):
+            results = Result._all_of(batch)
+            if matches:
+                matches.add(results, batch["assessments"])
+            answers.append(batch | {"results": results, "assessments": None})
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
