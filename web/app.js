@@ -15,8 +15,6 @@ import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 import { showVariants } from "./variants.js";
 
 const REDRAW_MS = 300;
-/** A long run takes long to draw, and its answers wait meanwhile. So the page rests this many times as long. */
-const REST_FOR_DRAWING = 20;
 
 const list = new SpectrumList((result) => {
   showResult(result);
@@ -127,16 +125,15 @@ async function start(source, signal) {
 
 async function goOn(signal) {
   const mine = run;
-  let nextDrawing = 0;
+  let drawn = -Infinity;
   mine.isWorking = true;
   byId("variants").hidden = true;
   showRun();
   try {
     await mine.goOn(token(), signal, () => {
-      const began = performance.now();
-      if (began < nextDrawing) return;
+      if (performance.now() - drawn < REDRAW_MS) return;
       showRun();
-      nextDrawing = performance.now() + Math.max(REDRAW_MS, REST_FOR_DRAWING * (performance.now() - began));
+      drawn = performance.now();
     });
   } finally {
     // Work that was overtaken must not call its successor stopped.

@@ -3,9 +3,9 @@
 /** @typedef {{url: string, timeout_ms: number, is_gzip: boolean, body: ArrayBuffer}} Search */
 /** @typedef {{took_ms: number, end: string | object, body?: ArrayBuffer}} Outcome */
 
-const MOST_IN_A_BUNDLE = 8;
+const MOST_IN_A_BUNDLE = 4;
 /** Proxies usually refuse more than 1 MB. */
-const MOST_BUNDLED_BYTES = 120_000;
+const MOST_BUNDLED_BYTES = 240_000;
 
 export class Poster {
   #token;

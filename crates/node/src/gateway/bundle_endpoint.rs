@@ -14,7 +14,7 @@ use net::http::{Expiry, Outlet};
 
 use super::{Gateway, caller, search_endpoint};
 
-const MAX_SEARCHES: usize = 8;
+const MAX_SEARCHES: usize = 4;
 
 /// Each search is admitted, charged and counted as if it had come alone. The earliest deadline holds for all.
 /// A bundle that is refused as a whole counts as one refusal, since it may not have been read.
@@ -75,10 +75,10 @@ mod tests {
     use super::split;
 
     #[test]
-    fn a_bundle_has_one_to_eight_whole_bodies() {
+    fn a_bundle_has_one_to_four_whole_bodies() {
         let one = b"\x02\0\0\0ab";
-        assert_eq!(split(&one.repeat(8)).unwrap(), ["ab"; 8]);
-        for faulty in [&one.repeat(9)[..], &[], &one[..5], &one.repeat(2)[..8], &[255; 9]] {
+        assert_eq!(split(&one.repeat(4)).unwrap(), ["ab"; 4]);
+        for faulty in [&one.repeat(5)[..], &[], &one[..5], &one.repeat(2)[..8], &[255; 9]] {
             assert!(split(faulty).is_err());
         }
     }
