@@ -557,9 +557,3 @@ Every probe keeps its name, in a folder of its subject. [one-harness.md](one-har
 | Probes that ran `cc`, or gave up, by themselves | `compile_library`, `unstaged` | A compiler that fails is always "not staged" |
 | The audit's `speak_tls` | The same | It looks for healthy gateways every 0.3 s, and not 0.1 s, before its 5 s of rest |
 | | `checks/runner/tests/test_harness.py` | New. A cut reply, a failed check and a lost import must show |
-
-## Larger bundles
-
-| Old name | New name | Why | Checked |
-|---|---|---|---|
-| `a_bundle_has_one_to_four_whole_bodies` | `a_bundle_has_one_to_eight_whole_bodies` | The limit is now eight. It takes the largest bundle, and refuses one body more, as before | not yet checked |

@@ -54,3 +54,11 @@ With both, by turns on four cores with seed 3311, the page took 19.7, 20.3 and 1
 
 The page's search for variants is the command's `VariantSearch`, in the same worker, and Rust writes its table. A test holds that to the command's `variants.tsv`, byte for byte.
 The FASTA file never leaves the browser. The guessing has one thread there, where the command uses every core.
+
+## Larger bundles lost
+
+We guessed that six connections of four searches were the limit, since a run took 211 requests. The commit "Bundle eight searches of the page, and draw a long run less often" doubled the bundles, and gave drawing a twentieth of the time.
+On four cores the page took 20.5 and 22.0 s with both changes, and 21.9 s without, on another seed. That is no gain, and a larger bundle has less room in its socket, so we took it back.
+
+A profile on a busy machine points at CPU instead. The browser used about 35 s of it, where the command used 11. The WebAssembly had only 21% of that. Chromium's main threads had 32%, its threads for input and output 12%, its pool of helpers 10%, and the test's own driver 5%.
+Four cores that the mesh shares cannot do that in twice the command's time. What we did not try: keeping the hits as bytes until they are shown, as Python does, and saving several answers in one entry of the cache.

@@ -126,3 +126,45 @@ Each ran once on four cores of a busy machine, against 8 labs of 200,000 on `glo
 after a split between a batch's two answers, and after a withdrawal before the resume. So they were for 100 spectra when a covered or a missing lab was revoked between the two answers.
 A context that was corrected between them left the batch as of its first answer. A run that a budget had cut short finished within 88 spare spectra of budget.
 A deposit of 12 MB with a fault in its last entry but one saved nothing, or all the rest with `--skip-invalid`. One message is poor: a proxy that answers 413 to a single spectrum is said to be a wrong address.
+
+## A deposit of 5 million
+
+The file has 3.9 GB of generated spectra as MGF. Each figure is one run of `scripts/time_deposits.py`, on four cores of Zen 5 whose neighbours were busy.
+
+| | Seconds | The lab's CPU |
+|---|---|---|
+| 0.2.0 | 47.7 | 46 |
+| With a second thread for parsing, and two for the index | 30.5, and 34.2 beside the next row | 49, 55 |
+| With the upload read and written in pieces of 2 MB | 31.2 | 52 |
+
+A profile of the 30.5 s has three stages, one after the other. The upload takes 7 s, and waking threads leads its profile. Parsing takes 13.5 s, beside an equally busy thread that writes the log and sorts. Two threads then build segments for 9.5 s.
+Two threads are busy in all but the last second, so the syncs cost under a second.
+
+**The floor on four cores is 13 s,** which is that CPU time spread evenly. We are at 2.4 times that. The larger pieces gained 3 s in their one pair, and 0.5 of 2.7 s at a tenth of the size. That is no more than two runs of one binary differ.
+We also let a machine of 16 cores build eight segments at once in place of four, and did not time that.
+
+| Not built | It could gain | Why not |
+|---|---|---|
+| Sorting on a third thread | Nothing alone | Parsing is as slow |
+| That, and parsing on several threads | 6 s | An MGF can be split only by reading it: default charges, line numbers and indexes run through it |
+| Parsing during the upload | 7 s | The file's digest decides whether it is new, and is in every checksum of the log |
+| Segments on all cores | 4.7 s | Half of them are left to searches |
+
+## The remaining commands at tenfold
+
+Each ran once, on cores with five times too much work, so the client's CPU says more than the seconds. The mesh had 4 labs of 30 deposits, and then 40 of 300.
+
+| Command | Small | Tenfold |
+|---|---|---|
+| `admin log`, `admin groups`, `lookup`, `lab deposits`, `lab log`, `lab context`, `policy show` | Under 0.1 s | Under 0.3 s |
+| `status` | 3.1 s, just after the start | 0.1 s |
+| `withdraw`, 3 deposits | 0.2 s | 0.6 s |
+| `deposit`, 20 files | 1.2 s | 7.2 s |
+| `lab watch`, 20 files | 3.6 s | 30 s |
+| `deposit --identifications`, 20,000 rows | 0.7 s of CPU, 65 MB | 7.2 s, 465 MB |
+| `follow --fasta --once`, 40 proteins | 0.2 s | 1.0 s |
+| Python's `lookup_proteins`, the same | 0.5 s | 1.0 s |
+| `identify --variants`, 2,000 spectra and 2,000 proteins | 1.1 s of CPU, 98 MB | 15 s, 599 MB |
+| Python's `variants`, the same | 2.1 s of CPU, 95 MB | 19 s, 713 MB |
+
+Only the search for variants grows more than tenfold, and both of its inputs grew. We changed none of these. The administrator's commands that change the mesh were not timed.
