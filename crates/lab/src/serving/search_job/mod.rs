@@ -234,7 +234,9 @@ impl SearchJob {
         }
         if self.requests[0].params.work.is_lookup() {
             let keep_going = || may_go_on(Instant::now());
-            match self.count(scope, keep_going) {
+            // Without an entry, the lab is only to vouch or to decline.
+            let count = (!part.is_empty()).then(|| self.count(scope, keep_going));
+            match count.unwrap_or(Ok(Default::default())) {
                 Ok(count) => self.reply_with_count(count),
                 Err(_) if is_out_of_time(Instant::now()) => return Err(Unfinished::OutOfTime),
                 Err(_) => self.refuse(Reason::Deadline),

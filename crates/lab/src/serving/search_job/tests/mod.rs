@@ -178,3 +178,17 @@ fn a_reply_names_a_pin_that_may_have_been_extended() {
         assert_eq!(replies.try_recv().unwrap()[0].named, [(0, named)]);
     }
 }
+
+/// A leaf sends that if `after` leaves nothing to count, and the lab must still vouch or may decline.
+#[test]
+fn a_look_up_without_an_entry_is_covered() {
+    let (context, replies) = lab(Index::in_memory());
+    let work = Work::Sequences([spectra::SequenceKey::of(b"PEPTIDEK")].into());
+    let request = Request {
+        params: Arc::new(BatchParams { work, ..BatchParams::default() }),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&[]))),
+        ..request(1)
+    };
+    search_plainly(&mut Searcher::default(), &job(&context, [request.clone()]), 0..0);
+    assert_eq!(replies.recv().unwrap(), [Reply::covering(&request)]);
+}
