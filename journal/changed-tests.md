@@ -557,3 +557,23 @@ Every probe keeps its name, in a folder of its subject. [one-harness.md](one-har
 | Probes that ran `cc`, or gave up, by themselves | `compile_library`, `unstaged` | A compiler that fails is always "not staged" |
 | The audit's `speak_tls` | The same | It looks for healthy gateways every 0.3 s, and not 0.1 s, before its 5 s of rest |
 | | `checks/runner/tests/test_harness.py` | New. A cut reply, a failed check and a lost import must show |
+
+
+## Larger bundles
+
+| Old name | New name | Why | Checked |
+|---|---|---|---|
+| `a_bundle_has_one_to_four_whole_bodies` | `a_bundle_has_one_to_eight_whole_bodies` | The limit is now eight. It takes the largest bundle, and refuses one body more, as before | not yet checked |
+
+## The promise check's new streams and episodes
+
+No rule, limit or planted breach was removed or loosened, and the audit needed no change. The short check and the upgrades keep their workloads.
+
+| Old | New | Why |
+|---|---|---|
+| Parts 1 to 3 of `checks/promises` | The same, with 3 look-ups of sequences a second and one researcher's whole runs. Part 1 also plays `expiry`, and part 2 `full_memory` | Nothing held those under faults. The limit is measured with the new load in it. An old seed now plays its episodes in another order. Not yet checked |
+| `Scenes.lost_region` | `Regions.lost_region` | The same scene and times. It reads a node's region from its configuration, and the new part 4 plays it. Not yet checked |
+| The gap "a lost region stranded no lab" | The same | It passes over a drained region, which may strand nobody. Not yet checked |
+| ACC-1 and CON-5 in `answer_rules.py` and `contexts.py` | The same | They also read the rows of a look-up of many sequences. Not yet checked |
+| `plant` | The same, with 13 more breaches | It judges the forged records side by side. Not yet checked |
+| NEW-1 to NEW-23 in `promises.md` | Rows of their subjects' tables | [The journal](promise-check.md#the-list-for-03) has the new ids. OPS-5 now promises only what 0.2.0 documented. Not yet checked |

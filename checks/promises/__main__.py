@@ -22,32 +22,36 @@ from types import SimpleNamespace
 sys.dont_write_bytecode = True
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from . import contexts, curators, data, inspector, load, planted, repairs, verdict
+from . import contexts, curators, data, inspector, load, planted, repairs, verdict, whole_runs
 from .episodes import DRAWN
 from .history import History
+from .limits import LIMITED, Limits
 from .mesh import Mesh
-from .mishaps import Mishaps
-from .scenes import REGIONAL, STAGED
+from .regions import REGIONAL
+from .scenes import STAGED
 from .wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
 # Each part takes about 300 s, and together they play every episode.
 PARTS = {
-    1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up"],
-    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks"],
+    1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up",
+        "expiry"],
+    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks", "full_memory"],
     3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
+    4: REGIONAL,
 }
-DRILLED_PARTS = (1, 3)  # The other keeps the default settings.
+DRILLED_PARTS = (1, 3, 4)  # The other keeps the default settings.
 # The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
 SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
-assert sorted(sum(PARTS.values(), [])) == sorted({*DRAWN, *STAGED})
+EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL})
+assert sorted(sum(PARTS.values(), [])) == EPISODES
 
 
 def episodes(options):
     """All that were asked for by name or by part, and then more until the time is up. A lab leaves only once, and last."""
     rng, until = random.Random(f"episodes {options.seed}"), time.time() + options.seconds
     named = options.only or PARTS.get(options.part, [])
-    pack = [name for name in named or DRAWN + STAGED if name != "leaving"]
+    pack = [name for name in named or DRAWN + STAGED + LIMITED if name != "leaving"]
     deck, owed = [], len(pack) if named else 0
     while owed > 0 or pack and time.time() < until:
         deck, owed = deck or rng.sample(pack, len(pack)), owed - 1
@@ -114,15 +118,17 @@ def run(options):
     try:
         os.sched_setaffinity(0, cores[split:] or cores)
         mesh.arrange(options.tls)
-        mesh.layout["has_contexts"] = not options.short
+        mesh.layout["has_contexts"] = mesh.layout["has_runs"] = not options.short
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_drills"] = options.drills
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Mishaps(mesh, record, shared, options.seed, 0)
-        faults.next_binary = options.upgrade
+        faults = Limits(mesh, record, shared, options.seed, 0)
+        faults.next_binary = options.upgrade or options.mixed
+        if options.mixed:
+            faults.mix()
         if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
@@ -137,6 +143,7 @@ def run(options):
         jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
         jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s)]
         jobs += [(inspector.inspect, mesh.layout, shared, folder, {name: mesh.nodes[name]["data_dir"] for name in mesh.named("lab")})]
+        jobs += [(whole_runs.search_files, mesh.layout, shared, folder, options.seed, mesh.binary, mesh.guests[-2]["token"])] * mesh.layout["has_runs"]
         workers = [multiprocessing.Process(target=job[0], args=job[1:], daemon=True) for job in jobs + [(load.watchdog, shared, folder, core) for core in cores]]
         record.note("load", share=9, pressed=True)
         for worker in workers:
@@ -179,17 +186,18 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="of faults and the calms between them; by default 300, or just enough for --part or --only")
-    parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
+    parser.add_argument("--part", type=int, choices=PARTS, help="play this part of the episodes; the fourth has eight regions")
     parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
     parser.add_argument("--upgrade", type=os.path.abspath, metavar="BINARY", help="as --short, but upgrade the mesh to the binary that `python3 -m checks.next_level` builds")
+    parser.add_argument("--mixed", type=os.path.abspath, metavar="BINARY", help="half of each role's nodes run that binary throughout, and the level stays")
     parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
-    parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1 and 3")
+    parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1, 3 and 4")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
     parser.add_argument("--keep-failure-in", type=Path, help="after a violation, move the record and the nodes' logs here")
     parser.add_argument("--judge", action="store_true", help="only judge the record in --dir")
-    parser.add_argument("--wan", default="lan")
+    parser.add_argument("--wan", help="by default lan, or global for the episodes of regions")
     parser.add_argument("--labs", type=int, default=12, help="with one, two and three nodes in turn")
     parser.add_argument("--fan-out", type=int, default=6)
     parser.add_argument("--spectra-per-lab", type=int, default=20000, help="at the start")
@@ -198,11 +206,15 @@ def main():
     parser.add_argument("--mesh-cores", type=int, help="the nodes get this many of the cores, by default half, and the clients the others")
     parser.add_argument("--rate", type=float, help="the mesh's limit in batches a second; by default it is measured")
     parser.add_argument("--share", type=float, action="append", help=f"of the limit, drawn for each episode; by default {SHARES}")
-    parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED, *REGIONAL}), help="play only these episodes, each at least once")
+    parser.add_argument("--only", action="append", choices=EPISODES, help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
-    if options.wan == "lan" and set(options.only or ()) & set(REGIONAL):
-        parser.error("a region can be lost only if there are several: add --wan global")
+    needs_regions = set(options.only or PARTS.get(options.part, ())) & set(REGIONAL)
+    options.wan = options.wan or ("global" if needs_regions else "lan")
+    if options.wan == "lan" and needs_regions:
+        parser.error("a region can be lost only if there are several: take --wan global")
+    if options.mixed and options.upgrade:
+        parser.error("--upgrade mixes the versions by itself")
     if options.mishaps and not options.upgrade:
         parser.error("--mishaps needs --upgrade")
     if options.drills is None:

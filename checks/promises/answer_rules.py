@@ -1,7 +1,7 @@
 """The rules for searches and look-ups."""
 from bisect import bisect_left, bisect_right
 
-from . import contexts, data, upgrade_rules
+from . import contexts, data, sequences, upgrade_rules
 from .history import FRESH, NEVER, RECOVERY, VIEW
 from .lab_rules import is_problem
 
@@ -105,12 +105,12 @@ def policy(h, ask):
     body, got = ask["body"], ask["got"]
     is_standard = ask["kind"] == "lookup" or data.OPTIONS[ask["options"]][2]
     permitted = {"trusted", "standard"} if is_standard else {"trusted"}
-    for lab in h.labs if ask["stream"] in ("watched", "in_context") else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
+    for lab in h.labs if ask["stream"] in ("watched", "in_context", "sequences") else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
         possible = h.permissions(lab, ask["researcher"], ask["began"], got)
         if body["coverage"]["missing"].get(lab) == "declined" and possible <= permitted:
             yield "ACC-4", "a lab declined what it allows", got, f"{lab}, to researcher {ask['researcher']}, who is {possible}"
         if lab in body["coverage"]["covered"] and not possible & permitted:
-            if any(hit["lab"] == lab for hit in body.get("labs") or [hit for result in body.get("results", ()) for hit in result["hits"]]):
+            if any(hit["lab"] == lab for hit in contexts.rows_of(body) + contexts.hits_of(body)):
                 yield "ACC-1", "a lab answered what it forbids", got, f"{lab}, to researcher {ask['researcher']}, who is {possible}"
             elif h.permissions(lab, ask["researcher"], ask["began"] - FRESH, got) == {"blocked"}:
                 yield "ACC-6", "a lab was covered for one whom it has blocked for 10 s", got, f"{lab}, to researcher {ask['researcher']}"
@@ -121,7 +121,9 @@ def exact(h, ask):
     after = dict.fromkeys(h.labs, ask["scope"]["from_deposit"] - 1) if "from_deposit" in ask["scope"] else ask["scope"].get("after", {})
     live = h.oracle.searched(body["coverage"]["covered"], body["coverage"].get("retired", {}), after)
     is_filtered = "where" in ask["scope"]
-    if ask["kind"] == "lookup" and is_filtered:
+    if "sequences" in ask:
+        yield from sequences.counts(h, ask, live)
+    elif ask["kind"] == "lookup" and is_filtered:
         yield from contexts.counts(h, ask, live)
     elif ask["kind"] == "lookup":
         given, right = [(each["lab"], each["spectra"]) for each in body["labs"]], h.oracle.holders(ask["peptide"], live)
@@ -168,7 +170,7 @@ def owed(h, ask, tally):
         elif "where" in ask["scope"] and reason in ("behind", "unproven") and len(h.labs[lab] & hit) >= min(2, len(h.labs[lab])):
             tally["labs unsure of their contexts"] += 1  # It has just started, or it is one of three and can ask no peer.
         elif h.labs[lab] <= hit and reason not in ("deadline", "overloaded") and (sick := h.only_disks(lab, sent, got)):
-            yield "SAV-2", f"a running lab with a {sick[0]['kind']} fault was {reason}", got, f"{lab} (of {len(h.labs[lab])} nodes), {sent - sick[0]['start']:.1f} s into it"
+            yield "MEM-1" if sick[0]["kind"] == "full_memory" else "SAV-2", f"a running lab with a {sick[0]['kind']} fault was {reason}", got, f"{lab} (of {len(h.labs[lab])} nodes), {sent - sick[0]['start']:.1f} s into it"
         elif h.labs[lab] <= hit:
             pause = next((fault for fault in near if fault["kind"] == "pause" and h.labs[lab] <= set(fault["nodes"])
                           and fault["firm"][0] + STALL_NOTICE < sent and got < fault["firm"][1]), None)
@@ -187,18 +189,26 @@ def owed(h, ask, tally):
             if reason in ("deadline", "overloaded") and not is_early and not (is_ordinary and h.is_light(sent, got)):
                 tally["healthy labs missing for want of CPU"] += 1
                 continue
-            promise = "LIV-12" if lost_regions else "FRE-3" if is_view_old else "LIV-3" if h.labs[lab] & hit else "LIV-2" if aggregators else "LIV-1"
+            regional = lost_regions and ("LIV-12" if lost_regions[0]["strands"] else "LIV-13")
+            promise = regional if regional else "FRE-3" if is_view_old else "LIV-3" if h.labs[lab] & hit else "LIV-2" if aggregators else "LIV-1"
             last = max((fault["end"] for fault in h.faults(sent - 60, got) if h.labs[lab] & set(fault["nodes"])), default=sent - 60)
             yield promise, f"a healthy lab was {reason}" + " with half of the time left" * is_early, got, f"{lab} (of {len(h.labs[lab])} nodes), " + (
                 f"{sent - last:.1f} s after its last fault" if last < sent else f"while only {sorted(h.labs[lab] & hit)} had faults") + f"; the batch took {got - sent:.2f} s"
 
 
+def contents(h, ask):
+    for check in (coverage, policy, exact, contexts.shown):
+        yield from check(h, ask)
+
+
 def check_search(h, ask, tally):
+    if ask["stream"] == "run":  # The command has made it of any number of answers, whose times we do not see.
+        yield from contents(h, ask)
+        return
     yield from on_time(h, ask)
     yield from upgrade_rules.new_option(h, ask, tally)
     yield from upgrade_rules.warming_up(h, ask)
     upgrade_rules.count_good(h, ask, tally)
     if ask["status"] == 200 and ask["kind"] != "bad":
-        for check in (coverage, policy, exact, contexts.shown):
-            yield from check(h, ask)
+        yield from contents(h, ask)
         yield from owed(h, ask, tally)

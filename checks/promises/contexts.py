@@ -70,6 +70,15 @@ class Contexts:
         return kept
 
 
+def hits_of(body):
+    return [hit for result in body.get("results", ()) for hit in result.get("hits", ())]
+
+
+def rows_of(body):
+    """Of a look-up of one peptide, or of many sequences."""
+    return [row for result in body.get("results", [body]) for row in result.get("labs", ())]
+
+
 def counts(h, ask, live):
     given = {row["lab"]: row["spectra"] for row in ask["body"]["labs"]}
     least, most = (dict(h.oracle.holders(ask["peptide"], live & kept)) for kept in h.contexts.matching(ask))
@@ -84,8 +93,8 @@ def shown(h, ask):
         if given:
             yield "CON-5", "contexts came unasked", got, str(given)[:200]
         return
-    used = {(hit["lab"], hit["deposit"]) for result in body.get("results", ()) for hit in result["hits"]}
-    for row in body.get("labs", ()):
+    used = {(hit["lab"], hit["deposit"]) for hit in hits_of(body)}
+    for row in rows_of(body):
         used |= {(row["lab"], int(number)) for number in row.get("by_context", ())}
         if "by_context" not in row:  # A count of deposits that have no context is not divided, and `{}` says so.
             used |= {deposit for deposit, context in given.items() if deposit[0] == row["lab"] and not context}

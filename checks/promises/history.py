@@ -139,10 +139,10 @@ class History:
                    for each in self.of("load")[max(0, bisect_right(self.loads, start - RECOVERY) - 1):bisect_right(self.loads, end)])
 
     def only_disks(self, lab, start, end):
-        """The lab's faults, if they and all that led up to them only made its disks full, slow or failing. Searches must go on."""
+        """The lab's faults, if they and all that led up to them only made its memory full, or its disks full, slow or failing. Searches must go on."""
         spans = [(fault["start"], fault["end"] + RECOVERY, fault) for fault in self.faults(start - 90, end) if self.labs[lab] & set(fault["nodes"])]
         since, _, chain = merged(spans)[-1]
-        return all(fault["kind"] in ("full", "slow_disk", "failing_disk", "failing_unlink") for fault in chain) and not self.in_outage(since - RECOVERY, end) and chain
+        return all(fault["kind"] in ("full", "full_memory", "slow_disk", "failing_disk", "failing_unlink") for fault in chain) and not self.in_outage(since - RECOVERY, end) and chain
 
     def permissions(self, lab, researcher, start, end):
         """Every permission that may have been in force at some moment from `start` to `end`."""

@@ -14,6 +14,7 @@ from urllib.parse import quote, urlsplit
 from ..harness.wire import Session, stamp_arrivals
 from . import data
 from .contexts import FILTERS
+from .sequences import bare
 from .wire import Record
 
 PATIENCE = 30  # Seconds beyond the deadline: longer than any pause.
@@ -86,6 +87,13 @@ class Client:
         ask["scope"].update({"where": self.rng.choice(FILTERS)} if self.rng.random() < 0.7 else {"context": True})
         return {**ask, "researcher": self.rng.choice(WATCHED)} if self.rng.random() < 0.3 else ask
 
+    def sequences(self):
+        """A researcher of their own sends these, since thousands of sequences make one heavy."""
+        asked = [bare(self.lookup()["peptide"]) for _ in range(self.rng.choices([1, 10, 100, 2000], [30, 45, 24, 1])[0])]
+        narrowed = self.rng.choice([self.lookup, self.scoped, self.in_context])()
+        return {**self.lookup(), **{key: narrowed[key] for key in ("scope", "counted_by") if key in narrowed}, "sequences": asked,
+                "researcher": self.rng.choice([0, 0, *WATCHED]) if len(asked) <= 10 else 0}
+
     def new_option(self):
         return self.search(self.rng.choice(["default", "floor"]), 5, 2, scope={"from_deposit": self.rng.choice([2, 5, 40])}, expected=400)
 
@@ -111,7 +119,9 @@ class Client:
 
     def encode(self, ask):
         token = "wrong" if ask.get("expected") == 401 else self.layout["tokens"][ask["researcher"]]
-        if ask["kind"] == "lookup":
+        if "sequences" in ask:
+            line, body = "POST /v1/peptides", json.dumps({"sequences": ask["sequences"], "deadline_ms": ask["deadline_ms"], **ask["scope"]}).encode()
+        elif ask["kind"] == "lookup":
             line, body = f"GET /v1/peptides?peptide={quote(ask['peptide'])}&deadline_ms={ask['deadline_ms']}", b""
             where = ";".join(f"{field}={value}" for field, values in ask["scope"].get("where", {}).items() for value in values)
             line += f"&where={quote(where)}" * bool(where) + "&context=true" * ("context" in ask["scope"])
@@ -267,7 +277,7 @@ def main_load(layout, shared, folder, seed, number, of):
 
 def side_load(layout, shared, folder, seed):
     fixed = {"witness": 15, "watched": 12, "scoped": 8, "lookup": 5, "costly": 3, "patient": 2, "identify": 1, "bad": 0.5}
-    fixed.update({"in_context": 15} if layout["has_contexts"] else {})
+    fixed.update({"in_context": 15, "sequences": 3} if layout["has_contexts"] else {})
     fixed.update({"new_option": 8} if layout.get("is_upgraded") else {})
     Client(layout, shared, folder, seed, "side").run({**{stream: (lambda rate=rate: rate) for stream, rate in fixed.items()},
                                                       "hurried": lambda: shared.hurried.value, "large": lambda: shared.large.value})

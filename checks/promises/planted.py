@@ -37,7 +37,7 @@ def miscount(h, ask):
 
 def lose(reason):
     def forge(h, ask):
-        assert ask["stream"] not in ("watched", "in_context")  # A lab may truly decline these.
+        assert ask["stream"] not in ("watched", "in_context", "sequences")  # A lab may truly decline these.
         assert not h.faults(ask["began"] - 6, ask["got"]) and not ask["scope"] and ask["deadline_ms"] >= 1000 and not h.in_outage(ask["began"] - 20, ask["got"])
         ask["body"]["coverage"]["missing"][ask["body"]["coverage"]["covered"].popitem()[0]] = reason
     return forge
@@ -203,25 +203,94 @@ CONTEXTS_IN_ANSWERS = [
 CONTEXTS_IN_DEPOSITS = [("CON-3", forget_contexts), ("CON-4", keep_withdrawn("contexts"))]
 
 
-def plant(h):
-    """(planted, caught). A forgery for which the record has no fit answer counts as missed."""
-    waiting, outcomes, count = IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts), [], lambda breaches: Counter(breach[0] for breach in breaches)
-    for ask in (ask for path in sorted(h.folder.glob("search-side-*"))[:6] for ask in verdict.searches(path)):
-        if ask["status"] == 200 and ask["kind"] != "bad" and ask["length"] < 50000 and waiting:
+def outlast_a_region(is_drained):
+    """A lab is missing just after its region's 15 s, or as soon as a drained region stops."""
+    def forge(h, ask):
+        lose("unreachable")(h, ask)
+        strands = [] if is_drained else list(h.labs)
+        nodes = [name for name, role in h.roles.items() if role == "aggregator"]
+        fault = {"kind": "kill", "nodes": nodes, "strands": strands, "start": ask["sent"] - (0.1 if is_drained else 15.1), "end": ask["got"]}
+        h.faults = lambda start, end: [fault]
+    return forge
+
+
+def a_sequence(ask):
+    assert "sequences" in ask and "where" not in ask["scope"]
+    return next(result["labs"] for result in ask["body"]["results"] if result["labs"])
+
+
+def change_a_run(change):
+    def forge(h):
+        run = copy.deepcopy(next(run for run in h.of("run") if run["written"] and run["written"]["status"] == "complete"))
+        change(run)
+        return {"run": h.of("run") + [run]}
+    return forge
+
+
+def hide_a_missing_lab(run):
+    run["written"]["batches"][0]["coverage"]["missing"]["lab-0000"] = "deadline"
+
+
+def overstep(event, kind, find):
+    """A real success, in the middle of a fault that forbids it."""
+    def forge(h):
+        real = next(filter(find, h.of(event)))
+        span = (h.zero - 1, real["at"] + 1)
+        fault = {"kind": kind, "nodes": [real["node"]], "expired": real.get("key"), "start": span[0], "end": span[1], "firm": span}
+        return {"fault": h.of("fault") + [fault]}
+    return forge
+
+
+IN_ANSWERS += [("LIV-12", outlast_a_region(is_drained=False)), ("LIV-13", outlast_a_region(is_drained=True))]
+IN_DEPOSITS += [
+    ("MEM-1", overstep("deposit", "full_memory", lambda each: each["status"] == 201)), ("RES-1", overstep("trial", "clock", lambda each: each["worked"])),
+    ("RES-3", lambda h: {"old_name": h.of("old_name") + [{"at": h.zero, "name": "any", "was_given": True}]}),
+]
+CONTEXTS_IN_ANSWERS += [("EXA-8", lambda h, ask: a_sequence(ask).pop()), ("EXA-8", lambda h, ask: a_sequence(ask)[0]["forms"].update(PEPTIDE=1))]
+IN_RUNS = [
+    ("CLI-4", change_a_run(lambda run: run["written"]["results"].pop())), ("CLI-4", change_a_run(hide_a_missing_lab)),
+    ("CLI-4", change_a_run(lambda run: run.update(code=1))), ("CLI-10", change_a_run(lambda run: run.update(code=None, written=None))),
+    ("CLI-5", change_a_run(lambda run: (run.update(is_strict=True), run["written"].update(status="partial")))),
+]
+IN_BATCHES_OF_RUNS = [("EXA-1", keep_a_missing_labs_hits)]
+
+
+def plant_in_answers(h, files, waiting):
+    """(promise, whether it was caught). A forgery for which the record has no fit answer counts as missed."""
+    waiting = list(waiting)
+    for ask in (ask for path in sorted(h.folder.glob(files))[:6] for ask in verdict.searches(path)):
+        if ask["status"] == 200 and ask["kind"] != "bad" and (ask["length"] < 50000 or ask["stream"] == "run") and waiting:
             for promise, forge in list(waiting):
                 try:
                     forge(changed := copy.copy(h), forged := copy.deepcopy(ask))
                 except (AssertionError, KeyError, IndexError, StopIteration, ValueError):
                     continue
                 waiting.remove((promise, forge))
-                outcomes.append((promise, count(verdict.check_search(changed, forged, Counter()))[promise] > count(verdict.check_search(h, ask, Counter()))[promise]))
-    outcomes += [(promise, False) for promise, _ in waiting]
-    before = count(breach for check in verdict.CHECKS for breach in check(h))
-    for promise, forge in IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts):
-        forged = copy.copy(h)
-        forged.events = {**h.events, **forge(h)}
-        forged.index()
-        outcomes.append((promise, count(breach for check in verdict.CHECKS for breach in check(forged))[promise] > before[promise]))
+                yield promise, count(verdict.check_search(changed, forged, Counter()))[promise] > count(verdict.check_search(h, ask, Counter()))[promise]
+    yield from ((promise, False) for promise, _ in waiting)
+
+
+def count(breaches):
+    return Counter(breach[0] for breach in breaches)
+
+
+def judge_forged(place):
+    forged = copy.copy(HISTORY)
+    forged.events = {**HISTORY.events, **FORGERIES[place][1](HISTORY)}
+    forged.index()
+    return count(breach for check in verdict.CHECKS for breach in check(forged))
+
+
+def plant(h):
+    """(planted, caught)"""
+    has_runs = bool(h.layout.get("has_runs"))
+    outcomes = [*plant_in_answers(h, "search-side-*", IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts)),
+                *plant_in_answers(h, "search-runs-*", IN_BATCHES_OF_RUNS * has_runs)]
+    global HISTORY, FORGERIES  # Forked workers share them.
+    HISTORY, FORGERIES = h, [(None, lambda h: {})] + IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs
+    with verdict.workers() as pool:
+        before, *forged = pool.map(judge_forged, range(len(FORGERIES)))
+    outcomes += [(promise, after[promise] > before[promise]) for (promise, _), after in zip(FORGERIES[1:], forged)]
     for promise, is_caught in outcomes:
         if not is_caught:
             print("the checker missed a planted breach of", promise)

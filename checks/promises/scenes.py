@@ -16,7 +16,6 @@ from .wire import call
 
 STAGED = ["revocations", "firewall", "abandoned_disk", "faulty_minority", "given_up", "second_process", "failing_unlinks", "clocks", "frozen_gateway",
           "power_cuts", "hostile_clients", "hostile_lab", "leaving"]
-REGIONAL = ["lost_region"]  # Played only by name, in a mesh of several regions.
 
 
 class Scenes(Episodes):
@@ -45,19 +44,6 @@ class Scenes(Episodes):
             self.operator.listing(lab, name, final=True)
             files = [path.stem for path in Path(self.mesh.nodes[name]["data_dir"], "log").iterdir()]
             self.record.note("final", lab=lab, node=name, health=self.mesh.health(name), files=files)
-
-    def lost_region(self):
-        """All aggregators of a region die or freeze. Its labs are owed again after 15 s, and the others all the time."""
-        rng = self.own()
-        region_of = lambda name: name.split("-")[1]
-        listening = {self.mesh.setting(name, "listen")[0]: region_of(name) for name in self.aggregators}
-        homes = {lab: listening[self.mesh.setting(nodes[0], "leaves")[0]] for lab, nodes in self.labs.items()}
-        for stop in rng.sample([self.down, self.paused], 2):
-            region = rng.choice(list(homes.values()))
-            nodes = [name for name in self.aggregators if region_of(name) == region]
-            with self.holding(nodes), stop(nodes, strands=[lab for lab, home in homes.items() if home == region]):
-                time.sleep(22)
-            time.sleep(10)
 
     # Removals.
 

@@ -48,6 +48,19 @@ class Upgrade(Scenes):
             self.expect(self.until_well([name], 60), "UPG-1", f"{name} is not well after its binary was replaced by {binary}")
             time.sleep(PAUSES[self.mesh.nodes[name]["role"]])
 
+    def mix(self):
+        """Before any load: every second node of each role gets the new binary, so that twins and a lab's nodes differ."""
+        newer = [name for role in PAUSES for name in self.mesh.named(role)[self.shared.seed % 2::2]]
+        for name in newer:
+            self.mesh.kill(name)
+            self.mesh.nodes[name]["argv"][0] = self.next_binary
+            self.mesh.start(name)
+        self.until_well(self.mesh.nodes, 60)
+        levels = {name: self.metric(name, r'build_info.*newest_wire="(\d+)"') for name in self.mesh.nodes}
+        if None in levels.values() or {name for name, level in levels.items() if level > min(levels.values())} != set(newer):
+            raise RuntimeError(f"the versions are not mixed: {levels}")
+        self.record.note("mixed", nodes=newer)
+
     def upgrade(self):
         self.mesh.command("admin", "raise-level")
         self.level, self.format = self.releases()["level"], max(self.formats().values())

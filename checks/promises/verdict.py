@@ -6,19 +6,19 @@ import zlib
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import contexts, removal_rules, repairs, upgrade_rules
+from . import contexts, limits, removal_rules, repairs, upgrade_rules, whole_runs
 from .answer_rules import check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
 from .wire import events
 
 BEARABLE = 0.7  # Up to this share, most batches must be complete again once the faults are over.
-TIMED = {"TIM-1", "TIM-2", "TIM-5", "FRE-3", "LIV-1", "LIV-2", "LIV-3", "LIV-4", "LIV-5", "LIV-7", "LIV-8", "LIV-12"}
+TIMED = {"TIM-1", "TIM-2", "TIM-5", "FRE-3", "LIV-1", "LIV-2", "LIV-3", "LIV-4", "LIV-5", "LIV-7", "LIV-8", "LIV-12", "LIV-13", "CLI-10"}
 
 
 def rests_on_timing(promise, kind):
     """A slow machine alone can cause these: a reply was late or refused, or it named a healthy lab as missing. None misleads anybody."""
-    return promise in TIMED or promise == "SAV-2" and kind.startswith("a running lab with")
+    return promise in TIMED or promise in ("SAV-2", "MEM-1") and kind.startswith("a running lab with")
 
 
 def searches(path):
@@ -40,6 +40,7 @@ def check_file(path):
             tally[calm, bool(about) and not about.get("stale_members") and set(about["missing"].values()) <= {"suspended"}] += 1
         if ask["status"] == 200:
             tally["look-ups checked" if ask["kind"] == "lookup" else "spectra checked"] += len(ask.get("which", "1"))
+            tally["sequences checked"] += len(ask.get("sequences", ()))
             tally["complete answers"] += ask["body"]["status"] == "complete"
             tally["filtered answers"] += "where" in ask["scope"]
             tally["contexts shown"] += sum(map(len, ask["body"].get("deposits", {}).values()))
@@ -47,7 +48,8 @@ def check_file(path):
     return found, tally
 
 
-CHECKS = [numbers, receipts, replies, the_end, nodes, removal_rules.revocations, removal_rules.confirmations, removal_rules.erasing, removal_rules.staged, contexts.lasting]
+CHECKS = [numbers, receipts, replies, the_end, nodes, removal_rules.revocations, removal_rules.confirmations, removal_rules.erasing, removal_rules.staged, contexts.lasting,
+          limits.kept, whole_runs.outcomes]
 
 
 def gaps(h, tally):
@@ -55,14 +57,16 @@ def gaps(h, tally):
     yield from (each["what"] for each in h.of("own_error"))
     yield from removal_rules.gaps(h)
     yield from repairs.gaps(h)
+    yield from limits.gaps(h)
+    yield from whole_runs.gaps(h)
     yield from upgrade_rules.gaps(h, tally)
     yield from (f"the record has no {kind}" for kind in ("episode", "withdrawal", "policy", "revocation") if not h.of(kind))
     yield from (f"the record has no {what}" for what in ("spectra checked", "look-ups checked", "complete answers", "answers at rest") if not tally[what])
     if h.contexts:
-        yield from (f"the record has no {what}" for what in ("filtered answers", "contexts shown") if not tally[what])
+        yield from (f"the record has no {what}" for what in ("filtered answers", "contexts shown", "sequences checked") if not tally[what])
         yield from ["no correction was confirmed"] * all(each["status"] != 200 for each in h.of("correction"))
         yield from ["the inspector saw no contexts"] * all(not look["contexts"] for look in h.of("inspection"))
-    if any("strands" in fault for fault in h.of("fault")) and not tally["labs missing while the tree heals"]:
+    if any(fault.get("strands") for fault in h.of("fault")) and not tally["labs missing while the tree heals"]:
         yield "a lost region stranded no lab"
     yield from (f"{node} was not looked at in the end" for node in set().union(*h.labs.values()) - {each["node"] for each in h.of("final")})
     yield from (f"`admin {each['order']}` failed" for each in h.of("suspension") if not each["done"])
@@ -78,10 +82,14 @@ def gaps(h, tally):
             yield f"`{each['name']}` retired nothing"
 
 
+def workers():
+    return ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
+
+
 def judge(history, report):
     global HISTORY  # Forked workers share it.
     HISTORY, found, tally = history, [breach for check in CHECKS for breach in check(history)], Counter()
-    with ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as pool:
+    with workers() as pool:
         for breaches, counts in pool.map(check_file, sorted(history.folder.glob("search-*"))):
             found += breaches
             tally += counts
@@ -112,7 +120,7 @@ def judge(history, report):
             "removals": sum(map(len, history.removed.values())), "corrections": len(history.of("correction")), "policy changes": len(history.of("policy")),
             "replicas": len(history.replicas), "revocations": len(history.of("revocation")), "trials of keys": len(history.of("trial")), "inspections": len(history.of("inspection")),
             "revoked keys that worked at a node that was cut off": sum(not is_breach for *_, is_breach in removal_rules.late_successes(history)),
-            **repairs.counted(history),
+            **repairs.counted(history), "whole runs": len(history.of("run")), "nodes of the next version": sum(len(each["nodes"]) for each in history.of("mixed")),
             "latest_wake_ms": round(1000 * max((each["late"] for each in history.of("woke_late")), default=0)),
             "violations that rest on timing": dict(sorted(Counter(breach[0] for breach in found if rests_on_timing(*breach[:2])).items())),
             "violations": dict(sorted(Counter(breach[0] for breach in found if not rests_on_timing(*breach[:2])).items()))}

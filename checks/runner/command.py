@@ -20,7 +20,7 @@ from .schedule import PLACES_PER_SET, Cores, run_all
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 900
-CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"]}
+CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: []}
 LINES_SHOWN = 25
 
 
