@@ -429,3 +429,16 @@ Waiting 5 s for the last deposits (58936a6) and filling three labs at a time (b9
 - A restarted lab is excused until its own `/healthz` answers 200, however long that takes. One that is back in the step's last 5 s is never judged, so publish `back_after_ms`.
 - The size that was held, the share of the best step, the number of spectra checked and the machines' load are printed, and not judged.
 - A late answer is not good, but is never a violation. So "no violation" says nothing of the promise to be on time.
+
+## After the redesigns of 0.3
+
+The audit had not run since the read beside the search, the guesses, the healing tree, the levels and the new rules for overload. It ran on the code of c64056a8, on cores that had five times more work than they could do.
+**It needed no change: every scene still provoked its case. Nothing was wrong, lost, revived or leaked.**
+
+| Part | Outcome |
+|---|---|
+| The 62 cases of removals | All passed |
+| Seeds 1, 2, 4, 5, 11 to 15, 19, 31, 32, 41 to 43 and 45 to 49 | No violation. Seeds 3, 16 and 18, which vary 2, 15 and 12, did not run |
+| Seed 44 | L3 once: on `global`, a restore of the directory was felt for 5.9 s, where 5 are allowed. That is [F1001](bugs/F1001-slow-deposits-and-behind-on-far-links.md) |
+| The planted breaches | All 36 were caught |
+| The 15 floods | 13 passed. In `everything`, 34 of 330 batches were partial or refused, and in `abandoned` 7 of 412 had a lab as `stalled`. Both passed when they were played again on 8 cores of their own |

@@ -517,3 +517,47 @@ Of 300,000 new schedules of the lab's simulation, 29,223,360 and 29,235,068 fail
 
 Of the 106 runs of probes that CI leaves out, 99 passed, and 5 failed as expected of open bugs. **Two failed, and were neither traced nor run again.** In `new_group_member_makes_answers_partial` (F625), 1 of 458 answers had `stale_members`.
 In `overloaded_lab_is_called_stalled` (F334), 3 of 2,160 answers called the lab `stalled`.
+
+## The list for 0.3
+
+The checker wrote none of the features. The list had a table of rows "added since 0.2.0", two of which still said "not built". Every row now stands under its subject.
+
+| Was | Is | Was | Is | Was | Is |
+|---|---|---|---|---|---|
+| NEW-1 | ACC-9 | NEW-9 | OPS-9 | NEW-17 | CLI-16 |
+| NEW-2 | CLI-11 | NEW-10 | REM-11 | NEW-18 | UPG-13 |
+| NEW-3 | CLI-12 | NEW-11 | FRE-4 | NEW-19 | CON-1 to CON-5 |
+| NEW-4 | CLI-13 | NEW-12 | SAV-12 | NEW-20 | CLI-18 |
+| NEW-5 | EXA-8, CLI-17 | NEW-13 | REM-12 | NEW-21 | CLI-19 |
+| NEW-6 | RES-1, RES-3 | NEW-14 | SAV-13 | NEW-22 | PRO-1 |
+| NEW-7 | ACC-10 | NEW-15 | CLI-14 | NEW-23 | OPS-11 |
+| NEW-8 | OPS-8 | NEW-16 | CLI-15 | | |
+
+We added rules where a fault could make a result wrong and nothing looked: sequences, the answers that `search` merges, a full memory, an expired token, a drained region, faults while the tree heals, and two versions under any episode.
+Variants are plain searches to the mesh, so they got no episode. Nor did proxies, because loopback addresses are always reached directly.
+
+### What the violations on c64056a8 were
+
+This is from the seven runs' lists of violations. The records themselves were gone. We found no wrong rule, and changed none.
+
+| Kind | Seeds | Verdict |
+|---|---|---|
+| 429 under a light load, after a fault | 122112, 122113 | The product: [F1240](bugs/F1240-busy-labs-get-no-surge.md) |
+| A healthy lab `unproven` | All but 122104 | The product. On busy cores we saw it most in searches with `where` at labs of three, whose node waits for a peer only for half of the time |
+| A late answer from a frozen gateway | 122101, 122113 | The product: [F31](bugs/F31-frozen-gateway-answers-late.md), which has no fix. So parts 1 and 3 will seldom exit with 0 |
+| A deposit took over 10 s on `global` | 122105 | The product: [F1001](bugs/F1001-slow-deposits-and-behind-on-far-links.md). It came again on 137001, with no fault at the lab or the directory |
+| A far lab `deadline` on `global` | 122105 | The product: [F1371](bugs/F1371-far-lab-misses-a-second-trip.md), which drills make frequent |
+| A lab of three `stalled` in two requests for contexts, with one node paused and one crashing | 122113 | The product, in its wording. If they had `where`, the lab was rightly missing, but the documents call that `unproven` or `behind`. Not staged |
+| `stalled` at 70 to 90% of the limit | 122101, 122102 | The product, on starved cores: the labs were slow and not silent. All had one node. It resembles F334, whose probe failed on the same build |
+| 503, `overloaded` and `deadline` under a light load, and most batches partial after a recovery | 122101 to 122104 | The way they were run. The nodes had two cores, and the limit was set and not measured, so the load was not light. The two runs with ten cores had none of these. **Do not give `--rate` to a run whose timing is to count** |
+
+### The first runs of the new rules
+
+They ran on the code of c64056a8, at set rates. None had a wrong, stale, lost or revived result, and each caught all its planted breaches.
+
+| Seed | Episodes | Cores | Answers | Whole runs | Violations, which all rest on timing |
+|---|---|---|---|---|---|
+| 137001 | `lost_region` and `storm`, with drills and the old rules | 8 quiet | 12,354 | | 56 of F1371, 1 of F1001 |
+| 137002 | `full_memory`, `expiry` and `labs_only`, with drills | Busy | 8,587 | 32 | 30 of [F1370](bugs/F1370-look-up-after-calls-a-lab-late.md), which was new. 20 `unproven` |
+| 137003 | `lost_region` and `drained_region` | 6 quiet | 12,118 | 50 | 9 of F1370, 1 of F1371 |
+| 137004 | Part 4, with 34 nodes of the next version | Busy | 19,727 | 47 | 4 of F1370, 63 `deadline`, 86 `unproven`, 4 slow deposits |
