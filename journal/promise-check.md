@@ -561,3 +561,4 @@ They ran on the code of c64056a8, at set rates. None had a wrong, stale, lost or
 | 137002 | `full_memory`, `expiry` and `labs_only`, with drills | Busy | 8,587 | 32 | 30 of [F1370](bugs/F1370-look-up-after-calls-a-lab-late.md), which was new. 20 `unproven` |
 | 137003 | `lost_region` and `drained_region` | 6 quiet | 12,118 | 50 | 9 of F1370, 1 of F1371 |
 | 137004 | Part 4, with 34 nodes of the next version | Busy | 19,727 | 47 | 4 of F1370, 63 `deadline`, 86 `unproven`, 4 slow deposits |
+| 137005 | Five, with TLS and drills, after the fix of F1370 | Busy | 18,985 | 57 | None |
