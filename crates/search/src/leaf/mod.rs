@@ -34,6 +34,9 @@ use crate::{
     relative_cost,
 };
 
+/// A request with less time than this cannot afford a whole tick.
+const SHORT_BUDGET: Duration = ms(150);
+
 pub(crate) struct Leaf {
     pub outlines: Outlines,
     ticks: Ticks,
@@ -68,10 +71,6 @@ impl Leaf {
             ceilings_from: tuning.ceilings_from,
         }
     }
-
-    fn is_urgent(&self, fanout: &Fanout, now: Instant) -> bool {
-        self.ticks.is_urgent(fanout.is_first_wave, fanout.expires.saturating_duration_since(now))
-    }
 }
 
 impl LabLink {
@@ -87,6 +86,10 @@ impl LabLink {
     }
 }
 
+fn is_urgent(fanout: &Fanout, now: Instant) -> bool {
+    fanout.is_first_wave || fanout.expires < now + SHORT_BUDGET
+}
+
 impl Tier for Leaf {
     type Link = LabLink;
     const SILENCE: Reason = Reason::Stalled;
@@ -96,7 +99,7 @@ impl Tier for Leaf {
 
     /// Together with others, so that a lab's state is fetched from memory once for them all.
     fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
-        self.ticks.next(self.is_urgent(fanout, now), now)
+        self.ticks.next(is_urgent(fanout, now), now)
     }
 
     fn send(
@@ -115,7 +118,7 @@ impl Tier for Leaf {
         // A first try has waited for a shared tick. A retry has lost time already, and is urgent.
         let is_retry = fanout.slots.iter().any(|slot| slot.tries().next().is_some());
         let shared_tick = if is_retry { self.ticks.next(true, now) } else { now };
-        let is_urgent = is_retry || self.is_urgent(fanout, now);
+        let is_urgent = is_retry || is_urgent(fanout, now);
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let bearable = match params.work {

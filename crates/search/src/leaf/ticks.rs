@@ -13,10 +13,6 @@ use crate::tuning::earlier;
 
 /// Urgent requests have ticks of their own, this many times as frequent.
 const URGENT_TICKS: u32 = 4;
-/// A request with less time than this cannot afford a whole tick.
-const SHORT_BUDGET: Duration = Duration::from_millis(150);
-/// Nor can a first wave with less than this, since all other labs are still to be asked.
-const SHORT_BUDGET_OF_A_WAVE: Duration = Duration::from_millis(600);
 const LONGEST_STRETCH: Duration = Duration::from_millis(60);
 const SHORTEST_LONG_TICK: Duration = Duration::from_millis(56);
 const BEAT: Duration = Duration::from_millis(12);
@@ -24,8 +20,6 @@ const BEAT: Duration = Duration::from_millis(12);
 pub(super) struct Ticks {
     length: Duration,
     stretch: Duration,
-    /// Frames wait at the labs for half a tick or more.
-    are_labs_busy: bool,
     /// The mean of the labs' round trips.
     usual_trip: Duration,
     /// The latest tick or beat that was handed out, ordinary and urgent.
@@ -49,8 +43,7 @@ impl LabTicks {
 
 impl Ticks {
     pub fn new(length: Duration) -> Ticks {
-        let (stretch, are_labs_busy, usual_trip, latest) = Default::default();
-        Ticks { length, stretch, are_labs_busy, usual_trip, latest }
+        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
     }
 
     /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
@@ -61,14 +54,7 @@ impl Ticks {
             false => usual_wait / 3,
         }
         .min(LONGEST_STRETCH);
-        self.are_labs_busy = usual_wait > self.length / 2;
         self.usual_trip = usual_trip;
-    }
-
-    /// First waves double the frames to a lab, so busy labs get them with the ordinary ticks.
-    pub fn is_urgent(&self, is_first_wave: bool, budget: Duration) -> bool {
-        let may_wait = self.are_labs_busy && budget >= SHORT_BUDGET_OF_A_WAVE;
-        budget < SHORT_BUDGET || is_first_wave && !may_wait
     }
 
     fn are_long(&self) -> bool {

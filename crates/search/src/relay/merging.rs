@@ -23,12 +23,7 @@ impl<T: Tier> Relay<T> {
         let mut fanout = Fanout::new(id, request, self.tier.hold(), now);
         // A leap of the clock passes for such a wait, until the parent has said otherwise.
         fanout.may_expire_early = waited > LONG_GAP;
-        let start_at = self.tier.start_at(&fanout, now);
-        if fanout.is_first_wave {
-            // Its short hold is for the labs' replies, and not for the tick.
-            fanout.flush_at = fanout.flush_at.map(|due| due + (start_at - now));
-        }
-        self.unstarted.push(Reverse((start_at, id)));
+        self.unstarted.push(Reverse((self.tier.start_at(&fanout, now), id)));
         assert!(self.fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");
         self.start_due(now);
     }
