@@ -312,7 +312,11 @@ impl<M: Machine> State<M> {
             }
             Command::SendUp(parent, messages) => {
                 if let Some(sender) = self.parents.get_mut(&parent) {
-                    sender.send(vec![wire::encode_up(&messages)]);
+                    let frame = vec![wire::encode_up(&messages)];
+                    match messages[..] {
+                        [Up::Heartbeat] if search::knob('b', 0) == 1 => sender.send_once(frame),
+                        _ => sender.send(frame),
+                    }
                 }
             }
             Command::Disconnect(child) => {
