@@ -114,16 +114,7 @@ impl StripedSender {
         self.is_doubled.store(is_doubled, Relaxed);
     }
 
-    pub fn send(&mut self, parts: Vec<Bytes>) {
-        self.send_numbered(parts, true);
-    }
-
-    /// For a frame that is not worth a second copy.
-    pub fn send_once(&mut self, parts: Vec<Bytes>) {
-        self.send_numbered(parts, false);
-    }
-
-    fn send_numbered(&mut self, mut parts: Vec<Bytes>, may_double: bool) {
+    pub fn send(&mut self, mut parts: Vec<Bytes>) {
         let Some(number) = &mut self.next_number else {
             return self.send_on(0, parts);
         };
@@ -133,7 +124,7 @@ impl StripedSender {
         header.put_u64_le(*number << 1 | u64::from(is_doubled));
         parts.insert(0, header.into());
         *number += 1;
-        if may_double && is_doubled && stripes > 1 {
+        if is_doubled && stripes > 1 {
             // The pairs change, so that two stalled stripes do not keep meeting.
             self.send_on((turn + 1 + lap % (stripes - 1)) % stripes, parts.clone());
         }

@@ -312,11 +312,7 @@ impl<M: Machine> State<M> {
             }
             Command::SendUp(parent, messages) => {
                 if let Some(sender) = self.parents.get_mut(&parent) {
-                    let frame = vec![wire::encode_up(&messages)];
-                    match messages[..] {
-                        [Up::Heartbeat] if search::knob('b', 0) == 1 => sender.send_once(frame),
-                        _ => sender.send(frame),
-                    }
+                    sender.send(vec![wire::encode_up(&messages)]);
                 }
             }
             Command::Disconnect(child) => {

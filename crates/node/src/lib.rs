@@ -51,17 +51,10 @@ pub fn run(
         0 => Builder::new_current_thread()
             .thread_keep_alive(Duration::from_secs(2))
             .on_thread_stop(release_memory)
-            .on_thread_park(wake_at_most_every(interval, (role == Role::Aggregator).then_some('n')))
+            .on_thread_park(wake_at_most_every(interval))
             .enable_all()
             .build(),
-        _ => Builder::new_multi_thread()
-            .worker_threads(threads)
-            .on_thread_park(wake_at_most_every(
-                interval,
-                (role == Role::Gateway && threads == 1).then_some('g'),
-            ))
-            .enable_all()
-            .build(),
+        _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     };
     let runtime = runtime.context("cannot start the node's threads")?;
     let outcome = runtime.block_on(serve(config, role, library));
@@ -114,14 +107,9 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 
 /// Lets events gather while a busy aggregator sleeps. Each of its wake-ups starts on cold caches,
 /// and costs more than the frame that caused it.
-fn wake_at_most_every(
-    interval: Duration,
-    letter: Option<char>,
-) -> impl Fn() + Send + Sync + 'static {
+fn wake_at_most_every(interval: Duration) -> impl Fn() + Send + Sync + 'static {
     let last_wake = Mutex::new(Instant::now());
     move || {
-        let Some(letter) = letter else { return };
-        let interval = Duration::from_millis(search::knob(letter, interval.as_millis() as u64));
         let mut last_wake = last_wake.lock();
         std::thread::sleep(interval.saturating_sub(last_wake.elapsed()));
         *last_wake = Instant::now();

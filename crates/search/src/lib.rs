@@ -64,4 +64,3 @@ pub use protocol::retirements::Retirements;
 pub use protocol::{notice_frame, pieces, wire};
 pub use relay::HEARTBEAT;
 pub use tuning::Tuning;
-pub use tuning::knob;

@@ -55,26 +55,3 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
 pub(crate) fn earlier(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
     a.into_iter().chain(b).min()
 }
-
-/// A trial's setting, from the file that KNOBS names. It may change while the node runs.
-pub fn knob(letter: char, usual: u64) -> u64 {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-    static VALUES: [AtomicU64; 26] = [const { AtomicU64::new(u64::MAX) }; 26];
-    static READER: std::sync::Once = std::sync::Once::new();
-    READER.call_once(|| {
-        let Ok(path) = std::env::var("KNOBS") else { return };
-        std::thread::spawn(move || {
-            loop {
-                let text = std::fs::read_to_string(&path).unwrap_or_default();
-                for (value, letter) in VALUES.iter().zip('a'..) {
-                    let mut words = text.trim().split(',');
-                    let set = words.find_map(|it| it.strip_prefix(letter)?.parse().ok());
-                    value.store(set.unwrap_or(u64::MAX), Relaxed);
-                }
-                std::thread::sleep(ms(500));
-            }
-        });
-    });
-    let set = VALUES[letter as usize - 'a' as usize].load(Relaxed);
-    if set == u64::MAX { usual } else { set }
-}

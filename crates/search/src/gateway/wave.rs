@@ -39,12 +39,9 @@ const IDLE_QUEUE: Duration = ms(10);
 /// How much longer a batch may take, to spare the labs work. The busier they are and the larger it
 /// is, the more that is worth. The hits that a wave saves count for less among many labs.
 pub(super) fn patience(batch: &Batch, backlog: Backlog) -> Duration {
-    let queue = USUAL_BUDGET
-        .mul_f64(backlog.delay())
-        .saturating_sub(IDLE_QUEUE)
-        .max(ms(crate::knob('q', 0)));
+    let queue = USUAL_BUDGET.mul_f64(backlog.delay()).saturating_sub(IDLE_QUEUE);
     let (spectra, labs) = (batch.packed.len() as u32, batch.targets.len().max(1) as u32);
-    (queue * spectra / labs.isqrt()).min(MOST_PATIENCE).min(ms(crate::knob('p', 250)))
+    (queue * spectra / labs.isqrt()).min(MOST_PATIENCE)
 }
 
 pub(crate) struct FirstWave {
@@ -72,8 +69,7 @@ impl FirstWave {
         if labs < 2 || budget < LEAST_BUDGET || batch.params.work.is_lookup() {
             return Vec::new();
         }
-        let size =
-            labs.div_ceil(crate::knob('w', tuning.labs_per_first_wave_lab.max(2) as u64) as usize);
+        let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
         // A lab that starts from a guess loses nothing by being in the wave.
         let size = match batch.guesses.len() {
             spectra if spectra == 0 || tuning.first_wave == 0 => size.min(tuning.first_wave),

@@ -62,8 +62,7 @@ impl Ticks {
     }
 
     fn length(&self, is_urgent: bool) -> Duration {
-        (self.length + self.stretch + Duration::from_millis(crate::knob('t', 0)))
-            / if is_urgent { crate::knob('u', URGENT_TICKS.into()) as u32 } else { 1 }
+        (self.length + self.stretch) / if is_urgent { URGENT_TICKS } else { 1 }
     }
 
     /// When a new request is split among the labs. On an idle leaf, that is now.

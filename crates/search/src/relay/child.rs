@@ -230,7 +230,7 @@ impl<Link> Child<Link> {
     pub fn take_outbox(&mut self, now: Instant) -> Vec<Down> {
         let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.is_ping_due(now));
         if is_ping {
-            self.next_ping = now + self.ping_every.max(ms(crate::knob('i', 0)));
+            self.next_ping = now + self.ping_every;
         }
         let work = self.outbox.iter().map(|message| match message {
             Down::Request(request) => request.entries.len() * request.targets.len(),

@@ -58,11 +58,7 @@ pub(crate) struct Fanout {
 impl Fanout {
     pub fn new(id: u64, request: Request, hold: Duration, now: Instant) -> Fanout {
         let budget = Duration::from_millis(request.budget_ms.into());
-        let hold = hold.min(if request.is_first_wave {
-            FIRST_WAVE_HOLD + Duration::from_millis(crate::knob('h', 0))
-        } else {
-            budget / 2
-        });
+        let hold = hold.min(if request.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
         Fanout {
             id,
             hits: TopKMerger::default(),

@@ -62,9 +62,7 @@ impl Tier for UpperTier {
         }
         for (id, targets) in by_child {
             let child = children.get_mut(id).expect("a plan names only present children");
-            let gathering = crate::knob(if *self == UpperTier::Regional { 'r' } else { 's' }, 0);
-            let due = if fanout.is_first_wave { now } else { now + ms(gathering) };
-            child.ask(fanout, targets.into(), QuerySubset::all(fanout.packed.clone()), due);
+            child.ask(fanout, targets.into(), QuerySubset::all(fanout.packed.clone()), now);
         }
         Vec::new()
     }
