@@ -81,6 +81,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [cold-frames.md](cold-frames.md) | What a frame costs among 2,000 labs: records opened in place, and ticks of each lab's own |
+| [fewer-frames.md](fewer-frames.md) | Longer ticks for waves, naps and fewer heartbeats: none carries more batches |
 | [tier-costs.md](tier-costs.md) | What a batch costs the tiers, pins that a link knows, and why gateways refuse beside idle cores |
 | [query-costs.md](query-costs.md) | What a query and a hit cost outside the kernel, idle cores among dense labs, and link-time optimisation |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |

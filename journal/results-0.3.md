@@ -149,7 +149,7 @@ In an earlier sitting 0.3 passed 494 for 10 s, and then only 363 and 311 for 30 
 ### 200 labs of 100,000
 
 `SEED=55921 scripts/thin-labs BINARY 200 100000 100 40 420 490 560`. The cores waited for their host for 241 to 481 s in each run, against 4 at most above, and longer in the runs of 0.2.0.
-**So the rates from 420 on show nothing about either version.** Whether [the loss that we had seen](cold-frames.md#against-020) is gone with the urgent wave is still unknown.
+**So the rates from 420 on show nothing about either version.** Whether [the loss that we had seen](cold-frames.md#against-020) is gone with the urgent wave was unknown until [a later sitting](fewer-frames.md#against-020).
 
 | run | rate | good % | refused % | p50 ms | p99 ms | cores | busy % |
 |---|---|---|---|---|---|---|---|
