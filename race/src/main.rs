@@ -10,7 +10,7 @@ use std::{sync::Barrier, time::Instant};
 macro_rules! side { ($name:ident, $krate:ident) => { mod $name {
     use super::*;
     pub fn fill(kind: &str, lab: &[Flat]) -> std::sync::Arc<$krate::Snapshot> {
-        let (index, source) = (std::env::var("CACHE").map_or_else(|_| $krate::Index::in_memory(), |dir| $krate::Index::open(dir).unwrap()), source(kind));
+        let (index, source) = (std::env::var("CACHE").map_or_else(|_| $krate::Index::in_memory(), |dir| $krate::Index::open(format!("{dir}/{}", stringify!($krate))).unwrap()), source(kind));
         if index.snapshot().spectra() > 0 { return index.snapshot() }
         let mut counts = std::collections::BTreeMap::new();
         lab.iter().for_each(|s| *counts.entry(u32::from(s.deposit)).or_insert(0u64) += 1);
@@ -70,7 +70,7 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
-        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40] }
+        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } }
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();
         get("da").map(|x| options.fragment = FragmentTolerance::Da(x));

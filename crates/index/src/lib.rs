@@ -56,3 +56,8 @@ fn x(bit: u32) -> bool { unsafe { X & bit != 0 } }
 #[allow(unsafe_code, dead_code)]
 #[inline(always)]
 fn c(n: usize, by: usize) { unsafe { C[n] += by as u64 } }
+pub const USUAL: [usize; 8] = [3, 4, 8, 96, 0, 0, 0, 0];
+pub static mut P: [usize; 8] = USUAL;
+#[allow(unsafe_code, dead_code)]
+#[inline(always)]
+fn p(n: usize) -> usize { unsafe { P[n] } }

@@ -22,6 +22,22 @@ pub(crate) fn line(address: usize) {
 }
 
 #[inline(always)]
+pub(crate) fn begin_look_ups([a, b, c, d]: [usize; 4]) {
+    #[allow(unsafe_code)]
+    unsafe {
+        std::arch::asm!(
+            "call 4f",
+            "2: prefetcht0 ({a})", "prefetcht0 ({b})", "prefetcht0 ({c})", "prefetcht0 ({d})",
+            "3: lfence", "jmp 3b",
+            "4: imul $0, {d}, {d}", "add $(5f - 2b), {d}", "add {d}, (%rsp)", "ret",
+            "5:",
+            a = in(reg) a, b = in(reg) b, c = in(reg) c, d = inout(reg) d => _,
+            options(att_syntax, nomem),
+        );
+    }
+}
+
+#[inline(always)]
 pub(crate) fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()
 }
