@@ -43,6 +43,7 @@ macro_rules! side { ($name:ident, $krate:ident) => { mod $name {
 side!(before, old);
 side!(now, new);
 side!(start, mid);
+side!(fourth, aside);
 
 /// Only today's kernel, on an index that is kept in CACHE, for callgrind.
 fn count(kind: &str, slice: u32, case: &str) {
@@ -63,6 +64,7 @@ fn main() {
     if env("ONLY", 0) == 1 { return count(kind, slice, &a[4]) }
     let flat = match env("SPECTRA", 0) { 0 => lab(kind, slice), n => generate(kind, slice, 1..81, n / 80).leak() };
     let (old, mid, new) = (&before::fill(kind, flat), &start::fill(kind, flat), &now::fill(kind, flat));
+    let other = &fourth::fill(kind, flat);
     let queries = queries(env("QUERIES", 48_000), slice);
     // The lab is built on many cores, and then timed on those that this file names.
     if let Ok(path) = std::env::var("WAIT") { std::fs::write(&path, std::process::id().to_string()).unwrap(); while std::fs::exists(&path).unwrap() { std::thread::sleep(std::time::Duration::from_millis(20)) } }
@@ -70,7 +72,7 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
-        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } }
+        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } aside::X = new::X; aside::P = new::P; }
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();
         get("da").map(|x| options.fragment = FragmentTolerance::Da(x));
@@ -89,18 +91,20 @@ fn main() {
         let probes: Vec<_> = thresholds(words[0], queries).into_iter().map(|t| { let (q, after) = PackedQuery::split(rest).unwrap(); rest = after; (q, t) }).collect();
         let size = (get("frame").unwrap_or(3200.0) as usize / slice as usize).clamp(1, probes.len());
         let (frames, barrier) = (&probes.chunks_exact(size).collect::<Vec<_>>(), &Barrier::new(cores));
-        let mut results: Vec<[f64; 5]> = std::thread::scope(|scope| {
+        let mut results: Vec<[f64; 6]> = std::thread::scope(|scope| {
             let running: Vec<_> = (0..cores).map(|core| scope.spawn(move || {
                 let (mut s0, mut s1, mut h0, mut h1) = (before::searcher(simd), now::searcher(simd), Vec::new(), Vec::new());
+                let mut s3 = fourth::searcher(simd);
                 let (mut s2, mut h2) = (start::searcher(simd), Vec::new());
                 (0..env("ROUNDS", 5)).map(|_| {
-                    let mut sums = [0.0; 5];
+                    let mut sums = [0.0; 6];
                     for n in 0..frames.len() {
                         let frame = frames[(n + core * frames.len() / cores) % frames.len()];
                         // Whoever goes first finds the frame cold, so they take turns at that too.
-                        for turn in 0..3 {
+                        for turn in 0..4 {
                             barrier.wait();
-                            match (n + turn) % 3 {
+                            match (n + turn) % 4 {
+                                3 => sums[5] += fourth::frame(&mut s3, other, options, after, frame, &mut h2),
                                 0 => sums[0] += before::frame(&mut s0, old, options, after, frame, &mut h0),
                                 1 => sums[4] += start::frame(&mut s2, mid, options, after, frame, &mut h2),
                                 _ => sums[1] += now::frame(&mut s1, new, options, after, frame, &mut h1),
@@ -115,9 +119,10 @@ fn main() {
             running.into_iter().flat_map(|r| r.join().unwrap()).collect()
         });
         results.sort_by(|a, b| (a[1] / a[0]).total_cmp(&(b[1] / b[0])));
-        let (m, ratio) = (results[results.len() / 2], |r: [f64; 5]| r[1] / r[0]);
+        let (m, ratio) = (results[results.len() / 2], |r: [f64; 6]| r[1] / r[0]);
         let same = if results.iter().all(|r| r[3] == 0.0) { "" } else { " DIFFERENT HITS" };
-        println!("{cores}x {case}: {:.2} -> {:.2} = {:.3} ({:.2}-{:.2}) was {:.3}, of it {:.3}{same}", m[0], m[1], ratio(m), ratio(results[0]), ratio(results[results.len() - 1]), m[4] / m[0], { let mut r: Vec<_> = results.iter().map(|r| r[1] / r[4]).collect(); r.sort_by(f64::total_cmp); r[r.len() / 2] });
+        let of = |a: usize, b: usize| { let mut r: Vec<_> = results.iter().map(|r| r[a] / r[b]).collect(); r.sort_by(f64::total_cmp); r[r.len() / 2] };
+        println!("{}: {:.1} mid {:.3}; new {:.3} aside {:.3}{same}", case.replace("wave16,avx2,", ""), m[0], of(4, 0), of(1, 4), of(5, 4)); let _ = ratio;
         let c = unsafe { new::C }; if c[0] > 0 { for (n, v) in c.iter().enumerate() { if *v > 0 { print!("{n}:{:.2} ", *v as f64 / c[0] as f64) } } println!() }
     } }
 }

@@ -33,6 +33,7 @@ mod query_state;
 mod rank;
 mod sheet_range;
 mod shortlist;
+mod strays;
 mod vectors;
 mod workspace;
 

@@ -1,0 +1,138 @@
+//! A layer: some whole deposits, in segments whose ranges follow one another.
+//!
+//! A deposit starts as a layer of its own, and merges make larger layers of smaller ones. A finished
+//! layer covers all places. During a merge the output covers those below some place, and its inputs
+//! the rest.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
+
+use crate::folder::Name;
+use crate::segment::Segment;
+use crate::stamp::Stamp;
+use crate::stored::{ALL_PLACES, Place};
+use crate::{Error, Result, checksum};
+
+const MAGIC: &[u8] = b"SpectraMesh layer 2\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct HeldDeposit {
+    pub number: u32,
+    pub spectra: u32,
+    pub digest: [u8; 32],
+}
+
+/// What a layer's own file says. It is written once.
+pub(crate) struct Header {
+    /// Later layers have higher ones.
+    pub id: u64,
+    pub stamp: Stamp,
+    /// The layers that are merged into this one.
+    pub inputs: Vec<u64>,
+    /// In order of number.
+    pub deposits: Vec<HeldDeposit>,
+    pub spectra: u64,
+}
+
+impl Header {
+    pub fn new(id: u64, stamp: Stamp, inputs: Vec<u64>, mut deposits: Vec<HeldDeposit>) -> Header {
+        deposits.sort_unstable_by_key(|deposit| deposit.number);
+        let spectra = deposits.iter().map(|deposit| u64::from(deposit.spectra)).sum();
+        Header { id, stamp, inputs, deposits, spectra }
+    }
+
+    pub fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
+        let found = self.deposits.binary_search_by_key(&number, |deposit| deposit.number);
+        found.ok().map(|nth| &self.deposits[nth])
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let counts = [self.id, self.inputs.len() as u64];
+        let parts = [
+            MAGIC,
+            bytes_of(&self.stamp),
+            cast_slice(&counts),
+            cast_slice(&self.inputs),
+            cast_slice(&self.deposits),
+        ];
+        let mut bytes = parts.concat();
+        checksum::append(&mut bytes);
+        bytes
+    }
+
+    pub fn decode(file: &[u8]) -> Result<Header> {
+        let parse = |bytes: &[u8]| {
+            let (stamp, rest) = bytes.strip_prefix(MAGIC)?.split_at_checked(size_of::<Stamp>())?;
+            let (counts, rest) = rest.split_first_chunk::<16>()?;
+            let [id, inputs]: [u64; 2] = pod_read_unaligned(counts);
+            let (inputs, deposits) = rest.split_at_checked((inputs as usize).checked_mul(8)?)?;
+            let inputs = inputs.chunks_exact(8).map(pod_read_unaligned).collect();
+            let deposits = deposits.chunks_exact(size_of::<HeldDeposit>());
+            let deposits = deposits.map(pod_read_unaligned).collect();
+            let header = Header::new(id, pod_read_unaligned(stamp), inputs, deposits);
+            let numbers = header.deposits.iter().map(|deposit| deposit.number);
+            let is_rising = [0].into_iter().chain(numbers).is_sorted_by(|a, b| a < b);
+            (is_rising && !header.deposits.is_empty()).then_some(header)
+        };
+        parse(checksum::strip(file)?).ok_or(Error::Damaged("it is no layer of this version"))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Layer {
+    pub header: Arc<Header>,
+    /// The layer answers for nothing below this place, though its first segment may hold some.
+    pub start: Place,
+    /// Each starts where the one before it ends.
+    pub segments: Vec<Arc<Segment>>,
+}
+
+impl Layer {
+    pub fn new(header: Header, segments: Vec<Segment>) -> Layer {
+        let own_deposit = header.deposits[0].number;
+        let start = segments.first().map_or(ALL_PLACES.start, |first| first.places().start);
+        let segments = segments.into_iter().map(|mut segment| {
+            segment.own_deposit = own_deposit;
+            Arc::new(segment)
+        });
+        Layer { header: Arc::new(header), start, segments: segments.collect() }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.header.id
+    }
+
+    /// The places that it answers for.
+    pub fn places(&self) -> Range<Place> {
+        self.start..self.segments.last().map_or(self.start, |last| last.places().end)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.places() == ALL_PLACES
+    }
+
+    /// Whether it is the output of a merge that is under way.
+    pub fn is_unfinished(&self) -> bool {
+        self.places().end < ALL_PLACES.end
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = Name> {
+        let segments = self.segments.iter().map(|segment| segment.file(self.id()));
+        [Name::Layer(self.id())].into_iter().chain(segments)
+    }
+
+    /// Each segment, with the places that it answers for.
+    pub fn ranges(&self) -> impl Iterator<Item = (&Arc<Segment>, Range<Place>)> {
+        self.segments.iter().map(|one| (one, one.places().start.max(self.start)..one.places().end))
+    }
+
+    /// Stops answering below `start`, and returns the segments that this leaves without a use.
+    pub fn advance(&mut self, start: Place) -> Vec<Arc<Segment>> {
+        self.start = start;
+        let passed = self.segments.partition_point(|segment| segment.places().end <= start);
+        self.segments.drain(..passed).collect()
+    }
+}

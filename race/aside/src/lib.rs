@@ -1,0 +1,63 @@
+//! One lab's searchable index: immutable segments, merged in the background. No network.
+//!
+//! All of it is derived from the lab's deposit log, so nothing here is worth waiting for: a file
+//! that a crash or a bad disk damaged fails its checksum, [`Index::open`] drops it, and the owner
+//! builds the missing deposits again.
+
+mod alarm;
+mod builder;
+mod catalog;
+mod checksum;
+mod cuts;
+mod error;
+mod folder;
+mod index_query;
+mod kept_groups;
+mod layer;
+mod memory;
+pub mod page_cache;
+mod prefetch;
+mod recovery;
+mod room;
+mod row;
+mod rows;
+mod scorer;
+mod search;
+mod segment;
+mod sheet;
+mod simd;
+mod snapshot;
+mod sort;
+mod stamp;
+mod stored;
+mod tuning;
+mod window;
+mod writer;
+
+pub use builder::{SegmentBuilder, Staged};
+pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
+pub use error::{Error, Result, Stopped};
+pub use index_query::{IndexQuery, Scope};
+pub use room::{MemoryUse, Room};
+pub use search::Searcher;
+pub use simd::Simd;
+pub use snapshot::Snapshot;
+pub use sort::Sorter;
+pub use tuning::Tuning;
+
+#[cfg(target_endian = "big")]
+compile_error!("segments are little-endian, and are read in place");
+
+pub static mut X: u32 = 0;
+pub static mut C: [u64; 40] = [0; 40];
+#[allow(unsafe_code, dead_code)]
+#[inline(always)]
+fn x(bit: u32) -> bool { unsafe { X & bit != 0 } }
+#[allow(unsafe_code, dead_code)]
+#[inline(always)]
+fn c(n: usize, by: usize) { unsafe { C[n] += by as u64 } }
+pub const USUAL: [usize; 8] = [3, 4, 8, 96, 0, 0, 0, 0];
+pub static mut P: [usize; 8] = USUAL;
+#[allow(unsafe_code, dead_code)]
+#[inline(always)]
+fn p(n: usize) -> usize { unsafe { P[n] } }
