@@ -55,3 +55,19 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
     (0..bytes).step_by(LINE).for_each(|offset| line(start + offset));
     line(start + bytes.saturating_sub(1));
 }
+
+#[inline(always)]
+pub(crate) fn aside<const N: usize, const DELAY: usize>(origin: usize, lines: &[u32; 4]) {
+    #[allow(unsafe_code)]
+    unsafe {
+        std::arch::asm!(
+            "call 4f",
+            "2:", ".set at, 0", ".rept {n}", "movslq at({lines}), {t}", "shl $6, {t}", "prefetcht0 ({origin},{t})", ".set at, at + 4", ".endr",
+            "int3",
+            "4: lea 5f(%rip), {t}", ".rept {delay}", "imul $1, {t}, {t}", ".endr", "mov {t}, (%rsp)", "ret",
+            "5:",
+            origin = in(reg) origin, lines = in(reg) lines, t = out(reg) _, n = const N, delay = const DELAY,
+            options(att_syntax, readonly),
+        );
+    }
+}

@@ -24,11 +24,13 @@ impl Pages {
 
     #[inline(always)]
     pub fn begin_some(&mut self, origin: usize) {
-        if self.begun + 4 <= self.count
+        if self.begun + crate::p(0) <= self.count
             && let Some(lines) = window::<_, 4>(&self.lines, self.begun)
         {
             let [a, b, c, d] = *lines;
-            prefetch::begin_look_ups([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d)]);
+match crate::p(6) {
+1 => prefetch::aside::<4, 0>(origin, lines), 2 => prefetch::aside::<8, 0>(origin, lines), 3 => prefetch::aside::<8, 3>(origin, lines), 4 => prefetch::aside::<16, 3>(origin, lines),
+_ => prefetch::begin_look_ups([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d)]), }
             self.begun += crate::p(0);
         }
     }
