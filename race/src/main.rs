@@ -72,7 +72,7 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
-        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } aside::X = new::X; aside::P = new::P; }
+        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } aside::X = new::X; aside::P = new::P; new::P[6] = 0; }
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();
         get("da").map(|x| options.fragment = FragmentTolerance::Da(x));

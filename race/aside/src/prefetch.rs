@@ -71,3 +71,21 @@ pub(crate) fn aside<const N: usize, const DELAY: usize>(origin: usize, lines: &[
         );
     }
 }
+
+#[inline(always)]
+pub(crate) fn ready<const DELAY: usize>([d, c, b, a]: [usize; 4]) {
+    unsafe {
+        std::arch::asm!("call 4f", "2:", "prefetcht0 ({d})", "prefetcht0 ({c})", "prefetcht0 ({b})", "prefetcht0 ({a})",  "int3",
+            "4: and $0, {a}", ".rept {delay}", "imul $1, {a}, {a}", ".endr", "add $(5f - 2b), {a}", "add {a}, (%rsp)", "ret", "5:",
+            a = inout(reg) a => _, d = in(reg) d, c = in(reg) c, b = in(reg) b,  delay = const DELAY, options(att_syntax, nomem));
+    }
+}
+
+#[inline(always)]
+pub(crate) fn six([f, e, d, c, b, a]: [usize; 6]) {
+    unsafe {
+        std::arch::asm!("call 4f", "2:", "prefetcht0 ({f})", "prefetcht0 ({e})", "prefetcht0 ({d})", "prefetcht0 ({c})", "prefetcht0 ({b})", "prefetcht0 ({a})",  "int3",
+            "4: and $0, {a}", ".rept {delay}", "imul $1, {a}, {a}", ".endr", "add $(5f - 2b), {a}", "add {a}, (%rsp)", "ret", "5:",
+            a = inout(reg) a => _, f = in(reg) f, e = in(reg) e, d = in(reg) d, c = in(reg) c, b = in(reg) b,  delay = const 1, options(att_syntax, nomem));
+    }
+}

@@ -119,7 +119,7 @@ impl ChosenPairs {
         &mut self,
         vectors: impl Vectors,
         (range, groups): (&SheetRange<'_>, &[u32]),
-        by_slot: &mut BySlot,
+        (by_slot, are_fetched): (&mut BySlot, bool),
         prefetch_queue: &mut PrefetchQueue,
     ) {
         const LAST_LANE: u32 = LANES as u32 - 1;
@@ -141,6 +141,7 @@ impl ChosenPairs {
             *starts = is_column
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
+if are_fetched { continue; }
             let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
             queue.push(lines, is_column.signed_below(0));
             queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));

@@ -29,7 +29,8 @@ impl Pages {
         {
             let [a, b, c, d] = *lines;
 match crate::p(6) {
-1 => prefetch::aside::<4, 0>(origin, lines), 2 => prefetch::aside::<8, 0>(origin, lines), 3 => prefetch::aside::<8, 3>(origin, lines), 4 => prefetch::aside::<16, 3>(origin, lines),
+1 => prefetch::ready::<0>([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d)]),
+2 => prefetch::ready::<2>([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d)]), 3 => prefetch::aside::<8, 3>(origin, lines), 4 => if let Some(&[e,f]) = window::<_,2>(&self.lines, self.begun + 4) { prefetch::six([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d), address_of(origin, e), address_of(origin, f)]) },
 _ => prefetch::begin_look_ups([address_of(origin, a), address_of(origin, b), address_of(origin, c), address_of(origin, d)]), }
             self.begun += crate::p(0);
         }

@@ -56,6 +56,15 @@ self.turns.clear();
         Mark(self.forgotten + self.queued)
     }
 
+#[inline(always)]
+pub fn waiting(&self) -> usize { self.queued - self.asked }
+
+/// Forgets what the present step has queued.
+#[inline(always)]
+pub fn take_back(&mut self) {
+(self.queued, self.pages.count) = self.turns.back().map_or((self.touched, 0), |&(Mark(end), pages)| (end - self.forgotten, pages));
+}
+
     /// Prepares for a step that reads the lines from the last such mark to this one.
     #[inline(always)]
     pub fn prepare(&mut self, Mark(end): Mark) {

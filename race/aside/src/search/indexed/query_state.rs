@@ -112,13 +112,16 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 self.next_round(vectors, search, true);
             }
             Step::ReadHeads => {
+let is_heavy = crate::p(7) > 0 && chosen.pairs.len() >= 256 + 10 * shortlist.groups().len();
+if is_heavy && vectors.enable(#[inline(always)] || shortlist.fetch_some(vectors, range, prefetch_queue)) { return Ok(()); }
                 let by_slot = &mut *scratch.by_slot;
                 with!(
                     vectors,
                     shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
                 );
                 let round = (&*range, shortlist.groups());
-                with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
+                with!(vectors, chosen.find_columns(vectors, round, (by_slot, is_heavy), prefetch_queue));
+if is_heavy { prefetch_queue.take_back(); shortlist.fronts = [prefetch_queue.mark(); 2]; }
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
