@@ -15,9 +15,6 @@ pub(crate) const DENSE_IONS: usize = 64;
 /// A row's bytes are shares in this unit.
 pub(crate) const SHARES_PER_BYTE: u32 = 4;
 
-/// A row also bounds the postings within so many positions of its ion, which are its *strays*.
-pub(crate) const DILATION: u32 = 28;
-
 /// Ions are sought in steps of so many positions.
 const STEP: u32 = 2;
 const STEPS_PER_ION: usize = ((BELOW + 1 + ABOVE) / STEP) as usize;
@@ -46,8 +43,6 @@ pub(super) struct DenseIons {
     pub positions: Vec<u32>,
     /// For each step of the m/z axis, the ion that takes its peaks.
     ions: Vec<u8>,
-/// For every 64 positions, the ions that may have strays there.
-near: Vec<u64>,
 }
 
 impl DenseIons {
@@ -65,7 +60,7 @@ impl DenseIons {
         // The inner steps count a little more, so that an ion lies in the middle of its columns.
         common.sort_by_key(|(_, [a, b, c, d])| Reverse(7 * (a + d) + 8 * (b + c)));
 
-        let mut dense = DenseIons { positions: Vec::new(), ions: vec![NONE; END_STEP], near: vec![0; END_STEP / 32 + 2] };
+        let mut dense = DenseIons { positions: Vec::new(), ions: vec![NONE; END_STEP] };
         for (first, _) in common {
             let steps = &mut dense.ions[first..][..STEPS_PER_ION];
             if dense.positions.len() < DENSE_IONS && steps == [NONE; STEPS_PER_ION] {
@@ -73,13 +68,8 @@ impl DenseIons {
                 dense.positions.push(first as u32 * STEP + BELOW);
             }
         }
-for (ion, position) in dense.positions.iter().enumerate() { for end in [position.saturating_sub(DILATION), position + DILATION] { dense.near[end as usize / 64] |= 1 << ion; } }
         dense
     }
-
-pub fn around(&self, position: u32) -> impl Iterator<Item = usize> {
-super::ones(self.near.get(position as usize / 64).copied().unwrap_or(0)).filter(move |&ion| self.positions[ion].abs_diff(position) <= DILATION)
-}
 
     /// The ion that takes a peak at this position.
     #[inline]

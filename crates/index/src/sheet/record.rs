@@ -43,9 +43,7 @@ pub(crate) struct GroupHeader {
     pub columns_and_lane: u32,
     /// As [`SheetEntry::coarse`](super::layout::SheetEntry::coarse) gives them.
     pub lowest_key: u16,
-/// Up to the highest, or 255 for any more.
-key_span: u8,
-pub stray_count: u8,
+    pub highest_key: u16,
 }
 
 impl GroupHeader {
@@ -53,11 +51,11 @@ impl GroupHeader {
         dense_ions: u64,
         columns: usize,
         lanes: usize,
-        keys: [u16; 2], stray_count: u8,
+        keys: [u16; 2],
     ) -> GroupHeader {
         assert!(columns <= u32::MAX as usize / LANES && (1..=LANES).contains(&lanes));
         let columns_and_lane = (columns * LANES + lanes - 1) as u32;
-        GroupHeader { dense_ions, columns_and_lane, lowest_key: keys[0], key_span: (keys[1] - keys[0]).min(255) as u8, stray_count }
+        GroupHeader { dense_ions, columns_and_lane, lowest_key: keys[0], highest_key: keys[1] }
     }
 
     #[inline(always)]
@@ -73,13 +71,8 @@ impl GroupHeader {
 
     #[inline(always)]
     pub fn scales(&self) -> u32 {
-self.strays().wrapping_sub(2 * self.lanes() as u32) }
-
-#[inline(always)]
-pub fn strays(&self) -> u32 { self.columns().wrapping_sub(4 * u32::from(self.stray_count)) }
-
-#[inline(always)]
-pub fn reaches(&self, key: u16) -> bool { (self.key_span == 255) | (u32::from(self.lowest_key) + u32::from(self.key_span) >= key.into()) }
+        self.columns().wrapping_sub(2 * self.lanes() as u32)
+    }
 
     #[inline(always)]
     fn middle(&self) -> u32 {
@@ -87,7 +80,7 @@ pub fn reaches(&self, key: u16) -> bool { (self.key_span == 255) | (u32::from(se
     }
 
     #[inline(always)]
-    pub fn columns(&self) -> u32 {
+    fn columns(&self) -> u32 {
         self.columns_and_lane / LANES as u32
     }
 
@@ -207,20 +200,19 @@ impl LanePeaks<'_> {
 pub(super) fn write(
     peaks: &GroupPeaks,
     members: &[Member<'_>],
-    first_group: usize, strays: &[u32],
+    first_group: usize,
     out: &mut Vec<u8>,
 ) -> usize {
     let (lanes, dense) = (members.len(), peaks.dense.iter().map(|(_, column)| column));
     if lanes == LANES {
         // No posted column of a full group then lies in two cache lines.
-        let before = (peaks.dense.len() + 2) * LANES + MIDDLE_BYTES + 4 * strays.len();
+        let before = (peaks.dense.len() + 2) * LANES + MIDDLE_BYTES;
         out.resize((out.len() + before).next_multiple_of(LANES) - before, 0);
     }
     dense.clone().rev().for_each(|column| out.extend_from_slice(&column.weights[..lanes]));
     out.extend((first_group as u16).to_le_bytes());
     out.push(peaks.columns.len() as u8);
     out.extend(members.iter().flat_map(|member| scale_of(member.squared_norm).to_le_bytes()));
-out.extend_from_slice(bytemuck::cast_slice(strays));
     let columns = out.len();
     peaks.columns.iter().for_each(|column| out.extend_from_slice(&column.weights[..lanes]));
 

@@ -38,7 +38,6 @@ struct Group {
     /// Where its posted columns start, counted from the first record.
     columns: usize,
     dense_ions: u64,
-strays: u8,
 }
 
 impl SheetWriter {
@@ -60,12 +59,7 @@ impl SheetWriter {
             (self.charge, self.dense_ions) = (charge, self.next_dense_ions.clone());
         }
         self.peaks.divide(members, &self.dense_ions);
-let (mut strays, mut shares) = (Vec::new(), [0; DENSE_IONS]);
-for (number, column) in self.peaks.columns.iter().enumerate() { for ion in self.dense_ions.around(column.position) {
-strays.push(Posting::column(column.position, ion, number, column.share).0); shares[ion] = column.share.max(shares[ion]); } }
-for &(position, lane, value) in &self.peaks.singles { for ion in self.dense_ions.around(position) {
-strays.push(Posting::single(position, ion, lane.into(), value).0); shares[ion] = u32::from(value).max(shares[ion]); } }
-        if self.peaks.columns.len() > Posting::COLUMNS || strays.len() > 255 {
+        if self.peaks.columns.len() > Posting::COLUMNS {
             let (first, second) = members.split_at(members.len() / 2);
             self.push(charge, peptide, first, is_first, out);
             return self.push(charge, peptide, second, false, out);
@@ -73,15 +67,15 @@ strays.push(Posting::single(position, ion, lane.into(), value).0); shares[ion] =
         if is_first || group == 0 {
             self.first_group = group;
         }
-        let dense_ions = self.index_peaks(group, shares);
-        let columns = record::write(&self.peaks, members, self.first_group, &strays, &mut self.records);
+        let dense_ions = self.index_peaks(group);
+        let columns = record::write(&self.peaks, members, self.first_group, &mut self.records);
         label::write(group, peptide, members, &mut self.records);
         let keys = members.iter().map(|member| member.key);
         self.groups.push(Group {
             lowest_key: keys.clone().fold(u32::MAX, u32::min),
             highest_key: keys.fold(0, u32::max),
             lanes: members.len(),
-is_first, strays: strays.len() as u8,
+            is_first,
             columns,
             dense_ions,
         });
@@ -93,7 +87,7 @@ is_first, strays: strays.len() as u8,
     }
 
     /// Enters a group in the rows and the lists, and returns the set of its dense ions.
-    fn index_peaks(&mut self, group: usize, mut shares: [u32; DENSE_IONS]) -> u64 {
+    fn index_peaks(&mut self, group: usize) -> u64 {
         for (number, column) in self.peaks.columns.iter().enumerate() {
             let posting = Posting::column(column.position, group, number, column.share);
             self.lists.add(column.position, posting);
@@ -105,11 +99,10 @@ is_first, strays: strays.len() as u8,
         self.rows.resize_with(group / TILE + 1, Zeroable::zeroed);
         let mut dense_ions = 0;
         for (ion, column) in &self.peaks.dense {
-            shares[*ion] = column.share.max(shares[*ion]);
+            self.rows[group / TILE][*ion].set(group % TILE, column.share);
             dense_ions |= 1 << ion;
-}
-for (row, share) in self.rows[group / TILE].iter_mut().zip(shares) { row.set(group % TILE, share); }
-dense_ions
+        }
+        dense_ions
     }
 
     /// Appends the open sheet to `out`, unless it is empty.
@@ -122,7 +115,7 @@ dense_ions
         let head = |group: &Group| {
             let keys = [group.lowest_key, group.highest_key].map(|key| entry.coarse(key));
             let columns = sections.records as usize + group.columns;
-            GroupHeader::new(group.dense_ions, columns, group.lanes, keys, group.strays)
+            GroupHeader::new(group.dense_ions, columns, group.lanes, keys)
         };
         let first_groups = |tile: &[Group]| {
             tile.iter().rev().fold(0, |set, group| set << 1 | u64::from(group.is_first))

@@ -76,7 +76,7 @@ pub(super) fn walk(
 
     // That draws a line into the first-level cache, and makes up for dropped requests.
     let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
-    let turns = plan.tail_count.min(Tag::RUNS).div_ceil(AT_ONCE);
+    let turns = query.runs.min(Tag::RUNS).div_ceil(AT_ONCE);
     for some in 0..turns {
         queue.ask();
         let ahead = &tails.starts.as_chunks::<AT_ONCE>().0[(some + AHEAD / AT_ONCE).min(turns - 1)];
@@ -88,7 +88,7 @@ pub(super) fn walk(
                     let Some(postings) = window(words, tails.starts[run] as usize) else {
                         return outcome = Err(Damaged);
                     };
-                    visit(vectors, (postings, &tails.sets[run][0]), (query, usize::from(u16::from_le_bytes(tails.sets[run][1])) % Tag::RUNS), room);
+                    visit(vectors, (postings, &tails.sets[run][0]), (query, run), room);
                 }
             },
         );

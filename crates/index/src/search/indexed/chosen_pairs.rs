@@ -18,7 +18,6 @@ const NO_PAIR: u32 = u32::MAX;
 #[derive(Default)]
 pub(super) struct ChosenPairs {
     pub pairs: Pairs,
-pub strays: super::strays::Strays,
     /// Where in the sheet the column of each pair starts. That of a single is the unit.
     column_starts: Vec<Words>,
     /// For each pair, the place of the next in its chain.

@@ -27,7 +27,6 @@ pub(super) struct Lane<'a> {
     pub sheet: Sheet<'a>,
     pub record: &'a Record<'a>,
     pub chains: Chains,
-pub nth: usize,
     pub number: usize,
     pub squared_norm: u32,
 }
@@ -95,11 +94,6 @@ impl Lane<'_> {
         for (posting, tag) in chosen.follow(chains.columns) {
             visit(peaks.peak(column_of(posting), query.position_of(posting, tag)), tag);
         }
-for (posting, tag) in chosen.strays.of(self.nth) {
-let position = query.position_of(posting, tag);
-let value = std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);
-visit(std::hint::select_unpredictable(posting.is_column(), peaks.peak(column_of(posting), position), (position, length.weight(value))), tag);
-}
         for (posting, tag) in chosen.follow(chains.singles) {
             let value =
                 std::hint::select_unpredictable(posting.lane() == number, posting.value(), 0);

@@ -66,15 +66,14 @@ impl LaneSums {
             let columns = [peaks as u16; LANES];
             all[group as usize % SLOTS] = GroupSums { singles: [0; LANES], columns };
         }
-for (pairs, starts) in [(&chosen.pairs, chosen.column_starts()), (&chosen.strays.pairs, &chosen.strays.starts)] {
-let (postings, tags) = pairs.padded();
+        let (postings, tags) = chosen.pairs.padded();
         let terms = room_for(&mut self.terms, postings.len());
         for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
             *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
         let bytes = sheet.bytes();
-        let all_starts = &starts[..terms.len()];
+        let all_starts = &chosen.column_starts()[..terms.len()];
         for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
             queue.ask();
             let ahead = &all_starts[(part + AHEAD).min(all_starts.len() - 1)];
@@ -90,7 +89,10 @@ let (postings, tags) = pairs.padded();
                     let sums =
                         all[terms[nth].place.into()..].first_chunk_mut().expect("there is room");
                     *sums = (shorts.load(sums) + products).shorts();
-}}}}}
+                }
+            }
+        }
+    }
 
     /// Adds the dense columns, and finds the groups in which some lane's bound is at least `least`.
     #[inline(always)]

@@ -95,9 +95,6 @@ impl Pairs {
         (self.postings[..padded].as_chunks().0, self.tags[..padded].as_chunks().0)
     }
 
-#[inline(always)]
-pub fn iter_mut(&mut self) -> impl Iterator<Item = (&mut u32, &mut u32)> { self.postings[..self.len].iter_mut().zip(&mut self.tags) }
-
     /// The same, two vectors at a time.
     #[inline(always)]
     pub fn in_twos(&self) -> impl Iterator<Item = (&[Words; 2], &[Words; 2])> {
@@ -126,9 +123,6 @@ impl Writer<'_> {
         fill(&mut room);
         self.count += room.count;
     }
-
-#[inline(always)]
-pub fn len(&self) -> usize { self.count }
 
     /// Takes the last few back.
     #[inline(always)]

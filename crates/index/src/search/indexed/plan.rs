@@ -29,9 +29,6 @@ pub(super) struct Plan {
     tables: Box<Tables>,
     /// The set of the dense ions that the query reaches.
     pub dense_ions: u64,
-/// Those whose rows stand for all postings of a run.
-pub covering: u64,
-pub tail_count: usize,
     /// It only grows.
     wholes: Vec<u32>,
     whole_count: usize,
@@ -65,7 +62,7 @@ impl Default for Plan {
     fn default() -> Plan {
         Plan {
             tables: bytemuck::zeroed_box(),
-dense_ions: 0, covering: 0, tail_count: 0,
+            dense_ions: 0,
             wholes: Vec::new(),
             whole_count: 0,
             rows: Default::default(),
@@ -148,6 +145,8 @@ impl Plan {
             return false;
         }
         prefetch_queue.ask::<8>();
+        self.find_dense_ions(vectors, sheet, query);
+        prefetch_queue.ask::<8>();
         let count = self.reached_ions().len();
         let rows = &sheet.dense_rows()[tiles.clone()];
         prefetch_queue.touch(vectors, rows);
@@ -179,19 +178,6 @@ impl Plan {
     ) -> bool {
         prefetch_queue.ask::<12>();
         look_up(sheet, query, &mut self.tables);
-prefetch_queue.ask::<8>();
-self.find_dense_ions(vectors, sheet, query);
-self.covering = 0;
-for nth in 0..self.reached_ions().len() {
-let ion = self.tables.reached[nth] as usize % DENSE_IONS;
-let tag = self.dense_tags()[ion];
-let (run, [starts, ends]) = (tag.run(), &mut self.tables.entries);
-let below = sheet.entry().dense_ions[ion].wrapping_sub(query.firsts[run]);
-let covers = (below.max(query.widths[run].wrapping_sub(below)) | query.overlaps[tag.peak()] <= crate::sheet::dense::DILATION) & (starts[run] != ends[run]) & !crate::x(8);
-ends[run] = std::hint::select_unpredictable(covers, starts[run], ends[run]);
-self.covering |= u64::from(covers) << ion;
-}
-self.tail_count = 0;
         let Tables { entries: [starts, ends], tails, .. } = &mut *self.tables;
         let one = vectors.splat(1);
         let mut count = 0;
@@ -207,10 +193,9 @@ self.tail_count = 0;
             let tail = start + (wholes << 4);
             // Its vector must not reach into a line that is not needed.
             let read = tail.min(last & !15);
-read.compress(!lengths.equal(0), vector_at(&mut tails.starts, self.tail_count));
-let runs = vectors.load(&PLACES) + (VECTOR * part) as u32;
-let sets = ((one << (lengths - (wholes << 4))) - 1) << (tail - read) | runs << 16;
-self.tail_count += sets.compress(!lengths.equal(0), vector_at(bytemuck::cast_slice_mut(&mut tails.sets), self.tail_count));
+            tails.starts.as_chunks_mut().0[part] = read.words();
+            tails.sets.as_chunks_mut::<VECTOR>().0[part] =
+                bytemuck::cast((((one << (lengths - (wholes << 4))) - 1) << (tail - read)).words());
 
             // A line has 2^4 words, and a page 2^10.
             let (mut queue, mut pages) =
@@ -232,7 +217,6 @@ self.tail_count += sets.compress(!lengths.equal(0), vector_at(bytemuck::cast_sli
                 }
             }
         }
-for place in self.tail_count..self.tail_count + AT_ONCE { tails.starts[place.min(511)] = 0; tails.sets[place.min(511)] = [[0; 2]; 2]; }
         let list = room_for(&mut self.wholes, count + 2 * VECTOR);
         *window_mut(list, count) = [query.runs as u32; 2 * VECTOR];
         let mut queue = prefetch_queue.back(sheet.bytes(), count);

@@ -124,7 +124,6 @@ impl<'a, 'call> QueryState<'a, 'call> {
             Step::BoundLanes => {
                 let (sums, least) = (&mut scratch.lane_sums, query.bound_for(best.threshold));
                 prefetch_queue.ask_again(&mut shortlist.fronts);
-with!(vectors, chosen.strays.find(vectors, (range, shortlist.groups()), (query, plan), prefetch_queue));
                 let (round, wanted) =
                     ((&*range, shortlist.groups(), &*chosen), (shortlist.groups(), least));
                 with!(vectors, sums.add_up(vectors, round, query.peak_count, prefetch_queue));

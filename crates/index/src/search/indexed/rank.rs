@@ -89,7 +89,7 @@ impl<'a> TopHits<'a> {
             scored += 1;
             search.prefetch_queue.ask::<16>();
             let chains = chosen.chains(candidate.nth.into());
-            let lane = Lane { nth: candidate.nth.into(), round, chains, sheet, record, number, squared_norm };
+            let lane = Lane { round, chains, sheet, record, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || lane.score(vectors, rivals),

@@ -173,13 +173,13 @@ impl Shortlist {
         for place in 0..groups.len() {
             let (group, head) = (groups[place], heads[groups[place] as usize]);
             // The pairs of a dropped group are sent to the start of the sheet.
-            let is_inside = u32::from((head.lowest_key <= highest) & head.reaches(lowest));
+            let is_inside = u32::from((head.lowest_key <= highest) & (head.highest_key >= lowest));
             by_slot.set(group, head.columns_and_lane & is_inside.wrapping_neg());
             groups[count] = group;
             count += is_inside as usize;
             let rarest = (head.dense_ions & ions | 1).ilog2() as usize;
             let first_line = head.weights_of(rarest) / LINE as u32;
-            let last_line = head.strays().wrapping_add(63) / LINE as u32;
+            let last_line = head.scales().wrapping_add(2 * LANES as u32 - 1) / LINE as u32;
             let lines = last_line.wrapping_sub(first_line) as usize % VECTOR + 1;
             queue.push_first(
                 vectors.load(&PLACES) + first_line,
