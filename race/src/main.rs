@@ -72,7 +72,7 @@ fn main() {
         let words: Vec<_> = case.split(',').collect();
         let get = |name: &str| words.iter().find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<f64>().ok());
         let cores = get("cores").map_or(cores, |n| n as usize);
-        unsafe { new::X = get("x").unwrap_or(0.0) as u32; new::C = [0; 40]; for n in 0..8 { new::P[n] = get(&format!("p{n}")).map_or(new::USUAL[n], |it| it as usize) } aside::X = new::X; aside::P = new::P; new::P[6] = 0; }
+        unsafe { aside::X = get("x").unwrap_or(0.0) as u32; for n in 0..8 { aside::P[n] = get(&format!("p{n}")).unwrap_or(0.0) as usize } }
         let simd = if words.contains(&"avx2") { 1 } else if words.contains(&"none") { 0 } else { 2 };
         let mut options = SearchOptions::default();
         get("da").map(|x| options.fragment = FragmentTolerance::Da(x));
@@ -123,6 +123,5 @@ fn main() {
         let same = if results.iter().all(|r| r[3] == 0.0) { "" } else { " DIFFERENT HITS" };
         let of = |a: usize, b: usize| { let mut r: Vec<_> = results.iter().map(|r| r[a] / r[b]).collect(); r.sort_by(f64::total_cmp); r[r.len() / 2] };
         println!("{}: {:.1} mid {:.3}; new {:.3} aside {:.3}{same}", case.replace("wave16,avx2,", ""), m[0], of(4, 0), of(1, 4), of(5, 4)); let _ = ratio;
-        let c = unsafe { new::C }; if c[0] > 0 { for (n, v) in c.iter().enumerate() { if *v > 0 { print!("{n}:{:.2} ", *v as f64 / c[0] as f64) } } println!() }
     } }
 }

@@ -47,17 +47,9 @@ pub use tuning::Tuning;
 
 #[cfg(target_endian = "big")]
 compile_error!("segments are little-endian, and are read in place");
-
 pub static mut X: u32 = 0;
-pub static mut C: [u64; 40] = [0; 40];
-#[allow(unsafe_code, dead_code)]
+pub static mut P: [usize; 8] = [0; 8];
 #[inline(always)]
 fn x(bit: u32) -> bool { unsafe { X & bit != 0 } }
-#[allow(unsafe_code, dead_code)]
-#[inline(always)]
-fn c(n: usize, by: usize) { unsafe { C[n] += by as u64 } }
-pub const USUAL: [usize; 8] = [3, 4, 8, 96, 0, 0, 0, 0];
-pub static mut P: [usize; 8] = USUAL;
-#[allow(unsafe_code, dead_code)]
 #[inline(always)]
 fn p(n: usize) -> usize { unsafe { P[n] } }

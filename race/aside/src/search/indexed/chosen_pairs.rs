@@ -60,12 +60,14 @@ impl ChosenPairs {
     pub fn take(
         &mut self,
         vectors: impl Vectors,
-        chosen: BitSet,
+        (chosen, span): (BitSet, usize),
         all: &Pairs,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let mut queue = prefetch_queue.front::<2>();
         let (mut writer, mut kept) = (self.pairs.writer(all.len()), [0; 2]);
+if crate::x(1) && span <= 512 { let mut half = chosen; for n in 0..16 { half[n] = chosen[n % 8] | chosen[n % 8 + 8]; }
+for (postings, tags) in all.in_twos() { queue.ask(); writer.extend(#[inline(always)] |room| for nth in 0..2 { let postings = vectors.load(&postings[nth]); kept[nth] = postings.in_set(&half); room.push(postings, vectors.load(&tags[nth]), kept[nth]); }); } } else {
         for (postings, tags) in all.in_twos() {
             queue.ask();
             writer.extend(
@@ -79,6 +81,7 @@ impl ChosenPairs {
                 },
             );
         }
+}
         let kept = u32::from(kept[0]) | u32::from(kept[1]) << VECTOR;
         let padding = kept >> 1 >> (all.len().wrapping_sub(1) % (2 * VECTOR));
         writer.pop(padding.count_ones() as usize);
@@ -119,7 +122,7 @@ impl ChosenPairs {
         &mut self,
         vectors: impl Vectors,
         (range, groups): (&SheetRange<'_>, &[u32]),
-        (by_slot, are_fetched): (&mut BySlot, bool),
+        by_slot: &mut BySlot,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         const LAST_LANE: u32 = LANES as u32 - 1;
@@ -133,7 +136,7 @@ impl ChosenPairs {
         }
         prefetch_queue.ask::<8>();
         let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
-        for (starts, postings) in starts.iter_mut().zip(postings) {
+        for (part, (starts, postings)) in starts.iter_mut().zip(postings).enumerate() {
             let (heads, postings) = (vectors.load(starts), vectors.load(postings));
             let numbers = postings >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
             let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
@@ -141,7 +144,7 @@ impl ChosenPairs {
             *starts = is_column
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
-if are_fetched { continue; }
+if crate::p(0) > 0 && part >= crate::p(0) { continue; }
             let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
             queue.push(lines, is_column.signed_below(0));
             queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));

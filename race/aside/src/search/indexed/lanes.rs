@@ -75,12 +75,12 @@ impl LaneSums {
         let bytes = sheet.bytes();
         let all_starts = &chosen.column_starts()[..terms.len()];
         for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
-            queue.ask();
-            let ahead = &all_starts[(part + AHEAD).min(all_starts.len() - 1)];
+            if !crate::x(2) || part + AHEAD >= all_starts.len() { queue.ask(); }
+            let ahead = &all_starts[(part + AHEAD + crate::p(1)).min(all_starts.len() - 1)];
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
-            ahead
+            if !crate::x(4) || part + AHEAD + crate::p(1) < all_starts.len() { ahead
                 .iter()
-                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));
+                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize)); }
             for (terms, starts) in terms.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0) {
                 for nth in 0..8 {
                     // Only damage puts one outside the sheet.

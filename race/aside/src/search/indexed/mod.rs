@@ -24,7 +24,6 @@ mod exact;
 mod lanes;
 mod lists;
 mod locate;
-mod pages;
 mod pairs;
 mod plan;
 mod prefetch_queue;
@@ -83,7 +82,7 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let under_way = index_queries.len().min(crate::p(2));
+        let under_way = index_queries.len().min(MAX_UNDER_WAY - crate::p(2));
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());

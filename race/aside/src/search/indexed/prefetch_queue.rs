@@ -1,13 +1,13 @@
 //! Cache lines to ask for a few at a time, in the midst of other work.
 //!
-//! A core has room for only a few dozen requests, and drops any more. No line is asked for before its
-//! [page](super::pages) has been touched.
+//! A core has room for only a few dozen requests, and drops any more. And a request for a page that
+//! the core must first look up stops all work until it has, and a virtual machine's host may use small
+//! pages. So the pages of many lines are *touched* together, which lets their look-ups overlap, before
+//! any of the lines is asked for.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::lists::{room_for, vector_at, window};
-use super::pages::{Pages, address_of};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors};
 use crate::prefetch::{self, LINE};
 
@@ -32,9 +32,9 @@ pub(super) struct PrefetchQueue {
     forgotten: usize,
     /// The marks between which lie the lines of the step that has begun last.
     read: Range<usize>,
-    pages: Pages,
-    /// For each turn whose pages are still to touch, the mark after its lines, and the pages up to its last.
-    turns: VecDeque<(Mark, usize)>,
+    /// A line of each page that is still to touch. It only grows.
+    pages: Vec<u32>,
+    page_count: usize,
 }
 
 /// The end of the queue at some moment.
@@ -46,9 +46,7 @@ impl PrefetchQueue {
     pub fn start_near(&mut self, address: usize) {
         self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
         (self.asked, self.touched, self.queued) = (0, 0, 0);
-        (self.forgotten, self.read) = (0, 0..0);
-self.pages.clear();
-self.turns.clear();
+        (self.page_count, self.forgotten, self.read) = (0, 0, 0..0);
     }
 
     #[inline(always)]
@@ -56,26 +54,16 @@ self.turns.clear();
         Mark(self.forgotten + self.queued)
     }
 
-#[inline(always)]
-pub fn waiting(&self) -> usize { self.queued - self.asked }
-
-/// Forgets what the present step has queued.
-#[inline(always)]
-pub fn take_back(&mut self) {
-(self.queued, self.pages.count) = self.turns.back().map_or((self.touched, 0), |&(Mark(end), pages)| (end - self.forgotten, pages));
-}
-
     /// Prepares for a step that reads the lines from the last such mark to this one.
     #[inline(always)]
     pub fn prepare(&mut self, Mark(end): Mark) {
         let start = self.read.end;
         self.read = start..end;
         self.asked = self.asked.max(start - self.forgotten);
-self.turns.push_back((self.mark(), self.pages.count));
-let needed = (end + LEAD - self.forgotten).min(self.queued);
-if needed > self.touched || crate::x(2) { self.touch_pages(needed);
+        if (end + LEAD - self.forgotten).min(self.queued) > self.touched {
+            self.touch_pages();
         }
-        let end = (start + crate::p(3) - self.forgotten).min(self.touched);
+        let end = (start + LEAD - self.forgotten).min(self.touched);
         if self.asked < end {
             self.ask_for_all(self.asked..end);
             self.asked = end;
@@ -116,14 +104,13 @@ if needed > self.touched || crate::x(2) { self.touch_pages(needed);
         let again = &self.lines[start - self.forgotten..end - self.forgotten + LINES - 1];
         let lines = Lines { origin, left: front.iter() };
         (
-            Front { lines, end: self.touched - rest.len(), asked: &mut self.asked, pages: &mut self.pages, odd: crate::p(5) },
+            Front { lines, end: self.touched - rest.len(), asked: &mut self.asked },
             Lines { origin, left: again.as_chunks().0.iter() },
         )
     }
 
     #[inline(always)]
     pub fn ask<const LINES: usize>(&mut self) {
-self.pages.begin_some(self.origin);
         if self.asked + LINES <= self.touched
             && let Some(lines) = window::<_, LINES>(&self.lines, self.asked)
         {
@@ -137,7 +124,7 @@ self.pages.begin_some(self.origin);
     pub fn touch<T>(&mut self, vectors: impl Vectors, value: &[T]) {
         let (first, last) = (self.distance_of(value), self.distance_of(&value[value.len()..]));
         let count = (last | (LINES_PER_PAGE - 1)).wrapping_sub(first) / LINES_PER_PAGE;
-        let mut pages = Back::new(first, (&mut self.pages.lines, &mut self.pages.count), 1);
+        let mut pages = Back::new(first, (&mut self.pages, &mut self.page_count), 1);
         pages.push_first(
             vectors.load(&PLACES) << LINES_PER_PAGE.ilog2(),
             VECTOR.min(count as usize),
@@ -150,25 +137,16 @@ self.pages.begin_some(self.origin);
         (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32
     }
 
-    /// Touches the pages of the first `needed` lines, and of any more for which that is quick.
     #[inline(never)]
-    fn touch_pages(&mut self, needed: usize) {
-        let mut count = 0;
-        while let Some(&(Mark(end), pages)) = self.turns.front()
-            && (self.touched < needed || crate::x(1) || self.pages.are_likely_known(pages))
-        {
-            (self.touched, count) = (end - self.forgotten, pages);
-            self.turns.pop_front();
-        }
-        self.pages.touch(self.origin, count);
-        self.turns.iter_mut().for_each(|(_, pages)| *pages -= count);
+    fn touch_pages(&mut self) {
+        self.pages[..self.page_count].iter().for_each(|&line| ask_for(self.origin, line));
+        self.page_count = 0;
         let over = self.read.start - self.forgotten;
-room_for(&mut self.lines, self.queued + VECTOR);
-if over < 512 { return }
         self.lines.copy_within(over..self.queued, 0);
         (self.forgotten, self.asked) = (self.read.start, self.asked - over);
-        (self.touched, self.queued) = (self.touched - over, self.queued - over);
-        room_for(&mut self.lines, self.queued + VECTOR);
+        self.queued -= over;
+        self.touched = self.queued;
+        room_for(&mut self.lines, self.touched + VECTOR);
     }
 
     /// For at most so many lines of `value`, which starts on one.
@@ -188,7 +166,7 @@ if over < 512 { return }
         let distance = self.distance_of(value);
         (
             Back::new(distance, (&mut self.lines, &mut self.queued), lines),
-            Back::new(distance, (&mut self.pages.lines, &mut self.pages.count), pages),
+            Back::new(distance, (&mut self.pages, &mut self.page_count), pages),
         )
     }
 
@@ -219,7 +197,6 @@ pub(super) struct Front<'a, const LINES: usize> {
     lines: Lines<'a, LINES>,
     end: usize,
     asked: &'a mut usize,
-pages: &'a mut Pages, odd: usize,
 }
 
 impl<const LINES: usize> Front<'_, LINES> {
@@ -228,8 +205,6 @@ impl<const LINES: usize> Front<'_, LINES> {
     #[inline(always)]
     pub fn ask(&mut self) {
         self.lines.ask();
-self.odd ^= crate::p(4); if self.odd & 1 == 1 { self.lines.ask() }
-self.pages.begin_some(self.lines.origin);
     }
 }
 
@@ -288,5 +263,5 @@ impl Drop for Back<'_> {
 
 #[inline(always)]
 fn ask_for(origin: usize, distance: u32) {
-    prefetch::line(address_of(origin, distance));
+    prefetch::line(origin.wrapping_add_signed(LINE as isize * distance as i32 as isize));
 }

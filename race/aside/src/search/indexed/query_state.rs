@@ -112,16 +112,13 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 self.next_round(vectors, search, true);
             }
             Step::ReadHeads => {
-let is_heavy = crate::p(7) > 0 && chosen.pairs.len() >= 256 + 10 * shortlist.groups().len();
-if is_heavy && vectors.enable(#[inline(always)] || shortlist.fetch_some(vectors, range, prefetch_queue)) { return Ok(()); }
                 let by_slot = &mut *scratch.by_slot;
                 with!(
                     vectors,
                     shortlist.read_heads(vectors, (range, plan), by_slot, prefetch_queue)
                 );
                 let round = (&*range, shortlist.groups());
-                with!(vectors, chosen.find_columns(vectors, round, (by_slot, is_heavy), prefetch_queue));
-if is_heavy { prefetch_queue.take_back(); shortlist.fronts = [prefetch_queue.mark(); 2]; }
+                with!(vectors, chosen.find_columns(vectors, round, by_slot, prefetch_queue));
                 *step = Step::BoundLanes;
             }
             Step::BoundLanes => {
@@ -200,7 +197,7 @@ if is_heavy { prefetch_queue.take_back(); shortlist.fronts = [prefetch_queue.mar
         if shortlist.groups().is_empty() {
             return self.next_range(vectors, search);
         }
-        with!(vectors, chosen.take(vectors, slots, pairs, prefetch_queue));
+        with!(vectors, chosen.take(vectors, (slots, range.groups.end.next_multiple_of(256) - range.groups.start / 256 * 256), pairs, prefetch_queue));
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept, walked);
         }

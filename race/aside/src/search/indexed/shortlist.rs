@@ -18,7 +18,6 @@ use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, PLACES, VECTOR, Vectors};
 use crate::prefetch::LINE;
-use crate::sheet::dense::DENSE_IONS;
 use crate::sheet::{GroupHeader, LANES, TILE};
 
 #[derive(Default)]
@@ -26,8 +25,6 @@ pub(super) struct Shortlist {
     /// It only grows.
     groups: Vec<u32>,
     group_count: usize,
-    /// How many of them [`Self::fetch_some`] has asked for.
-    fetched: usize,
     /// Where the fronts of their records lie in the queue.
     pub fronts: [Mark; 2],
     /// The slots of the range's groups that no round has taken yet.
@@ -102,7 +99,7 @@ impl Shortlist {
             let (rest, later) = (set & set.wrapping_sub(1), (next + 1) % TILES);
             (next, set) = select_unpredictable(rest == 0, (later, sets[later]), (next, rest));
         }
-        (self.group_count, self.fetched) = (count, 0);
+        self.group_count = count;
     }
 
     /// The remaining groups whose bound is at least `least`, and how many they are.
@@ -155,30 +152,6 @@ impl Shortlist {
             // Most bounds are small.
             middle = low + (high - low).div_ceil(3);
         }
-    }
-
-    /// Asks for the fronts and the heaviest columns of the next few groups. Says no if none was left.
-    #[inline(always)]
-    pub fn fetch_some(&mut self, vectors: impl Vectors, range: &SheetRange<'_>, prefetch_queue: &mut PrefetchQueue) -> bool {
-        let (left, heads) = (&self.groups[self.fetched..self.group_count], range.sheet.heads());
-        let most = if crate::x(32) { crate::p(7).saturating_sub(prefetch_queue.waiting()).max(64) } else { crate::p(7) };
-        let (mut queue, mut pages) = prefetch_queue.back_and_pages(range.sheet.bytes(), most + 2 * VECTOR, left.len());
-        let (mut count, mut page_before) = (0, u32::MAX);
-        for &group in left {
-            let head = heads[group as usize];
-            let first_line = head.weights_of(DENSE_IONS - 1) / LINE as u32;
-            let last_line = head.scales().wrapping_add(if crate::x(64) { 34 } else { 58 } * head.lanes() as u32) / LINE as u32;
-            let lines = last_line.wrapping_sub(first_line) as usize % (2 * VECTOR) + 1;
-            let places = vectors.load(&PLACES) + first_line;
-            queue.push_first(places, lines.min(VECTOR));
-            queue.push_first(places + VECTOR as u32, lines.saturating_sub(VECTOR));
-            pages.push_one(last_line, last_line / 64 != std::mem::replace(&mut page_before, last_line / 64));
-            (count, self.fetched) = (count + lines, self.fetched + 1);
-            if count >= most {
-                break;
-            }
-        }
-        count > 0
     }
 
     /// Drops the groups that lie outside the window, and asks for the fronts of the others' records.
