@@ -68,7 +68,8 @@ impl LaneSums {
         }
         let (postings, tags) = chosen.pairs.padded();
         let terms = room_for(&mut self.terms, postings.len());
-        for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
+        for (part, (terms, (postings, tags))) in terms.iter_mut().zip(postings.iter().zip(tags)).enumerate() {
+if crate::x(32) && part < AHEAD + crate::p(1) { chosen.column_starts()[part].iter().for_each(|&start| prefetch::line(prefetch::address_of(sheet.bytes()) + start as usize)); }
             *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
@@ -80,7 +81,8 @@ impl LaneSums {
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
             if !crate::x(4) || part + AHEAD + crate::p(1) < all_starts.len() { ahead
                 .iter()
-                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize)); }
+                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));
+if crate::x(8) { ahead.iter().for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize + 15)); } }
             for (terms, starts) in terms.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0) {
                 for nth in 0..8 {
                     // Only damage puts one outside the sheet.
