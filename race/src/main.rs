@@ -58,13 +58,36 @@ fn count(kind: &str, slice: u32, case: &str) {
     probes.chunks(640).for_each(|frame| _ = now::frame(&mut searcher, &snapshot, &SearchOptions::default(), 0, frame, &mut hits));
 }
 
+/// Settings of one kernel on one index, by turns frame by frame. That is good to a few thousandths.
+fn settings(kind: &str, slice: u32, cases: &[String]) {
+    let (snapshot, queries, mut packed) = (fourth::fill(kind, &[]), queries(48_000, slice), Vec::new());
+    queries.iter().for_each(|(_, query)| query.pack(&mut packed));
+    let mut rest = &packed[..];
+    let probes: Vec<_> = thresholds(&env("FLOOR", "wave16".to_owned()), &queries).into_iter().map(|t| { let (q, after) = PackedQuery::split(rest).unwrap(); rest = after; (q, t) }).collect();
+    let frames: Vec<_> = probes.chunks(3200 / slice as usize).take(13).collect();
+    let (mut searcher, mut hits, mut times) = (fourth::searcher(1), Vec::new(), Vec::new());
+    for n in 0..13 * cases.len() * env("ROUNDS", 9) {
+        let get = |name: &str| cases[n % cases.len()].split(',').find_map(|w| w.strip_prefix(name)?.strip_prefix('=')?.parse::<usize>().ok()).unwrap_or(0);
+        unsafe { aside::X = get("x") as u32; for n in 0..8 { aside::P[n] = get(&format!("p{n}")) } }
+        times.push(fourth::frame(&mut searcher, &snapshot, &SearchOptions::default(), 0, frames[n % 13], &mut hits));
+    }
+    let median = |mut r: Vec<f64>| { r.sort_by(f64::total_cmp); r[r.len() / 2] };
+    // Take out each frame's own cost, and then the machine's drift.
+    let usual: Vec<_> = (0..13).map(|f| times[f..].iter().step_by(13).sum::<f64>()).collect();
+    let times: Vec<_> = times.iter().enumerate().map(|(n, t)| t / usual[n % 13]).collect();
+    for (c, case) in cases.iter().enumerate() {
+        print!("{case} {:.3}; ", median(times.chunks(cases.len()).map(|all| all[c] / all[0]).collect()));
+    }
+    println!();
+}
+
 fn main() {
     let a: Vec<String> = std::env::args().collect();
     let (kind, slice) = (&a[1], a[2].parse::<u32>().unwrap());
+    if env("ONLY", 0) == 2 { return settings(kind, slice, &a[4..]) }
     if env("ONLY", 0) == 1 { return count(kind, slice, &a[4]) }
     let flat = match env("SPECTRA", 0) { 0 => lab(kind, slice), n => generate(kind, slice, 1..81, n / 80).leak() };
     let (old, mid, new) = (&before::fill(kind, flat), &start::fill(kind, flat), &now::fill(kind, flat));
-    let other = &fourth::fill(kind, flat);
     let queries = queries(env("QUERIES", 48_000), slice);
     // The lab is built on many cores, and then timed on those that this file names.
     if let Ok(path) = std::env::var("WAIT") { std::fs::write(&path, std::process::id().to_string()).unwrap(); while std::fs::exists(&path).unwrap() { std::thread::sleep(std::time::Duration::from_millis(20)) } }
@@ -94,17 +117,15 @@ fn main() {
         let mut results: Vec<[f64; 6]> = std::thread::scope(|scope| {
             let running: Vec<_> = (0..cores).map(|core| scope.spawn(move || {
                 let (mut s0, mut s1, mut h0, mut h1) = (before::searcher(simd), now::searcher(simd), Vec::new(), Vec::new());
-                let mut s3 = fourth::searcher(simd);
                 let (mut s2, mut h2) = (start::searcher(simd), Vec::new());
                 (0..env("ROUNDS", 5)).map(|_| {
                     let mut sums = [0.0; 6];
                     for n in 0..frames.len() {
                         let frame = frames[(n + core * frames.len() / cores) % frames.len()];
                         // Whoever goes first finds the frame cold, so they take turns at that too.
-                        for turn in 0..4 {
+                        for turn in 0..3 {
                             barrier.wait();
-                            match (n + turn) % 4 {
-                                3 => sums[5] += fourth::frame(&mut s3, other, options, after, frame, &mut h2),
+                            match (n + turn) % 3 {
                                 0 => sums[0] += before::frame(&mut s0, old, options, after, frame, &mut h0),
                                 1 => sums[4] += start::frame(&mut s2, mid, options, after, frame, &mut h2),
                                 _ => sums[1] += now::frame(&mut s1, new, options, after, frame, &mut h1),
@@ -122,6 +143,6 @@ fn main() {
         let (m, ratio) = (results[results.len() / 2], |r: [f64; 6]| r[1] / r[0]);
         let same = if results.iter().all(|r| r[3] == 0.0) { "" } else { " DIFFERENT HITS" };
         let of = |a: usize, b: usize| { let mut r: Vec<_> = results.iter().map(|r| r[a] / r[b]).collect(); r.sort_by(f64::total_cmp); r[r.len() / 2] };
-        println!("{}: {:.1} mid {:.3}; new {:.3} aside {:.3}{same}", case.replace("wave16,avx2,", ""), m[0], of(4, 0), of(1, 4), of(5, 4)); let _ = ratio;
+        println!("{} {:.1} {:.3} was {:.3}{same}", case.replace("wave16", "w").replace(",avx2", "A"), m[1], of(1, 0), of(4, 0)); let _ = ratio;
     } }
 }

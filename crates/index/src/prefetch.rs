@@ -21,6 +21,13 @@ pub(crate) fn line(address: usize) {
     let _ = address;
 }
 
+/// Asks for the first and the last of so many bytes, which need not start on a line.
+#[inline(always)]
+pub(crate) fn ends<const BYTES: usize>(address: usize) {
+    line(address);
+    line(address.wrapping_add(BYTES - 1));
+}
+
 #[inline(always)]
 pub(crate) fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()

@@ -8,7 +8,7 @@ use super::{LANES, ones};
 
 /// Weak peaks that at most one lane in so many has are singles. They are then smaller, and bound more
 /// tightly, but take more postings.
-const SPARSEST: usize = 6;
+const SPARSEST: usize = 5;
 
 /// At most one peak of each lane, at nearly one position.
 #[derive(Clone, Copy, Default)]

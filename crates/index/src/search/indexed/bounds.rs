@@ -74,13 +74,16 @@ pub(super) fn walk(
     let mut writer = pairs.writer(VECTOR * (AT_ONCE * wholes.len() + query.runs));
     let (mut queue, mut outcome) = (prefetch_queue.front::<3>(), Ok(()));
 
-    // That draws a line into the first-level cache, and makes up for dropped requests.
-    let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
+    // Asking again draws a line into the first-level cache, and makes up for dropped requests.
+    // A vector lies in two lines, and the second of a whole is the first of the next vector.
+    let address_of = |start: usize| words.as_ptr().wrapping_add(start).addr();
     let turns = query.runs.min(Tag::RUNS).div_ceil(AT_ONCE);
     for some in 0..turns {
         queue.ask();
         let ahead = &tails.starts.as_chunks::<AT_ONCE>().0[(some + AHEAD / AT_ONCE).min(turns - 1)];
-        ahead.iter().for_each(|&start| ask_again(start as usize));
+        ahead.iter().for_each(|&start| {
+            prefetch::ends::<{ size_of::<Words>() }>(address_of(start as usize))
+        });
         writer.extend(
             #[inline(always)]
             |room| {
@@ -96,7 +99,7 @@ pub(super) fn walk(
     }
     for (some, ahead) in wholes.iter().zip(plan.wholes(AHEAD)) {
         queue.ask();
-        ahead.iter().for_each(|&whole| ask_again(whole as usize / Tag::RUNS));
+        ahead.iter().for_each(|&whole| prefetch::line(address_of(whole as usize / Tag::RUNS)));
         writer.extend(
             #[inline(always)]
             |room| {

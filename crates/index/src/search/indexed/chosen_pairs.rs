@@ -11,6 +11,8 @@ use crate::prefetch::LINE;
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, UNIT};
 
+/// The columns of so many vectors of pairs are queued. The queue would come to any more too late.
+const QUEUED: usize = 8;
 /// It ends a chain.
 const NO_PAIR: u32 = u32::MAX;
 
@@ -113,7 +115,7 @@ impl ChosenPairs {
         )
     }
 
-    /// Asks for the columns, and makes the chains. `by_slot` must have been set for every chosen group.
+    /// Asks for the first columns, and makes the chains. `by_slot` must have been set for every chosen group.
     #[inline(always)]
     pub fn find_columns(
         &mut self,
@@ -132,8 +134,8 @@ impl ChosenPairs {
             *chains = Chains { singles: first_pair(0), columns: first_pair(SLOTS) };
         }
         prefetch_queue.ask::<8>();
-        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * self.pairs.len());
-        for (starts, postings) in starts.iter_mut().zip(postings) {
+        let mut queue = prefetch_queue.back(range.sheet.bytes(), 2 * VECTOR * QUEUED);
+        for (part, (starts, postings)) in starts.iter_mut().zip(postings).enumerate() {
             let (heads, postings) = (vectors.load(starts), vectors.load(postings));
             let numbers = postings >> Posting::NUMBER_SHIFT & (Posting::COLUMNS as u32 - 1);
             let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
@@ -141,9 +143,12 @@ impl ChosenPairs {
             *starts = is_column
                 .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
                 .words();
-            let (lines, last_lines) = (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
-            queue.push(lines, is_column.signed_below(0));
-            queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
+            if part < QUEUED {
+                let (lines, last_lines) =
+                    (start >> LINE.ilog2(), (start + LAST_LANE) >> LINE.ilog2());
+                queue.push(lines, is_column.signed_below(0));
+                queue.push(last_lines, (is_column & (lines - last_lines)).signed_below(0));
+            }
         }
     }
 }

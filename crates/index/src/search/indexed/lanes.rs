@@ -13,8 +13,9 @@ use crate::prefetch;
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{LANES, ones};
 
-/// A column is asked for again this many vectors of pairs before it is read.
-const AHEAD: usize = 5;
+/// A column is asked for this many vectors of pairs before it is read. For most of a long round's that is the
+/// only request, so it must leave time for a trip to main memory.
+const AHEAD: usize = 14;
 /// The 16 numbers from its place `LANES - n` on keep the first `n` lanes.
 static KEPT_LANES: [Shorts; 2] = [[u16::MAX; LANES], [0; LANES]];
 
@@ -68,19 +69,18 @@ impl LaneSums {
         }
         let (postings, tags) = chosen.pairs.padded();
         let terms = room_for(&mut self.terms, postings.len());
+        let (bytes, all_starts) = (sheet.bytes(), &chosen.column_starts()[..terms.len()]);
+        let (first_few, later) = all_starts.split_at(AHEAD.min(all_starts.len()));
+        let (mut first_few, mut later) = (first_few.iter(), later.iter());
         for (terms, (postings, tags)) in terms.iter_mut().zip(postings.iter().zip(tags)) {
+            ask_for_columns(bytes, first_few.next());
             *terms = terms_of(vectors.load(postings), vectors.load(tags)).words();
         }
         let all: &mut [u16; (1 << 16) + 2 * LANES] = must_cast_mut(all);
-        let bytes = sheet.bytes();
-        let all_starts = &chosen.column_starts()[..terms.len()];
-        for (part, (terms, starts)) in terms.iter().zip(all_starts).enumerate() {
+        for (terms, starts) in terms.iter().zip(all_starts) {
             queue.ask();
-            let ahead = &all_starts[(part + AHEAD).min(all_starts.len() - 1)];
+            ask_for_columns(bytes, later.next());
             let terms: &[Term; VECTOR] = must_cast_ref(terms);
-            ahead
-                .iter()
-                .for_each(|&start| prefetch::line(prefetch::address_of(bytes) + start as usize));
             for (terms, starts) in terms.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0) {
                 for nth in 0..8 {
                     // Only damage puts one outside the sheet.
@@ -131,6 +131,15 @@ impl LaneSums {
             count += usize::from(highest >= least);
         }
         candidates.keep(count);
+    }
+}
+
+/// The bytes that are read of a column often lie in two lines.
+#[inline(always)]
+fn ask_for_columns(sheet: &[u8], starts: Option<&Words>) {
+    let Some(starts) = starts else { return };
+    for &start in starts {
+        prefetch::ends::<LANES>(prefetch::address_of(sheet).wrapping_add(start as usize));
     }
 }
 

@@ -76,11 +76,13 @@ pub(super) fn walk(
 
     // That draws a line into the first-level cache, and makes up for dropped requests.
     let ask_again = |start: usize| prefetch::line(words.as_ptr().wrapping_add(start).addr());
+    if crate::x(256) { tails.starts[..16].iter().for_each(|&start| ask_again(start as usize + 15)); }
     let turns = query.runs.min(Tag::RUNS).div_ceil(AT_ONCE);
     for some in 0..turns {
         queue.ask();
         let ahead = &tails.starts.as_chunks::<AT_ONCE>().0[(some + AHEAD / AT_ONCE).min(turns - 1)];
         ahead.iter().for_each(|&start| ask_again(start as usize));
+        if crate::x(128) { ahead.iter().for_each(|&start| ask_again(start as usize + 15)); }
         writer.extend(
             #[inline(always)]
             |room| {

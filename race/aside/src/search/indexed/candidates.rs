@@ -178,7 +178,7 @@ impl Candidates {
         for contest in &self.contests[..self.contest_count.min(most)] {
             let favourite = &self.all[contest.favourite()];
             let record = sheet.record(&heads[usize::from(favourite.group)]);
-            let lanes = favourite.reaching(vectors, favourite.highest - favourite.highest / 16);
+            let lanes = favourite.reaching(vectors, favourite.highest - if crate::x(512) { favourite.highest / 4 } else { favourite.highest / 16 });
             let (label, places) = (usual_label(&record), vectors.load(&PLACES));
             let [first, last] = [lanes.trailing_zeros(), u16::BITS - lanes.leading_zeros()]
                 .map(|lane| (record.offsets_of(lane as usize) / 8 / LINE) as u32);
