@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use net::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{Incarnation, LeaderId};
-use crate::state::{LabChange, RecordsChange};
-use crate::{Command, Cursor, Delta, State};
+use crate::state::{Amendment, LabChange, RecordsChange};
+use crate::{Admission, Command, Cursor, Delta, Exclusion, Revocation, State};
+
+/// A replica that has more researchers to name does not agree at all.
+const MOST_EXCEPTIONS: usize = 64;
 
 /// What one replica says when all are asked for the latest changes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,27 +51,82 @@ impl Census {
             && !unapplied.any(|it| matches!(it, Command::AddLabs(_) | Command::AddNewLab(_)))
     }
 
-    /// Whether it knows of no later removal or reinstatement either. All else that a search
-    /// depends on is a lab's own doing, and the lab can vouch for it.
+    /// Whether it knows of no later removal or reinstatement either, but for the
+    /// [researchers that have changed](Self::changed_researchers). All else that a search depends on
+    /// is a lab's own doing, and the lab can vouch for it.
     pub(crate) fn is_current(
         self,
         state: &State,
         mut unapplied: impl Iterator<Item = Command>,
     ) -> bool {
         state.lab_count() <= self.labs
-            && state.last_revocation(Role::Gateway) <= self.cursor.revision
-            && unapplied.all(|command| leaves_members_alone(&command))
+            && state.revocations_after(self.cursor.revision).all(|it| it.touches_only().is_some())
+            && unapplied.all(|command| command.touches_only().is_some())
+    }
+
+    /// Those whose own searches may fare otherwise by now. Even joining a group can take labs
+    /// away, since a lab may block it. Nothing if they are too many to name.
+    pub(crate) fn changed_researchers(
+        self,
+        state: &State,
+        unapplied: &[Command],
+    ) -> Option<BTreeSet<String>> {
+        let made = state.revocations_after(self.cursor.revision).map(Revocation::touches_only);
+        let mut names = made.chain(unapplied.iter().map(Command::touches_only)).flatten().flatten();
+        names.try_fold(BTreeSet::new(), |mut all, name| {
+            all.insert(name.clone());
+            (all.len() <= MOST_EXCEPTIONS).then_some(all)
+        })
     }
 }
 
-fn leaves_members_alone(command: &Command) -> bool {
-    match command {
-        Command::ForLab { change, .. }
-        | Command::ChangeRecords { change: RecordsChange::ByLab(_, change), .. } => {
-            *change != LabChange::Leave
+impl Revocation {
+    /// The researchers to whose searches it can matter. Nothing if that may be anybody's.
+    fn touches_only(&self) -> Option<Vec<&String>> {
+        match self {
+            Revocation::TakenName(researcher)
+            | Revocation::Lifted(Exclusion::FromGroup { researcher, .. }, _) => {
+                Some(vec![researcher])
+            }
+            // It is recorded before its token, so a gateway that lacks it lacks the token too.
+            Revocation::Expiry(..) => Some(Vec::new()),
+            _ => None,
         }
-        Command::BeginEra(_) | Command::NoteLoss(_) => true,
-        _ => false,
+    }
+}
+
+impl Command {
+    /// Likewise.
+    fn touches_only(&self) -> Option<Vec<&String>> {
+        match self {
+            Command::ForLab { change, .. }
+            | Command::ChangeRecords { change: RecordsChange::ByLab(_, change), .. } => {
+                (*change != LabChange::Leave).then(Vec::new)
+            }
+            Command::BeginEra(_) | Command::NoteLoss(_) => Some(Vec::new()),
+            Command::RevokeAgain(all) => {
+                let each: Option<Vec<_>> = all.iter().map(Revocation::touches_only).collect();
+                Some(each?.concat())
+            }
+            Command::Amend { amendment, .. } => match amendment {
+                Amendment::SetGroup { researchers, is_member: true, .. } => {
+                    Some(researchers.iter().collect())
+                }
+                Amendment::AdmitResearcher(one) => Some(vec![one.newcomer()?]),
+                Amendment::AdmitResearchers(all) => {
+                    all.iter().map(|one| one.admission.newcomer()).collect()
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+impl Admission {
+    /// Its researcher, unless it may replace a token.
+    fn newcomer(&self) -> Option<&String> {
+        (!self.is_same_person).then_some(&self.researcher.name)
     }
 }
 
@@ -79,6 +136,8 @@ pub struct Agreement {
     pub slot: usize,
     /// The reader may have the addresses of only some.
     pub slots: usize,
+    /// It does not hold for the searches of these researchers.
+    pub except: BTreeSet<String>,
 }
 
 /// The page of a leader that a majority followed after the read began. No later leader can have

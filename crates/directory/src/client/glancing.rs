@@ -29,18 +29,20 @@ impl DirectoryClient {
     /// Whether no lab had joined when this was called, but those of `known`. It needs no leader: a
     /// lab that has joined is in the logs of a majority.
     pub async fn has_no_labs_beyond(&self, known: Census) -> bool {
-        self.majority_agrees(Request::HasNoLabsBeyond(known)).await
+        self.majority_agrees(Request::HasNoLabsBeyond(known), None).await
     }
 
-    /// Likewise, and whether nothing had been removed or reinstated since `known`.
-    pub async fn has_no_labs_or_removals_beyond(&self, known: Census) -> bool {
-        self.majority_agrees(Request::HasNoLabsOrRemovalsBeyond(known)).await
+    /// Likewise, and whether nothing had been removed or reinstated since `known`, and the
+    /// `researcher` had joined no group.
+    pub async fn has_no_labs_or_removals_beyond(&self, known: Census, researcher: &str) -> bool {
+        self.majority_agrees(Request::HasNoLabsOrRemovalsBeyond(known), Some(researcher)).await
     }
 
-    async fn majority_agrees(&self, request: Request) -> bool {
+    async fn majority_agrees(&self, request: Request, researcher: Option<&str>) -> bool {
         let (mut responses, mut agreeing) = (self.ask_each(&request), BTreeSet::new());
         while let Some(response) = responses.next().await {
-            if let Ok(Reply::Agreement(Some(Agreement { slot, slots }))) = response
+            if let Ok(Reply::Agreement(Some(Agreement { slot, slots, except }))) = response
+                && researcher.is_none_or(|name| !except.contains(name))
                 && agreeing.insert(slot)
                 && 2 * agreeing.len() > slots
             {

@@ -1,6 +1,6 @@
 //! A replica's part in the reads of [`crate::glance`]. It asks no other replica.
 
-use std::vec::IntoIter;
+use std::collections::BTreeSet;
 
 use openraft::ReadPolicy;
 
@@ -12,18 +12,35 @@ use crate::{Command, Cursor, Delta, State};
 const MOST_BYTES: usize = 256 << 10;
 
 impl Core {
-    pub fn agree_with(
+    pub fn agree_on_labs(&self, known: Census) -> Option<Agreement> {
+        self.agree_with(known, |state, unapplied| {
+            known.is_whole(state, unapplied.into_iter()).then(BTreeSet::new)
+        })
+    }
+
+    pub fn agree_on_labs_and_removals(&self, known: Census) -> Option<Agreement> {
+        self.agree_with(known, |state, unapplied| {
+            let changed = known.changed_researchers(state, &unapplied);
+            changed.filter(|_| known.is_current(state, unapplied.into_iter()))
+        })
+    }
+
+    fn agree_with(
         &self,
         known: Census,
-        holds: fn(Census, &State, IntoIter<Command>) -> bool,
+        holds_except: impl FnOnce(&State, Vec<Command>) -> Option<BTreeSet<String>>,
     ) -> Option<Agreement> {
         let is_admitted = self.is_admitted();
         // In this order, so that an entry which is applied meanwhile is not overlooked.
         let applied = *self.machine.progress().borrow();
-        let unapplied = Vec::from_iter(self.log.commands_from(applied)).into_iter();
+        let unapplied = Vec::from_iter(self.log.commands_from(applied));
         let now = self.machine.read();
-        (is_admitted && !now.has_lost(known.cursor) && holds(known, &now.state, unapplied))
-            .then(|| Agreement { slot: self.slot, slots: self.peers.slots() })
+        let except = holds_except(&now.state, unapplied)?;
+        (is_admitted && !now.has_lost(known.cursor)).then(|| Agreement {
+            slot: self.slot,
+            slots: self.peers.slots(),
+            except,
+        })
     }
 
     pub async fn glance(&self, cursor: Cursor) -> Glance {

@@ -11,7 +11,7 @@ use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
 use crate::state::{Amendment, Command};
-use crate::{Census, Cursor, Delta, DirectoryError, Ending, NewLab, SealedRevocation};
+use crate::{Cursor, Delta, DirectoryError, Ending, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
@@ -57,12 +57,12 @@ impl Core {
             Request::HasNoLabsBeyond(known) => {
                 require_reader(caller)?;
                 self.require_ready()?;
-                Ok(Reply::Agreement(self.agree_with(known, Census::is_whole)))
+                Ok(Reply::Agreement(self.agree_on_labs(known)))
             }
             Request::HasNoLabsOrRemovalsBeyond(known) => {
                 require_reader(caller)?;
                 self.require_ready()?;
-                Ok(Reply::Agreement(self.agree_with(known, Census::is_current)))
+                Ok(Reply::Agreement(self.agree_on_labs_and_removals(known)))
             }
             Request::EraEnds => {
                 require_reader(caller)?;

@@ -24,6 +24,10 @@ impl State {
         last.map_or(0, |(revision, _)| revision)
     }
 
+    pub(crate) fn revocations_after(&self, revision: u64) -> impl Iterator<Item = &Revocation> {
+        self.revocations.made_in(revision.saturating_add(1)..).map(|(_, one)| one)
+    }
+
     /// Whom a replica turns away. A lab that has left may still call, to be told so.
     pub fn shut_out(&self) -> Revoked {
         let mut revoked = Revoked::default();

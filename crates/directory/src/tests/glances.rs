@@ -79,7 +79,7 @@ async fn a_majority_says_whether_anything_was_removed_or_reinstated_even_after_a
     let mut cluster = Cluster::start(3, 1000).await;
     let (gateway, admin, lab) = (gateway(&cluster), cluster.admin(), cluster.lab(0));
     let read = || async { Census { cursor: glance(&gateway).await.cursor, labs: 1 } };
-    let holds = |known| gateway.has_no_labs_or_removals_beyond(known);
+    let holds = |known| gateway.has_no_labs_or_removals_beyond(known, "ada");
     let no = || DirectoryError::unavailable("no majority has agreed");
 
     let known = read().await;
@@ -98,4 +98,23 @@ async fn a_majority_says_whether_anything_was_removed_or_reinstated_even_after_a
     persist(|| lab.leave()).await;
     assert!(!holds(known).await, "the lab has left");
     agree(&gateway, known).await;
+}
+
+#[tokio::test]
+async fn a_new_researcher_or_member_of_a_group_outdates_a_census_for_nobody_else() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (gateway, admin) = (gateway(&cluster), cluster.admin());
+    let known = Census { cursor: glance(&gateway).await.cursor, labs: 1 };
+    let holds_for = |name| gateway.has_no_labs_or_removals_beyond(known, name);
+    let (researcher, bob) =
+        (NewResearcher { name: "bob".into(), token_hash: [1; 32] }, ["bob".into()]);
+    let admission = Admission { researcher, is_same_person: false, expires: Some(u32::MAX.into()) };
+
+    persist(|| admin.admit_researcher(admission.clone())).await;
+    assert!(holds_for("ada").await);
+    persist(|| admin.set_group("clinic", &bob, true)).await;
+    assert!(holds_for("ada").await);
+    assert!(!holds_for("bob").await, "a lab may block that group");
+    persist(|| admin.set_group("clinic", &bob, false)).await;
+    assert!(!holds_for("ada").await, "a removal concerns everybody");
 }

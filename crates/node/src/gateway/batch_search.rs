@@ -111,7 +111,7 @@ pub(super) async fn search(
             (None, None) => answer.await,
         }
     };
-    let (answer, is_fresh) = pinner.follow(id, footing, search).await?;
+    let (answer, is_fresh) = pinner.follow(id, &caller.researcher, footing, search).await?;
     let (answer, is_stale) = (answer?, !is_fresh);
     caller.facts = Some(AnswerFacts::of(&answer, is_stale, caller.arrival));
     lease_refresh::follow_up(gateway, &answer);

@@ -68,6 +68,7 @@ impl Pinner<'_> {
     pub async fn follow<T>(
         mut self,
         id: BatchId,
+        researcher: &str,
         mut footing: Footing,
         answer: impl Future<Output = T>,
     ) -> Result<(T, bool), Problem> {
@@ -77,7 +78,9 @@ impl Pinner<'_> {
             tokio::select! {
                 // A batch that has been answered cannot be renewed, so no answer is dropped here.
                 renewed = self.renew(id) => footing = renewed?,
-                found = check_members_beside(gateway, footing, &mut answer) => return Ok(found),
+                found = check_members_beside(gateway, researcher, footing, &mut answer) => {
+                    return Ok(found);
+                }
             }
         }
     }
@@ -103,13 +106,14 @@ impl Drop for Pinner<'_> {
 /// Waits for `search`, and says too whether the members of the view with this census are fresh.
 async fn check_members_beside<T>(
     gateway: &Gateway,
+    researcher: &str,
     Footing { members, census, .. }: Footing,
     search: impl Future<Output = T>,
 ) -> (T, bool) {
     let Members::InDoubt(give_up) = members else {
         return (search.await, matches!(members, Members::Fresh));
     };
-    let agreed = gateway.directory.has_no_labs_or_removals_beyond(census);
+    let agreed = gateway.directory.has_no_labs_or_removals_beyond(census, researcher);
     let (mut search, mut agreed) = (pin!(search), pin!(agreed));
     tokio::select! {
         has_agreed = &mut agreed => (search.await, has_agreed),
