@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use api::{QuerySpectrum, SearchAnswer, SearchRequest};
 use net::wan::{Cut, Faults};
@@ -164,4 +165,25 @@ async fn a_withdrawn_context_does_not_stay_in_a_ledger_that_was_never_renamed() 
     lab.mesh.restart(LAB).unwrap();
     assert_humans(&lab, &[2]).await;
     assert_eq!(traces(&lab.root()), [] as [PathBuf; 0], "after a write that was killed");
+}
+
+#[tokio::test]
+async fn contexts_that_wait_for_the_directory_keep_no_other_upload_from_being_read() {
+    let lab = lab_of(1).await;
+    let cuts = vec![Cut { from: vec![LAB.into()], to: DIRECTORY.map(String::from).into() }];
+    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    let (curator, pause) = (lab.curator(LAB), || tokio::time::sleep(Duration::from_secs(1)));
+    pause().await;
+
+    let waiting = |seed| curator.post("name=waits.mgf&organism=human", file(seed));
+    let faulty = async {
+        pause().await;
+        curator.post("name=faulty.mgf", faulty_file(7)).await.unwrap().status
+    };
+    tokio::select! {
+        biased;
+        _ = waiting(5) => panic!("the faulty file had to wait for a parser"),
+        _ = waiting(6) => panic!("the faulty file had to wait for a parser"),
+        status = faulty => assert_eq!(status, 400),
+    }
 }

@@ -43,7 +43,7 @@ pub struct CuratorApi {
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
     pub(super) arrivals: Arrivals,
-    pub(super) parsers: Semaphore,
+    pub(super) parsers: Arc<Semaphore>,
     pub(super) samples: Samples,
     pub(super) are_old_uploads_settled: watch::Receiver<bool>,
     pub(super) spread: SpreadWatch,
@@ -61,7 +61,7 @@ impl CuratorApi {
         directory: DirectoryClient,
     ) -> Arc<CuratorApi> {
         let spread = SpreadWatch::new(directory, access.watch_guard());
-        let (uploads, parsers) = (UploadPlaces::new(), Semaphore::new(MAX_PARSERS));
+        let (uploads, parsers) = (UploadPlaces::new(), Arc::new(Semaphore::new(MAX_PARSERS)));
         Arc::new(CuratorApi {
             lab,
             driver,

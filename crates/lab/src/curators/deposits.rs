@@ -140,6 +140,7 @@ pub async fn deposit(
             only_new,
             answer,
             context,
+            parser: None.into(),
         };
         let arrival = arrival.unwrap_or_else(|| api.arrivals.arrive());
         let saved = save(&api, request, &arrival).await;

@@ -4,7 +4,9 @@ use api::Answer;
 use formats::{FileError, LibraryItem, LibraryReader};
 use index::SegmentBuilder;
 use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
+use parking_lot::Mutex;
 use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::error::DepositError;
 use super::given_context::GivenContext;
@@ -14,6 +16,8 @@ use super::upload::Upload;
 const MAX_PROBLEMS_LISTED: usize = 1000;
 /// A smaller file is parsed in a few hundredths of a second, so a second thread would gain nothing.
 const LARGE_FILE_BYTES: u64 = 8 << 20;
+/// All the uploads that a node takes at once need less memory than one large file, if none has more.
+const FEW_ENTRIES: usize = 1000;
 
 /// A curator's wish.
 pub struct DepositRequest {
@@ -28,6 +32,8 @@ pub struct DepositRequest {
     pub only_new: bool,
     pub answer: Answer,
     pub context: GivenContext,
+    /// Its turn at one of the node's few parsers, while it has that.
+    pub parser: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,17 +101,24 @@ pub fn stage(
     before_keeping: impl Fn() -> Result<(), DepositError>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid)?;
+    let is_large = request.upload.file.written() >= LARGE_FILE_BYTES;
     let save = |entries: &mut dyn Iterator<Item = _>| {
-        let mut has_entry = false;
+        let mut count = 0;
         let all = std::iter::from_fn(|| match entries.next() {
-            None if std::mem::take(&mut has_entry) => before_keeping().err().map(Err),
-            next => next.inspect(|_| has_entry = true),
+            None if count > 0 => {
+                // What follows may wait for a far directory, and other uploads must not queue behind that.
+                if std::mem::take(&mut count) <= FEW_ENTRIES && !is_large {
+                    request.parser.lock().take();
+                }
+                before_keeping().err().map(Err)
+            }
+            next => next.inspect(|_| count += 1),
         });
         library.stage_with(builder, provenance, &request.name, digest, all)
     };
-    let staged = match request.upload.file.written() {
-        ..LARGE_FILE_BYTES => save(&mut entries),
-        _ => std::thread::scope(|threads| save(&mut read_ahead(threads, &mut entries))),
+    let staged = match is_large {
+        false => save(&mut entries),
+        true => std::thread::scope(|threads| save(&mut read_ahead(threads, &mut entries))),
     };
     let report = entries.report();
     if let Err(library::Error::Empty) = staged {

@@ -107,7 +107,8 @@ async fn stage(
 
     let known = found.record.as_ref().map(|record| record.digest);
     let touched = [found.digest, found.next];
-    let (turn, own) = (api.parsers.acquire().await, api.clone());
+    let (turn, own) = (api.parsers.clone().acquire_owned().await, api.clone());
+    *request.parser.lock() = turn.ok();
     let staging = driver.storage().blocking(move |disk| match earlier {
         _ if found.is_known || found.removal.is_some() => {
             known_files::stage(disk, &request, &found)
@@ -121,7 +122,6 @@ async fn stage(
         None => Staged::anew(disk, &request, found.digest, None),
     });
     let staged = staging.await;
-    drop(turn);
     touched.into_iter().for_each(|digest| driver.note_file(digest));
     Ok((staged?, known))
 }
