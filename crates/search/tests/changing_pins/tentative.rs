@@ -162,3 +162,14 @@ fn without_a_read_only_the_labs_that_have_not_vouched_are_asked_to() {
     let answer = gateway.answer();
     assert_eq!((hits(&answer), answer.missing), (vec![(0, 9)], [(1, Reason::Unproven)].into()));
 }
+
+#[test]
+fn a_lab_that_was_ahead_and_is_searching_again_at_the_cut_off_has_run_out_of_time() {
+    let mut gateway = Gateway::new();
+    let first = gateway.begin();
+    gateway.set_lab(2, 11, &[]);
+    assert_eq!(pins(&gateway.read().unwrap()), [(2, 11)]);
+    gateway.name(2, 12, &[], true);
+    gateway.reply(&first, &[(0, COVERED), (1, COVERED), (2, AHEAD)], &[]);
+    assert_eq!(gateway.answer().missing, [(2, Reason::Deadline)].into());
+}

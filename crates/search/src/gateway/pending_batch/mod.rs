@@ -293,6 +293,13 @@ impl PendingBatch {
             && self.batch.read_due.is_some_and(|due| now < due)
     }
 
+    /// Whether the lab's reason is only that of a try which another is about to make good.
+    fn lacks_only_time(&self, lab: u16, now: Instant) -> bool {
+        let standing = &self.labs[lab];
+        standing.reason == Some(Reason::Ahead) && !is_hopeless(standing)
+            || self.awaits_read(lab, now)
+    }
+
     pub fn batch(&self) -> &Batch {
         &self.batch
     }
@@ -306,7 +313,7 @@ impl PendingBatch {
     }
 
     pub fn into_answer(self, verdict: Verdict, now: Instant) -> (Answer, Hindsight) {
-        let reason = |lab| self.labs[lab].reason.filter(|_| !self.awaits_read(lab, now));
+        let reason = |lab| self.labs[lab].reason.filter(|_| !self.lacks_only_time(lab, now));
         let unsettled = || verdict.unsettled.iter().map(|&(lab, _)| lab);
         let missing =
             unsettled().map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
