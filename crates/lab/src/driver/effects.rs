@@ -92,6 +92,7 @@ impl Effects {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
             Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
+            Action::Hurry(peer, own) => Event::Hurried(peer, peers[peer].compare(own).await),
             Action::Offer(peer, digest) => {
                 let recorded = progress.recorded_reading(&digest).map(|it| it.provenance);
                 let outcome = peers[peer].offer(digest, recorded).await;

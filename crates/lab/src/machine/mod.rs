@@ -142,7 +142,7 @@ impl LabMachine {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
             Event::SyncRequested => reconciler.request(),
-            Event::LeaseWanted => _ = peers.ask_all(),
+            Event::LeaseWanted => peers.want_word(),
             Event::CheckedIn { era, withdrawn, retired, has_left } => {
                 // The administrator's, of which no gateway may be able to tell.
                 if !has_left && retired as usize > inventory.ledger().retired().len() {
@@ -187,6 +187,14 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
+            Event::Hurried(peer, answer) => {
+                let round = peers.end_hurry(peer);
+                if let Ok((name, theirs)) = answer {
+                    let agreement = comparison::take_in(&theirs, services, turn);
+                    let own = services.inventory.ledger();
+                    services.peers.note_word(&name, round, &theirs, agreement, own);
+                }
+            }
             Event::Offered { peer, digest, kept } => {
                 let commits = requests.commits().chain(&mut upkeep.settler.commit);
                 commits.for_each(|commit| commit.on_offered(peer, &digest, kept));

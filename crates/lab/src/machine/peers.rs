@@ -16,12 +16,15 @@ use super::sync_message::{LedgerTrust, Summary, SyncMessage};
 use super::turn::Turn;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
+/// An answer waits for the peer's disk. After this long, searches do not wait with it.
+const HURRY_AFTER: Duration = Duration::from_millis(50);
 
 /// A comparison that is under way.
 struct Question {
     round: Ticket,
     sent: Summary,
     has_sent_withdrawn: bool,
+    late_at: Instant,
 }
 
 /// Each ticket is that of the latest comparison with such an outcome.
@@ -31,6 +34,8 @@ struct Peer {
     /// What it last said of itself.
     summary: Option<Summary>,
     question: Option<Question>,
+    /// The round of the latest [hurried](SyncMessage::is_hurried) question, and whether it is under way.
+    hurried: (Ticket, bool),
     /// With none, it is asked at once.
     next_at: Option<Instant>,
     answered: Ticket,
@@ -58,6 +63,8 @@ pub struct Peers {
     all: Vec<Peer>,
     /// Comparisons that begin now count for the tickets up to this.
     round: Ticket,
+    /// The latest round for which a search has waited.
+    wanted: Ticket,
     leases: PeerLeases,
     context_leases: PeerLeases,
 }
@@ -66,7 +73,13 @@ impl Peers {
     pub fn new(count: usize) -> Peers {
         let all = (0..count).map(|_| Peer::default()).collect();
         let (leases, context_leases) = (PeerLeases::among(count), PeerLeases::among(count));
-        Peers { all, round: Ticket::default().next(), leases, context_leases }
+        Peers {
+            all,
+            round: Ticket::default().next(),
+            wanted: Ticket::default(),
+            leases,
+            context_leases,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -90,6 +103,11 @@ impl Peers {
         self.all.iter_mut().for_each(|peer| peer.next_at = None);
         self.round = self.round.next();
         self.round
+    }
+
+    /// Likewise, for a search that needs a peer's word.
+    pub fn want_word(&mut self) {
+        self.wanted = self.ask_all();
     }
 
     /// For a node that knows of so many `published` deposits, if it has checked its ledger.
@@ -197,7 +215,17 @@ impl Peers {
         policy: &PolicyKeeper,
         turn: &mut Turn,
     ) {
+        let lacks_word = self.leases.complete_as_of().is_some_and(|heard| heard < self.wanted);
         for (id, peer) in self.all.iter_mut().enumerate() {
+            if lacks_word
+                && !peer.is_down
+                && matches!(peer.hurried, (round, false) if round < self.wanted)
+                && peer.question.as_ref().is_some_and(|it| turn.has_reached(it.late_at))
+            {
+                peer.hurried = (self.round, true);
+                let state = SyncMessage::of(ledger, standing, peer.summary.as_ref());
+                turn.act(Action::Hurry(id, SyncMessage { is_hurried: true, ..state }));
+            }
             if peer.question.is_some() || peer.next_at.is_some_and(|at| !turn.has_reached(at)) {
                 continue;
             }
@@ -207,6 +235,7 @@ impl Peers {
                 round: self.round,
                 sent: state.summary.clone(),
                 has_sent_withdrawn: state.withdrawn.is_some(),
+                late_at: turn.after(HURRY_AFTER),
             });
             peer.next_at = Some(turn.after(COMPARE_EVERY));
             turn.act(Action::Compare(id, state));
@@ -222,10 +251,11 @@ impl Peers {
         agreement: LedgerAgreement,
         own: &Ledger,
     ) {
+        let Question { round, sent, has_sent_withdrawn, .. } =
+            self.all[id].question.take().expect("only a question is answered");
+        self.note_word(&name, round, &state, agreement, own);
         let peer = &mut self.all[id];
-        let Question { round, sent, has_sent_withdrawn } =
-            peer.question.take().expect("only a question is answered");
-        let SyncMessage { summary: theirs, standing, is_saved, holds_unsettled, .. } = state;
+        let SyncMessage { summary: theirs, is_saved, holds_unsettled, .. } = state;
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
@@ -237,19 +267,10 @@ impl Peers {
             && theirs.published >= sent.published
             && absent_from(&theirs.retired, &sent.retired).is_empty()
             && (has_sent_withdrawn || theirs.withdrawn_sum == sent.withdrawn_sum);
-        if standing.is_reconciled
-            && agreement == LedgerAgreement::Includes
-            && absent_from(own.retired(), &theirs.retired).is_empty()
-        {
-            self.leases.note(name.clone(), round);
-        }
         let has_given_contexts = own.contexts().held().progress().includes(&theirs.contexts);
         let has_taken_contexts = theirs.contexts.includes(&sent.contexts);
         if has_given_contexts {
             peer.gave_contexts = round;
-            if standing.has_contexts {
-                self.context_leases.note(name.clone(), round);
-            }
         }
         if has_taken_contexts && is_saved {
             peer.copied_contexts = round;
@@ -280,6 +301,32 @@ impl Peers {
             peer.next_at = None;
         }
         (peer.name, peer.summary, peer.answered) = (name, Some(theirs), round);
+    }
+
+    /// A hurried question is over. Returns its round.
+    pub fn end_hurry(&mut self, id: PeerId) -> Ticket {
+        self.all[id].hurried.1 = false;
+        self.all[id].hurried.0
+    }
+
+    /// What searches may conclude from a merged answer. None of it rests on the peer's disk.
+    pub fn note_word(
+        &mut self,
+        name: &str,
+        round: Ticket,
+        SyncMessage { summary: theirs, standing, .. }: &SyncMessage,
+        agreement: LedgerAgreement,
+        own: &Ledger,
+    ) {
+        if standing.is_reconciled
+            && agreement == LedgerAgreement::Includes
+            && absent_from(own.retired(), &theirs.retired).is_empty()
+        {
+            self.leases.note(name.to_owned(), round);
+        }
+        if standing.has_contexts && own.contexts().held().progress().includes(&theirs.contexts) {
+            self.context_leases.note(name.to_owned(), round);
+        }
     }
 
     pub fn on_failure(&mut self, id: PeerId, failure: &str) {

@@ -128,6 +128,7 @@ pub enum Event {
     Published(Result<(), DirectoryError>),
     /// With the name on the peer's certificate, or else why there was no answer.
     Compared(PeerId, Result<(String, SyncMessage), String>),
+    Hurried(PeerId, Result<(String, SyncMessage), String>),
     Offered {
         peer: PeerId,
         digest: Digest,
@@ -179,6 +180,8 @@ pub enum Action {
     Publish(Era, u32),
     /// Ends in [`Event::Compared`].
     Compare(PeerId, SyncMessage),
+    /// A second comparison beside a late one, for searches alone. It ends in [`Event::Hurried`].
+    Hurry(PeerId, SyncMessage),
     /// Has the peer make a file durable. Ends in [`Event::Offered`].
     Offer(PeerId, Digest),
     /// Copies a peer's file into the log. Ends in [`Event::Fetched`].

@@ -43,6 +43,8 @@ pub struct LedgerTrust {
 pub struct SyncMessage {
     pub summary: Summary,
     pub standing: LedgerTrust,
+    /// In a question: the answer must not wait for the disk, and proves no copy.
+    pub is_hurried: bool,
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
     /// In an answer: the sender holds or is receiving a file that has no number yet.
@@ -79,6 +81,7 @@ impl SyncMessage {
         let base = theirs.count.min(ledger.count());
         SyncMessage {
             standing,
+            is_hurried: false,
             is_saved: false,
             holds_unsettled: false,
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),

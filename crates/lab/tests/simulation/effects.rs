@@ -72,7 +72,7 @@ impl World {
                 },
                 move |world, outcome| world.send(id, Event::Published(outcome.map(drop))),
             ),
-            Action::Compare(peer, own) => self.compare(id, peer, own),
+            Action::Compare(peer, own) | Action::Hurry(peer, own) => self.compare(id, peer, own),
             Action::Offer(peer, digest) => self.offer(id, peer, digest),
             Action::Fetch(peer, digest) => self.fetch(id, peer, digest),
             action => self.on_disk(id, move |world| world.use_disk(id, action)),
@@ -243,9 +243,10 @@ impl World {
 
     fn compare(&mut self, id: NodeId, peer: PeerId, own: SyncMessage) {
         let other = self.nodes[id].peers[peer];
+        let ending = if own.is_hurried { Event::Hurried } else { Event::Compared };
         // Half of the nodes stand behind a firewall that rejects what it does not pass.
         if other % 2 == 1 && self.is_cut(Host::Node(id), Host::Node(other)) {
-            let refusal = Event::Compared(peer, Err(REFUSED.into()));
+            let refusal = ending(peer, Err(REFUSED.into()));
             return self.after(ms(1), Host::Node(id), move |world| world.send(id, refusal));
         }
         let serve = move |world: &mut World, caller| match &world.nodes[other] {
@@ -260,7 +261,7 @@ impl World {
         };
         self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, answer| {
             let silence = || Err("silent".into());
-            world.send(id, Event::Compared(peer, answer.unwrap_or_else(silence)));
+            world.send(id, ending(peer, answer.unwrap_or_else(silence)));
         });
     }
 

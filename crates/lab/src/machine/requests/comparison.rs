@@ -28,21 +28,23 @@ pub struct Comparison {
     theirs: Summary,
     /// Made at once, for the ledger may later have more than the awaited write saves.
     answer: SyncMessage,
-    saved: Ticket,
+    /// None if the question is hurried.
+    saved: Option<Ticket>,
 }
 
 impl Comparison {
     pub fn begin(theirs: SyncMessage, services: &mut Services, turn: &mut Turn) -> Comparison {
         take_in(&theirs, services, turn);
-        let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
+        let (ledger, SyncMessage { summary: theirs, is_hurried, .. }) =
+            (services.inventory.ledger(), theirs);
         let mut answer = SyncMessage::of(ledger, services.standing(), Some(&theirs));
         answer.holds_unsettled = services.inventory.holds_unsettled();
-        Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
+        Comparison { theirs, answer, saved: (!is_hurried).then(|| services.saver.ticket(ledger)) }
     }
 
     pub fn step(&mut self, services: &Services) -> Option<SyncMessage> {
-        let is_saved =
-            services.saver.outcome(self.saved).filter(|_| !services.policy.is_saving())?;
+        let Some(saved) = self.saved else { return Some(std::mem::take(&mut self.answer)) };
+        let is_saved = services.saver.outcome(saved).filter(|_| !services.policy.is_saving())?;
         let answer = SyncMessage { is_saved, ..std::mem::take(&mut self.answer) };
         Some(services.policy.add_to(answer, Some(&self.theirs)))
     }
