@@ -577,3 +577,10 @@ No rule, limit or planted breach was removed or loosened, and the audit needed n
 | ACC-1 and CON-5 in `answer_rules.py` and `contexts.py` | The same | They also read the rows of a look-up of many sequences. Not yet checked |
 | `plant` | The same, with 13 more breaches | It judges the forged records side by side. Not yet checked |
 | NEW-1 to NEW-23 in `promises.md` | Rows of their subjects' tables | [The journal](promise-check.md#the-list-for-03) has the new ids. OPS-5 now promises only what 0.2.0 documented. Not yet checked |
+
+## Healthy labs that were missing
+
+Not yet checked.
+
+- `a_majority_says_whether_anything_was_removed_or_reinstated_even_after_a_restart` keeps its name and its assertions. Its question now takes a researcher's name.
+- The lab's simulation carries a hurried comparison as it does an ordinary one. No rule changed, but a seed may now give another schedule.

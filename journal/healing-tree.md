@@ -112,3 +112,16 @@ No checked answer was wrong, and every batch covered all other labs. We did not 
 | In two regions | 5.7 s | 615 and 609 ms | 99.82% |
 
 Those are five batches and two, which proves nothing about the 3%.
+
+## Among 2,000 labs again
+
+[The same command](results-0.3.md#a-lost-region-among-2000-labs) ran with seeds 13301 to 13303 on 32 quiet cores of a virtual AMD EPYC, with the searches and the tree of f46b6d26. **All three passed, and after 15 s no batch lacked a lab of the region.** It had been 2.5 and 3.1%.
+None of 600 checked answers was wrong, and none was refused. We cannot say how much of that is the two regions, and how much the shorter wait.
+
+| Seed | Good | Unreachable for | Batches with all other labs: before, for 15 s, and after | The median wait before, and after |
+|---|---|---|---|---|
+| 13301 | 99.98% | 7.3 s | 100%, 100%, 99.93% | 590 and 502 ms |
+| 13302 | 100% | 5.2 s | 100%, 100%, 100% | 592 and 502 ms |
+| 13303 | 99.91% | 5.2 s | 99.86%, 99.87%, 100% | 596 and 500 ms |
+
+The five batches that were not good lacked a lab as `deadline`. The wait before the kill is longer, probably because the gateways were still learning their guesses.

@@ -19,3 +19,15 @@ The first trip still holds one of the node's two parsers, since their number bou
 But the reply does not say whether the record is this request's or a twin's, and we did not change the directory's protocol for half a second.
 
 **Labs were `behind` only just after the directory had been restored or had lost its majority,** for up to 9 s where the check allows 5. An election, the wait for revocations and each lab's confirmation all cross the world. That part is not mended.
+
+## A second look
+
+`--seed 133001 --only restore --seconds 100 --wan global --replicas 5 --rate 60` ran once before and once after, on five cores of a machine whose load was about 100.
+
+**A small upload now frees its parser before its context is saved.** Two parsers, each held for up to two trips, let a far node take only a few uploads a second, and all others queued. A file of up to 1,000 entries needs little memory while it waits.
+`contexts_that_wait_for_the_directory_keep_no_other_upload_from_being_read` failed without that. Deposits that failed or took over 10 s fell from 43 to 19 of about 2,000. The second run also had its folder in memory, so not all of that need be the change.
+Those that remain are at four labs, whose withdrawals took over 10 s too. The five trips are unchanged.
+
+**`behind` was traced, and is not mended.** In both runs one lab of one node was `behind` for 3 to 4 s, from 8 or 9 s after the restore. It had confirmed itself in the new era, while the gateways still pinned it in the old one.
+It had the pin's deposits and more retirements, and refused at once. So its list of retirements no longer began with the pin's: it takes their order from the restored directory, and a pin names them by their order.
+It would have to keep its old order and index until every gateway has the new era. We did not touch that in the code that erases deposits.

@@ -18,3 +18,12 @@ It went when the read moved beside the search. A read that comes while the labs 
 ## Tests
 
 `checks/probes/access/new_group_member_makes_answers_partial.py` ran once with each version. With 0.2.0, 73 of 768 answers had `stale_members`, and now none of 913. No test in a crate was written for this bug alone.
+
+## It came back, and its cause was mended
+
+The probe later failed with 1 of 458 answers. A read that loses a packet still comes too late, and the replicas then still said no. By reading, they did so for the record of a taken name, for the lifting that joining a group writes, and for those commands while they were not applied.
+
+We could not simply pass over them: a lab may block a group, so joining one can take labs away. But that concerns only the researcher who joined. A replica now agrees *except for* the researchers that it names, up to 64, and the gateway looks for its own among them.
+Sending the name with the question would have told the directory who searches. Every removal, and every replaced token, still counts for everybody.
+
+`a_new_researcher_or_member_of_a_group_outdates_a_census_for_nobody_else` failed without that.

@@ -22,3 +22,5 @@ None was built. A ledger could note each publication before the receipt is given
 ## Tests
 
 `two_numbers_that_were_never_published_need_no_operator` stages the three steps, and is expected to fail. The simulation's rule that an ordinary restore needs no operator is unchanged, so a million schedules can fail it a few times.
+
+We looked for a rule once more, and found none that is safe. Whichever side a rule took in this state, one of the two other scenes has a receipt on the side that loses. So it stays with the operator.

@@ -409,3 +409,6 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1120 | [A lab that misses its repair takes other labs out of the answer](F1120-lab-that-misses-its-repair-takes-others.md) |
 | F1121 | [Batches wait for a second verdict on a stalled lab](F1121-stalled-lab-needs-two-verdicts.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
+| F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
+| F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
+| F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
