@@ -156,7 +156,12 @@ impl Tier for Leaf {
                 continue;
             }
             let Some((id, child)) = id.and_then(|id| Some((id, children.get_mut(id)?))) else {
-                fanout.give_up(place, Self::without_path(children, target.lab));
+                // Probation is no news of a slow lab, so the parent must go on doubting the silence.
+                let reason = match offer.is_some() && children.was_slow_and_is_stalled(target.lab) {
+                    true => Reason::SlowAndStalled,
+                    false => Self::without_path(children, target.lab),
+                };
+                fanout.give_up(place, reason);
                 continue;
             };
             let round_trip = child.round_trip();

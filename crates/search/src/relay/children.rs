@@ -221,6 +221,10 @@ impl<Link> Children<Link> {
         up.map(|path| path.child).filter(|id| self.by_id[id].health == Health::Live)
     }
 
+    pub(super) fn leading_to(&self, lab: LabId) -> impl Iterator<Item = &Child<Link>> {
+        self.paths.get(&lab).into_iter().flatten().map(|path| &self.by_id[&path.child])
+    }
+
     /// The children that call `lab` stalled.
     pub fn stalled_at(&self, lab: LabId) -> impl Iterator<Item = ChildId> {
         let paths = self.paths.get(&lab).into_iter().flatten();

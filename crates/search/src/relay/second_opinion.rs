@@ -47,6 +47,14 @@ impl<T: Tier> Relay<T> {
     }
 }
 
+impl<Link> Children<Link> {
+    /// Whether some node of the lab is on probation here, and each of those was slow before.
+    pub fn was_slow_and_is_stalled(&self, lab: LabId) -> bool {
+        let stalled = || self.leading_to(lab).filter(|node| node.health == Health::Stalled);
+        stalled().next().is_some() && stalled().all(|node| node.is_excused_from_probation)
+    }
+}
+
 impl Children<AggregatorLoad> {
     /// Whether a leaf that was not asked for the slot's lab has found nothing wrong with it so far.
     pub(super) fn is_heard_elsewhere(&self, slot: &Slot, now: Instant) -> bool {

@@ -241,6 +241,26 @@ fn a_slow_lab_that_one_leaf_stops_hearing_is_not_called_stalled() {
     assert_eq!(missing.filter(|reason| reason.to_string() == "stalled").count(), 0);
 }
 
+#[test]
+fn a_slow_lab_is_not_called_stalled_for_being_late_at_the_leaf_that_takes_it_over() {
+    // The deaf leaf has put the lab on probation by then, and has it pinged no more.
+    for late_from in (2350..2600).step_by(50) {
+        let mut federation = Federation::new();
+        federation.set_core(0..1, SLOW_CORE);
+        federation.offer(ms(3000), 0.0);
+        federation.mesh.deafen(federation.leaves[0][0], federation.nodes[0], ms(60_000));
+        let mut sent = federation.offer(ms(late_from), 0.0);
+        // As long as the twin's first frame may take on a thin link.
+        federation.mesh.nodes[federation.nodes[0]].paused_until = federation.mesh.now + ms(330);
+        sent.extend(federation.offer(ms(500), 0.0));
+        federation.mesh.run_for(ms(1000));
+        let missing =
+            sent.iter().flat_map(|(_, it)| federation.mesh.answers[&it.id].1.missing.values());
+        let stalled = missing.filter(|reason| reason.to_string() == "stalled").count();
+        assert_eq!(stalled, 0, "late from {late_from} ms");
+    }
+}
+
 /// The batches that lack a lab with half of their time left, when the first region's first leaf
 /// stops hearing its labs so many times for so long.
 fn lost_to_a_deaf_leaf(times: usize, length: Duration) -> Vec<Vec<Reason>> {
