@@ -24,4 +24,4 @@ A longer hold lost on paper. A gateway asks again for an exact pin only after th
 
 ## What is left
 
-A peer that gets no CPU for half of a batch's time still leaves the lab `unproven`.
+[F1333](F1333-starved-peers-leave-a-lab-unproven.md).

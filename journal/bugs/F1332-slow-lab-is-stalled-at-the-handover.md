@@ -22,4 +22,4 @@ A lab that was slow when it fell silent stays `SlowAndStalled` on probation. It 
 
 ## What is left
 
-When a load of several times its link first meets a lab, no leaf knows yet that it is slow. On the halved link it was then `stalled` for 0.6 s.
+[F1334](F1334-sudden-load-makes-a-thin-link-stalled.md).

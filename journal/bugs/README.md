@@ -19,6 +19,8 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
+| F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
+| F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
 
