@@ -42,3 +42,5 @@ A later sitting, on newer code, gave 9.6, 9.2 and 10.6 s against 7.0, 7.7 and 8.
 Every result and every match was made after the last answer, on one core. They are now made as each batch comes, and only their coverage and q-values are filled in at the end.
 On four cores, with seeds 4471 and 8123, `identify` took 10.0, 8.7 and 9.5 s beside the command's 8.8, 9.0 and 8.9. **That is 1.0 to 1.14 times, so the goal is met in three pairs of three.** Memory fell from 350 to about 300 MB.
 The old package was not run in the same sitting, and the command was a second slower than before, on a busier machine. So some of the gain in the ratio may not be the change's. Python still uses 3 to 4 s more CPU.
+
+With ten times the spectra, once and on twenty shared cores, `identify` took 73 s and 1.9 GB, against the command's 54 s and 257 MB. **There it takes 1.33 times as long.**
