@@ -553,7 +553,7 @@ This is from the seven runs' lists of violations. The records themselves were go
 
 ### The first runs of the new rules
 
-They ran on the code of c64056a8, at set rates. None had a wrong, stale, lost or revived result, and each caught all its planted breaches.
+The first four ran on the code of c64056a8, and all at set rates. None had a wrong, stale, lost or revived result, and each caught all its planted breaches.
 
 | Seed | Episodes | Cores | Answers | Whole runs | Violations, which all rest on timing |
 |---|---|---|---|---|---|
@@ -562,3 +562,5 @@ They ran on the code of c64056a8, at set rates. None had a wrong, stale, lost or
 | 137003 | `lost_region` and `drained_region` | 6 quiet | 12,118 | 50 | 9 of F1370, 1 of F1371 |
 | 137004 | Part 4, with 34 nodes of the next version | Busy | 19,727 | 47 | 4 of F1370, 63 `deadline`, 86 `unproven`, 4 slow deposits |
 | 137005 | Five, with TLS and drills, after the fix of F1370 | Busy | 18,985 | 57 | None |
+| 137006 | `full_memory`, `expiry` and `surge`, with five replicas and 18 nodes of the next version | Busy | 18,338 | 40 | 1,057 of [F1373](bugs/F1373-more-memory-is-noticed-late.md), which was new. 20 like F1370, whose fix those 18 nodes lacked |
+| 137006 | The same after both fixes, with one version | Busy | 18,300 | 40 | None |

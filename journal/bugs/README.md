@@ -390,6 +390,7 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1220 | [An old aggregator passed a search on without its new option](F1220-old-aggregator-drops-an-option.md) |
 | F1221 | [Just after the directory restarted, a repair lost healthy labs](F1221-repair-after-a-restart-loses-labs.md) |
 | F1370 | [A look-up with `after` called a lab late that had nothing new](F1370-look-up-after-calls-a-lab-late.md) |
+| F1373 | [A lab of several nodes went on refusing deposits after it had been given memory](F1373-more-memory-is-noticed-late.md) |
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
 | F1200 | [A machine whose name was corrected got no key](F1200-corrected-host-has-no-key.md) |
 | F1201 | [One date of 9999-12-31 broke the list of researchers](F1201-last-day-breaks-the-list.md) |

@@ -22,6 +22,8 @@ use self::budget::Budget;
 const WARN_FROM: (f64, f64) = (0.7, 0.6);
 /// Other programs and the limits themselves change without a deposit.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
+/// Peers refuse deposits by the last review, so a node that has warned must notice new room soon.
+const CHECK_WHILE_WARNING: Duration = Duration::from_secs(1);
 const ADVICE: &str = "give the node more memory, or withdraw deposits";
 
 pub struct MemoryWatch {
@@ -136,9 +138,12 @@ impl MemoryWatch {
     }
 
     pub async fn review_forever(self: Arc<Self>) {
+        let mut warning = self.warning();
         loop {
             self.review();
-            tokio::time::sleep(CHECK_EVERY).await;
+            let warns = warning.borrow_and_update().is_some();
+            let pause = if warns { CHECK_WHILE_WARNING } else { CHECK_EVERY };
+            let _ = tokio::time::timeout(pause, warning.changed()).await;
         }
     }
 
