@@ -89,6 +89,16 @@ fn one_leafs_word_does_not_make_a_lab_stalled_while_another_hears_from_it() {
     }
 }
 
+/// The first leaf has just restarted, and only the lab's older node has dialled it so far.
+#[test]
+fn a_lab_is_outdated_only_if_each_of_its_leaves_says_so() {
+    let outdated = Outcome::Missing(Reason::Outdated);
+    assert_eq!(passed_up(&[(0, outdated)]), []);
+    for last in [Outcome::Covered, outdated] {
+        assert_eq!(passed_up(&[(0, outdated), (1, last)]), [last]);
+    }
+}
+
 #[test]
 fn a_lab_that_is_stalled_at_one_leaf_and_late_at_the_other_is_not_waited_for() {
     let (late, stalled) = (Outcome::Late, Outcome::Missing(Reason::Stalled));

@@ -85,10 +85,11 @@ impl Tier for UpperTier {
             Outcome::Missing(Reason::Unreachable | Reason::PathStalled) => Some(SecondTry::Hedge),
             // A child's time ends with this node's, so a clock on that path has slipped.
             Outcome::Missing(Reason::Deadline) => Some(SecondTry::Free),
-            // The lab may have upgraded another of its nodes.
+            // The lab may have upgraded another of its nodes, which even a leaf of second choice may
+            // be alone in hearing. No lab was asked, so none gets the work twice.
             Outcome::Missing(Reason::Outdated) => Some(match self {
                 UpperTier::Gateway => SecondTry::OtherRegion,
-                UpperTier::Regional => SecondTry::OtherNode,
+                UpperTier::Regional => SecondTry::Free,
             }),
             // Its child tries all of one region, but the lab's other nodes may dial another.
             _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
