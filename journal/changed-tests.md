@@ -542,7 +542,12 @@ These were found by comparing with ce1d702e, and checked by reading. One more, i
 
 ## One harness for the outside checks
 
-Every probe keeps its name, in a folder of its subject. [one-harness.md](one-harness.md) has the runs. These are the changes beyond imports and names. They are not yet checked.
+Every probe keeps its name, in a folder of its subject. [one-harness.md](one-harness.md) has the runs. These are the changes beyond imports and names.
+
+Checked by somebody who did not write it, by reading alone: as strict. Each probe was parsed before and after, and every difference beside imports was read. So were the changes to both recorders, and most helpers of the old kits beside their successors.
+No probe was lost, `bugs.toml` is the same, and no probe's limit, rate, count or seed changed. The move changed no rule of either recorder.
+`Link.call` now gives a pair, which is always true. Every caller that judges by it takes its first part, the intruders too. `send` no longer numbers a call, and every probe that relied on that now uses `ask`.
+One mistake was found and mended: CI no longer reached the upgrade checks ([F1400](bugs/F1400-ci-names-a-folder-that-is-gone.md)). The C shims and the relays' pacing were not compared.
 
 | Old | New | Why, and what differs |
 |---|---|---|

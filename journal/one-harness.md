@@ -75,7 +75,7 @@ All runs used the binary of 97a6e2e2, on a machine whose load stood between 50 a
 `deposit_of_an_earlier_build_is_not_restored` was not run, for want of its binary.
 
 **A finding.** The starved upgrade also broke UPG-5, which does not rest on timing. Two answers called a lab `outdated`, although one of its two nodes had run the new release for 90 s without a fault.
-They came 0.8 s after a leaf had restarted. Perhaps the lab's old node linked to that leaf first. We did not look for the cause. No hit was wrong.
+They came 0.8 s after a leaf had restarted. The lab's old node had linked to that leaf first: see [F1372](bugs/F1372-mixed-lab-is-called-outdated.md). No hit was wrong.
 
 ## What is still apart
 

@@ -10,7 +10,6 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
-| F1372 | [Just after a leaf restarted, a half-upgraded lab was called outdated](F1372-mixed-lab-is-called-outdated.md) |
 | F1031 | [A lone program with many batches in flight and a long deadline wastes half of the mesh](F1031-lone-eager-run-wastes-the-mesh.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
 | F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
@@ -390,7 +389,9 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1220 | [An old aggregator passed a search on without its new option](F1220-old-aggregator-drops-an-option.md) |
 | F1221 | [Just after the directory restarted, a repair lost healthy labs](F1221-repair-after-a-restart-loses-labs.md) |
 | F1370 | [A look-up with `after` called a lab late that had nothing new](F1370-look-up-after-calls-a-lab-late.md) |
+| F1372 | [Just after a leaf restarted, a half-upgraded lab was called outdated](F1372-mixed-lab-is-called-outdated.md) |
 | F1373 | [A lab of several nodes went on refusing deposits after it had been given memory](F1373-more-memory-is-noticed-late.md) |
+| F1400 | [CI started the upgrade checks from a folder that was gone](F1400-ci-names-a-folder-that-is-gone.md) |
 | F1172 | [A node never refilled over a thin link, and blamed a peer that was up](F1172-no-refill-over-a-thin-link.md) |
 | F1200 | [A machine whose name was corrected got no key](F1200-corrected-host-has-no-key.md) |
 | F1201 | [One date of 9999-12-31 broke the list of researchers](F1201-last-day-breaks-the-list.md) |
