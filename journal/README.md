@@ -88,6 +88,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
 | [surging-quota.md](surging-quota.md) | How a gateway finds out that a flood was only a fault, and why idle labs do not prove it |
+| [easing-a-quota.md](easing-a-quota.md) | An easing that ends refusals soon after any fault, what it costs people in a flood, and why refusing gateways leave cores idle |
 | [congested-lines.md](congested-lines.md) | A region on a thin line is shed as a slow lab is |
 | [fewer-rules.md](fewer-rules.md) | The rules of overload on twenty seeds, and a starved machine |
 | [admission.md](admission.md) | Refusing early and fairly |

@@ -591,3 +591,7 @@ Not yet checked.
 - The lab's simulation carries a hurried comparison as it does an ordinary one. No rule changed, but a seed may now give another schedule.
 - The new `a_slow_lab_is_not_called_stalled_for_being_late_at_the_leaf_that_takes_it_over` first paused its lab from 2,200 ms on, and failed with the fix too, at 2,300 ms. We took the scene to be wrong: by reading, the twin still pings the lab then, and a lab that really stops for longer than a ping's grace is `stalled` for both leaves.
   It now begins at 2,350 ms. Its five cases have 8, 8, 7, 4 and 2 wrong reasons without the fix, and none with it. From 2,100 to 2,300 ms, in steps of 50, there are 42, 58, 8, 87 and 92 `stalled` without it, and 28, 39, 0, 66 and 73 with it.
+
+## A first wave with a long deadline (F1031)
+
+`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` is no longer an expected failure. Its scene and its limit are the same. Not yet checked.

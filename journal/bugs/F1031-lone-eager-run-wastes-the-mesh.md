@@ -1,6 +1,6 @@
 # F1031: A lone program with many batches in flight and a long deadline wastes half of the mesh
 
-Found in simulation, by asking whether a lone run gets its speed back after it has filled the mesh. Most of it is mended, but the goal is still missed. 0.2.0 has it too. Each answer names the labs that it lacks.
+Found in simulation, by asking whether a lone run gets its speed back after it has filled the mesh. It is fixed. 0.2.0 has it too. Each answer names the labs that it lacks.
 
 ## How it shows
 
@@ -24,8 +24,9 @@ With 1 s, the first quota is not blamed on the load, and ends after 4 s. The mes
 ## Fix
 
 The usual wait is now taken from the time that the requests really have, which gave 71%. It is also remembered for longer in the same proportion, since such labs reply only about once a second. That gave 81, 80 and 80% on seeds 1 to 3, and 79% on seed 1 once the waves had changed.
-We suspect that the rest is the first wave, which is given up after 250 ms whatever the deadline, so that labs search without thresholds.
+The rest was the first wave, which was given up after 250 ms whatever the deadline, so that labs searched without thresholds. With a long deadline, its time now counts only after the labs' queue.
+Allowing once the reported queue gave 92 to 93% on three seeds, and three times gave 97% or more. We took twice.
 
 ## Tests
 
-`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh`, in `search/tests/overload/whole_runs.rs`, demands 80%, and is still an expected failure. `labs_that_wait_long_for_their_core_seldom_pass_for_stalled` holds the part that is mended.
+`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh`, in `search/tests/overload/whole_runs.rs`, demands 80%, and failed until then. `labs_that_wait_long_for_their_core_seldom_pass_for_stalled` holds the first part.

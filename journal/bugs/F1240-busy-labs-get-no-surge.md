@@ -25,7 +25,7 @@ The stand-in of `overload/tests/quota.rs` is busy in proportion to its load, and
 ## Cause
 
 A surge fails once the labs are 20 points busier than usual, and a second one needs them half as busy as in the first. So the quota is back at its old pace, a fifth more each second.
-No fix was tried: that mark is what protects people in a real flood ([the journal](../surging-quota.md#what-was-tried)).
+[An easing in place of the surge](../easing-a-quota.md) ends the refusals within about 6 s, but fails other tests. That mark is what protects people in a real flood ([the journal](../surging-quota.md#what-was-tried)).
 
 ## Test
 

@@ -10,7 +10,7 @@ use spectra::LabId;
 
 use super::guess::{Forecast, GuessCounts, Guesser};
 use super::pending_batch::{Outbox, PendingBatch};
-use super::wave::{FirstWave, NEAR, patience};
+use super::wave::{FirstWave, NEAR, long_queue, patience};
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
@@ -207,8 +207,9 @@ impl Coordinator {
             self.forecasts.insert(id, forecast);
         }
         let near = self.choose_wave(&batch, cut_off, now);
+        let queue = long_queue(budget, self.relay.backlog());
         let wave = (!near.is_empty()).then(|| {
-            let (wave, children) = (FirstWave::new(near, now), &self.relay.children);
+            let (wave, children) = (FirstWave::new(near, now + queue), &self.relay.children);
             let round_trip = children.for_each_way(|lab| children.round_trip_toward(lab));
             match batch.guesses.is_empty() {
                 true => wave,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use spectra::LabId;
 
 use crate::overload::backlog::USUAL_BUDGET;
+use crate::overload::company::{LONG_BUDGET, LONGEST_BUDGET};
 use crate::tuning::ms;
 use crate::{Backlog, Batch, Tuning};
 
@@ -33,6 +34,8 @@ pub(super) const MOST_PATIENCE: Duration = LIMIT;
 const LONGEST_USUAL: Duration = ms(200);
 /// Up to this size, a wave with guesses is urgent if the batch would wait for it.
 const LARGEST_URGENT_WAVE: usize = 32;
+/// The other labs stand in the same queues, and need the rest of the time.
+const MOST_QUEUED_SHARE: f64 = 0.4;
 /// Even idle labs take this long.
 const IDLE_QUEUE: Duration = ms(10);
 
@@ -42,6 +45,13 @@ pub(super) fn patience(batch: &Batch, backlog: Backlog) -> Duration {
     let queue = USUAL_BUDGET.mul_f64(backlog.delay()).saturating_sub(IDLE_QUEUE);
     let (spectra, labs) = (batch.packed.len() as u32, batch.targets.len().max(1) as u32);
     (queue * spectra / labs.isqrt()).min(MOST_PATIENCE)
+}
+
+/// For how long a wave with a long `budget` may stand in the labs' queues before its time begins to count.
+/// Otherwise it would be given up just when thresholds are needed most.
+pub(super) fn long_queue(budget: Duration, backlog: Backlog) -> Duration {
+    let spare = budget.min(LONGEST_BUDGET).saturating_sub(LONG_BUDGET);
+    spare.mul_f64((2.0 * backlog.delay()).min(MOST_QUEUED_SHARE))
 }
 
 pub(crate) struct FirstWave {

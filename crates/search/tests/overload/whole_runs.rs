@@ -120,9 +120,7 @@ fn a_lone_run_that_has_filled_the_mesh_gets_most_of_it_back() {
     assert_uses_the_mesh_alone(EAGER, ms(930));
 }
 
-/// An open bug. It gets 79%.
 #[test]
-#[should_panic(expected = "of the mesh is used")]
 fn a_lone_run_with_a_long_deadline_gets_most_of_the_mesh() {
     assert_uses_the_mesh_alone(EAGER, ms(4900));
 }
