@@ -133,6 +133,15 @@ fn a_part_that_passes_its_time_limit_is_as_if_not_begun() {
 }
 
 #[test]
+fn a_last_part_that_is_stopped_halfway_claims_no_coverage() {
+    let (context, replies) = lab(Index::in_memory());
+    let mut job = job(&context, [request(1)]);
+    job.cancelled = Some(Arc::new(true.into()));
+    search_plainly(&mut Searcher::default(), &job, 0..200);
+    assert_eq!(replies.try_recv().unwrap(), [Reply::refusing(&request(1), Reason::Deadline)]);
+}
+
+#[test]
 fn jobs_that_queue_for_threads_are_each_answered_once() {
     let (context, replies) = lab(Index::in_memory());
     let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
