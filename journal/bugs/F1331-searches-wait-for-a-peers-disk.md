@@ -25,3 +25,6 @@ A longer hold lost on paper. A gateway asks again for an exact pin only after th
 ## What is left
 
 [F1333](F1333-starved-peers-leave-a-lab-unproven.md).
+
+Read by somebody who did not write it: a hurried answer counts for the round in which it was asked, and sets nothing that a receipt waits for. We found no stale answer and no loss.
+Unlike an ordinary answer, it carries no policy. So a node that has missed a change (202) can vouch before its ordinary comparison brings that change. Searches with a read never waited for it either.

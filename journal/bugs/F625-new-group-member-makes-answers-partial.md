@@ -27,3 +27,5 @@ We could not simply pass over them: a lab may block a group, so joining one can 
 Sending the name with the question would have told the directory who searches. Every removal, and every replaced token, still counts for everybody.
 
 `a_new_researcher_or_member_of_a_group_outdates_a_census_for_nobody_else` failed without that.
+
+Read by somebody who did not write it: leaving a group, a revoked or replaced token, a suspension and its end still count for everybody, applied or not. We found no way for a former member to gain by it.
