@@ -71,12 +71,14 @@ impl Admission {
     /// batches are not starved by small ones.
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
         self.draw = (self.draw + GOLDEN_RATIO).fract();
-        let mean_used = self.usage.mean_used;
+        let mean_used = self.usage.mean_used(now);
         let account = self.usage.of(researcher, now);
-        let (is_heavy, weight) = (account.is_heavy(), account.weight());
         account.note_offer();
+        let (is_heavy, weight) = (account.is_heavy(), account.weight());
         self.quota.note_offered(account.latest_work);
-        if !self.controller.lets_through(Priority::of_rank(self.draw), now) {
+        // The quota holds heavy work, so the cut is needed only while there is much else.
+        let rank = if self.quota.spares_light_work() { 0.0 } else { self.draw };
+        if !self.controller.lets_through(Priority::of_rank(rank), now) {
             return Err(AdmissionError::Busy);
         }
         if is_heavy {
@@ -96,6 +98,8 @@ impl Admission {
         let (account, work) = (self.usage.of(researcher, now), work.min(MOST_WORK));
         if account.is_heavy() || account.reserved > 0.0 {
             self.quota.charge(work - std::mem::take(&mut account.reserved));
+        } else {
+            self.quota.note_light(work);
         }
         self.quota.note_offered(work - account.latest_work);
         account.note_work(work);
