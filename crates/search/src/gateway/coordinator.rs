@@ -83,16 +83,7 @@ impl Coordinator {
         if self.pending_batches.len() >= MAX_BATCHES {
             return Err(AdmissionError::Busy);
         }
-        self.admission.admit(researcher, now).inspect_err(|_| self.ask_for_backlog(now))
-    }
-
-    /// Word of it comes with pongs. A gateway that sends nothing must not take their lack for a calm.
-    fn ask_for_backlog(&mut self, now: Instant) {
-        let children = &mut self.relay.children;
-        let in_use = children.by_id.iter().filter(|(_, child)| child.link.labs_asked(now) > 0);
-        for id in Vec::from_iter(in_use.map(|(&id, _)| id)) {
-            children.get_mut(id).into_iter().for_each(|child| child.keep_in_touch(now));
-        }
+        self.admission.admit(researcher, now)
     }
 
     /// Its answer is ready by the first `poll` at or after `cut_off`.
@@ -273,8 +264,7 @@ impl Coordinator {
                 };
                 self.guesser.learn(forecast, &answer.hits, hindsight, answers_anybody);
             }
-            let share = served_share(&answer, labs, is_busy);
-            self.admission.note_served(&params.researcher, work, share, now);
+            self.admission.note_served(&params.researcher, work, served_share(&answer, labs), now);
             return self.answers.push((id, answer));
         }
         self.alarms.insert((pending_batch.alarm(now), id));
@@ -290,13 +280,11 @@ impl Coordinator {
 }
 
 /// Of so many `labs` that were asked, the share that had time for the batch.
-fn served_share(answer: &Answer, labs: usize, is_busy: bool) -> f64 {
+fn served_share(answer: &Answer, labs: usize) -> f64 {
     use crate::Reason::{Deadline, Overloaded, PathStalled, SlowAndStalled, Stalled};
     let reasons = answer.missing.values();
-    // Labs that are silent while the others keep up have stopped, and no quota would help them.
-    let is_silent = |reason| matches!(reason, PathStalled | SlowAndStalled | Stalled);
-    let without_time =
-        reasons.filter(|&&it| matches!(it, Deadline | Overloaded) || is_busy && is_silent(it));
+    let without_time = reasons
+        .filter(|it| matches!(it, Deadline | Overloaded | PathStalled | SlowAndStalled | Stalled));
     1.0 - without_time.count().min(labs) as f64 / labs.max(1) as f64
 }
 

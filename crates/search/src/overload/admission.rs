@@ -71,14 +71,12 @@ impl Admission {
     /// batches are not starved by small ones.
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
         self.draw = (self.draw + GOLDEN_RATIO).fract();
-        let mean_used = self.usage.mean_used(now);
+        let mean_used = self.usage.mean_used;
         let account = self.usage.of(researcher, now);
-        account.note_offer();
         let (is_heavy, weight) = (account.is_heavy(), account.weight());
+        account.note_offer();
         self.quota.note_offered(account.latest_work);
-        // The quota holds heavy work, so the cut is needed only while there is much else.
-        let rank = if self.quota.spares_light_work() { 0.0 } else { self.draw };
-        if !self.controller.lets_through(Priority::of_rank(rank), now) {
+        if !self.controller.lets_through(Priority::of_rank(self.draw), now) {
             return Err(AdmissionError::Busy);
         }
         if is_heavy {
@@ -98,8 +96,6 @@ impl Admission {
         let (account, work) = (self.usage.of(researcher, now), work.min(MOST_WORK));
         if account.is_heavy() || account.reserved > 0.0 {
             self.quota.charge(work - std::mem::take(&mut account.reserved));
-        } else {
-            self.quota.note_light(work);
         }
         self.quota.note_offered(work - account.latest_work);
         account.note_work(work);

@@ -11,8 +11,8 @@
 //! | A gateway ([`admission`]) | The delay that a fifth of the labs share ([`backlog`]) | Refused |
 //!
 //! Since all cuts are on one scale, the batches above the highest cut stay complete. Before a gateway
-//! cuts, it holds the researchers whose [`usage`] is heavy to a [`quota`], which a calm brings to an
-//! end by [`easing`]. An aggregator that is slow
+//! cuts, it holds the researchers whose [`usage`] is heavy to a [`quota`], which may [`surge`] once the
+//! labs are hardly [`busy`]. An aggregator that is slow
 //! has a twin, so its work is first moved ([`lag`]). A cut that seems to have outlived its cause is
 //! lifted on [`trial`], and a longer way is not taken for a queue ([`route_change`]).
 //!
@@ -25,10 +25,10 @@ pub(crate) mod admission;
 mod aim;
 mod avoidance;
 pub(crate) mod backlog;
+mod busy;
 pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
-mod easing;
 pub(crate) mod lab_links;
 pub(crate) mod lag;
 pub(crate) mod latest_delay;
@@ -37,6 +37,7 @@ pub(crate) mod priority;
 mod quota;
 pub(crate) mod route_change;
 pub(crate) mod shedding;
+mod surge;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trial;

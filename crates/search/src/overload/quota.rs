@@ -2,13 +2,13 @@
 //!
 //! A cut lets in a share of what is offered, so a program that offers more gets more, and a trial lets
 //! in everything. The quota is an amount, and holds whatever is offered. It begins at what the mesh has
-//! just served, and follows the delay from there. In a calm it is [eased](super::easing) away.
+//! just served, and follows the delay from there.
 
 use std::time::{Duration, Instant};
 
 use super::backlog::Backlog;
-use super::easing::Easing;
 use super::priority::decay;
+use super::surge::Surge;
 use super::trial::{DELAY_OVER, LEEWAY, SPELL};
 use crate::tuning::ms;
 
@@ -16,25 +16,21 @@ use crate::tuning::ms;
 const AIM: f64 = 0.045;
 /// The aim is lower by this for each doubling of what one researcher gets beyond the least rate. So the
 /// researchers of all gateways come to get the same.
-const AIM_PER_DOUBLING: f64 = 0.002;
+const AIM_PER_DOUBLING: f64 = 0.003;
 /// The delay of idle labs is the least that was seen, and is taken to grow by this in a second.
 /// Under a limit it grows far less, or the queue that is aimed at would pass for it.
 const IDLE_RISE: f64 = 0.02;
-/// Labs are late once their delay is this far over the aim, under a load that they have borne and under
-/// one that may be a flood.
+/// A delay that is no more than this over the aim is no sign of trouble.
 const RIPPLE: f64 = 0.08;
-const FLOODS_RIPPLE: f64 = 0.015;
 const PROPORTIONAL: f64 = 1.6;
-/// The most by which the level falls in a second, until the labs are saturated.
+/// The most by which the level changes in a second, but for after a long calm.
 const FASTEST: f64 = 0.2;
 /// At this delay the labs work without a break, so what they serve is all that they can.
 const SATURATED: f64 = 0.3;
 /// The level then stays between this share of that, and all of it.
 const LEAST_SHARE: f64 = 0.6;
 /// So many times what is offered is room for any burst.
-const AMPLE: f64 = 2.0;
-/// A cut never takes light researchers' work under this share of what the labs have lately served.
-const LIGHT_SHARE: f64 = 0.5;
+const AMPLE: f64 = 4.0;
 /// In default spectra a second.
 const LEAST_RATE: f64 = 100.0;
 /// Unused room is saved up for this long.
@@ -53,16 +49,12 @@ pub(super) struct Quota {
     /// The heavy researchers' part of what was served, and the most that this has lately been.
     heavy_served: f64,
     peak: f64,
-    /// The most that has lately been served of everybody's, and what is admitted of light researchers'.
-    whole_peak: f64,
-    light: f64,
-    /// Whether most labs had no time for the latest heavy batch.
-    is_shed: bool,
     mean_delay: f64,
     idle_delay: f64,
     steered: Option<Instant>,
     limit: Option<Limit>,
     ended: Option<Instant>,
+    surge: Surge,
 }
 
 struct Limit {
@@ -71,9 +63,11 @@ struct Limit {
     level: f64,
     /// The work that has been let in ahead of the rate.
     debt: f64,
-    easing: Easing,
-    /// The mesh is not known to bear this load, so a calm may be the quota's own doing.
-    may_be_flood: bool,
+    began: Instant,
+    last_late: Instant,
+    last_refusal: Instant,
+    /// The load was to blame, and not a fault. A calm is then the quota's own doing.
+    is_flood: bool,
 }
 
 impl Quota {
@@ -83,18 +77,21 @@ impl Quota {
             return;
         }
         let has_just_ended = self.ended.is_some_and(|then| now - then < SPELL);
+        self.surge.start_over(has_just_ended);
         self.limit = Some(Limit {
             rate: self.peak,
-            level: self.peak.max(LEAST_RATE),
+            level: self.peak,
             debt: 0.0,
-            easing: Easing::default(),
-            may_be_flood: has_just_ended || self.offered > 2.0 * self.borne + LEAST_RATE,
+            began: now,
+            last_late: now,
+            last_refusal: now,
+            is_flood: has_just_ended || self.is_unheard_of(),
         });
     }
 
-    /// Whether light researchers send so little that refusing them would be no help.
-    pub fn spares_light_work(&self) -> bool {
-        self.light < LIGHT_SHARE * self.whole_peak
+    /// Whether far more is offered than the mesh has lately borne.
+    fn is_unheard_of(&self) -> bool {
+        self.offered > 2.0 * self.borne + LEAST_RATE
     }
 
     /// So many heavy `researchers` share it. They must give way before the delay is at `highest_aim`.
@@ -102,11 +99,10 @@ impl Quota {
         let elapsed = now - self.steered.replace(now).unwrap_or(now);
         let (delay, seconds, kept) =
             (backlog.delay().min(1.0), elapsed.as_secs_f64(), decay(elapsed, SECOND));
-        for rate in [&mut self.offered, &mut self.served, &mut self.heavy_served, &mut self.light] {
+        for rate in [&mut self.offered, &mut self.served, &mut self.heavy_served] {
             *rate *= kept;
         }
         self.peak = self.heavy_served.max(self.peak * decay(elapsed, PEAK_OVER));
-        self.whole_peak = self.served.max(self.whole_peak * decay(elapsed, PEAK_OVER));
         self.mean_delay = delay + (self.mean_delay - delay) * decay(elapsed, DELAY_OVER);
         let rise = if self.limit.is_some() { IDLE_RISE / 10.0 } else { IDLE_RISE };
         self.idle_delay = self.mean_delay.min(self.idle_delay + rise * seconds);
@@ -114,37 +110,45 @@ impl Quota {
         let doublings = (self.peak / researchers.max(1) as f64 / LEAST_RATE).max(1.0).log2();
         let aim = (AIM - AIM_PER_DOUBLING * doublings + self.idle_delay).min(highest_aim);
         let lasting = delay.min(self.mean_delay);
-        self.ended = self.limit.take_if(|it| it.easing.is_over()).map(|_| now).or(self.ended);
+        let is_unheard_of = self.is_unheard_of();
+        let is_over = |it: &mut Limit| {
+            now - it.last_late > SPELL && (!it.is_flood || now - it.last_refusal > SPELL)
+        };
+        self.ended = self.limit.take_if(is_over).map(|_| now).or(self.ended);
         let Some(limit) = &mut self.limit else {
+            if lasting <= aim {
+                self.surge.note_usual(backlog.busy(), elapsed);
+            }
             let calmly_served = if lasting > aim + RIPPLE { 0.0 } else { self.served };
             return self.borne = calmly_served.max(self.borne * decay(elapsed, PEAK_OVER));
         };
-
-        let is_over = |delay: f64, ripple: f64| delay > highest_aim.min(aim + ripple);
-        let (needed, is_rising) =
-            (AMPLE * self.offered / limit.level, is_over(delay, FLOODS_RIPPLE));
-        let proven = (self.heavy_served / limit.level).clamp(1.0, limit.easing.proven(needed));
-        if is_over(lasting, if limit.may_be_flood { FLOODS_RIPPLE } else { RIPPLE }) {
-            limit.level *= proven;
-            limit.easing.start_over(limit.level, limit.may_be_flood);
-        } else if !limit.may_be_flood {
-            limit.easing.note_calm(elapsed);
-        } else if !is_rising {
-            let idle = (aim - delay) / (aim - self.idle_delay).max(f64::EPSILON);
-            limit.easing.note_doubtful_calm(elapsed, idle, self.is_shed, needed);
+        if lasting > if limit.is_flood { aim } else { highest_aim.min(aim + RIPPLE) } {
+            limit.last_late = now;
         }
-        // One late sample is enough to step back, since a delay is known to last only 0.2 s later.
-        let multiple = limit.easing.multiple(needed).min(if is_rising { proven } else { f64::MAX });
-
         // For a while the leaves may still shed what is let in, and a calm then shows no room.
-        if delay > aim || limit.level < LEEWAY * self.heavy_served {
-            limit.level *= ((aim - delay).max(-FASTEST) * seconds).exp();
-        }
+        let is_unproven = delay <= aim && limit.level > LEEWAY * self.heavy_served;
+        let growth = match now - limit.last_late {
+            _ if self.surge.lasts() => 0.0,
+            calm if calm > 3 * SPELL => 2.0 * FASTEST,
+            _ if is_unproven => 0.0,
+            calm if calm > SPELL => FASTEST,
+            _ => (aim - delay).max(-FASTEST),
+        };
+        limit.level *= (growth * seconds).exp();
+        // A fault's quota ends by itself, and that is trial enough for a load that has grown meanwhile.
+        let is_risky = lasting > aim + RIPPLE / 4.0 || !limit.is_flood && is_unheard_of;
+        self.surge.note_labs(backlog.busy(), is_risky, elapsed, now);
+        let time = if limit.level < AMPLE * self.offered { elapsed } else { Duration::ZERO };
+        // One that fails leaves what the labs have served meanwhile.
+        let served = limit.level.min(self.heavy_served);
+        limit.level = served.max(limit.level * self.surge.step(time, now));
         if lasting > SATURATED {
+            // Labs that go on serving next to nothing are not merely flooded.
+            limit.is_flood &= now - limit.began < SPELL || self.served > LEAST_RATE / 10.0;
             limit.level = limit.level.clamp(LEAST_SHARE * self.peak, self.peak);
         }
         limit.level = limit.level.max(LEAST_RATE);
-        limit.rate = limit.level * multiple * (PROPORTIONAL * (aim - delay)).exp();
+        limit.rate = limit.level * (PROPORTIONAL * (aim - delay)).exp();
         limit.debt = (limit.debt - limit.rate * seconds).max(-limit.rate * SAVED_FOR.as_secs_f64());
     }
 
@@ -153,11 +157,12 @@ impl Quota {
         // An idle gateway does not steer, so its limit has had no chance to end.
         let unsteered = now - self.steered.unwrap_or(now);
         self.limit.take_if(|_| unsteered > SPELL);
-        self.limit.as_ref().is_none_or(|it| it.debt - it.rate * unsteered.as_secs_f64() <= ahead)
-    }
-
-    pub fn note_light(&mut self, work: f64) {
-        self.light += work;
+        let Some(limit) = &mut self.limit else { return true };
+        let has_room = limit.debt - limit.rate * unsteered.as_secs_f64() <= ahead;
+        if !has_room {
+            limit.last_refusal = now;
+        }
+        has_room
     }
 
     pub fn charge(&mut self, work: f64) {
@@ -173,7 +178,7 @@ impl Quota {
         self.served += work * share;
         if is_heavy {
             self.heavy_served += work * share;
-            self.is_shed = share < 0.5;
+            self.surge.note_served(share);
         }
     }
 }

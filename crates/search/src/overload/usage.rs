@@ -26,7 +26,7 @@ pub(super) struct Usage {
     reviewed: Option<Instant>,
     /// How many researchers were heavy at the latest review, and the mean of what they had used.
     pub heavy: usize,
-    mean_used: f64,
+    pub mean_used: f64,
 }
 
 /// Its sums are as of `updated`.
@@ -59,11 +59,6 @@ impl Usage {
         let account = self.accounts.entry(researcher.into()).or_insert(new);
         account.update(now);
         account
-    }
-
-    /// It fades as each account does, and is a little low, so that nobody is under their own mean.
-    pub fn mean_used(&self, now: Instant) -> f64 {
-        self.mean_used * decay(now - self.reviewed.unwrap_or(now), MEMORY) - 1.0
     }
 
     fn review(&mut self, now: Instant) {
