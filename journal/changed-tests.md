@@ -594,3 +594,7 @@ The same reader checked `a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` 
 ## A first wave with a long deadline (F1031)
 
 `a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` is no longer an expected failure. Its scene and its limit are the same. Not yet checked.
+
+## The limits of 0.2.0 after a fault (F1240)
+
+`a_load_that_began_during_a_fault_is_let_in_soon_after_it` is unchanged, and looser than the test of 0.2.0. The new `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare` has those limits, and is an expected failure. Not yet checked.

@@ -22,6 +22,7 @@ One rule replaced the surge and the labs' busy share. In a calm, every quota is 
 | ... that lasts 3.2 s, with four sets of constants | 1 to 4 | 96.5 to 98.3% | The three tests of a load that began with a fault passed all their 48 runs. Of nine tests of a flood, 25 to 30 runs of 36 passed |
 
 None of those four passes every test on seed 1. Which test fails changes with any constant, so a set that passed would be luck, and we stopped looking. **The easing is not kept.**
+Its last form is the commit "Try easing a quota away in any calm, in place of its surge", whose constants are a fifth set.
 On real processes, the easing of 3.8 s passed both probes `refusals_outlast_*`, `load_that_began_with_a_fault_is_refused_after_it` and `whole_runs_shut_out_single_spectra`, once each.
 A promise check of three episodes still had 132 refusals under a light load. Its debug build had two cores, and its labs were late at any load, so it shows little.
 

@@ -30,6 +30,7 @@ A surge fails once the labs are 20 points busier than usual, and a second one ne
 ## Test
 
 `a_load_that_began_with_a_fault_is_not_refused_by_labs_with_less_to_spare` is expected to fail. It first shows that the same labs bear the load without the fault.
+So is `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare`, which has the limits of 0.2.0.
 
 ## On real processes
 
