@@ -22,3 +22,6 @@ A deposit by hand that comes *after* the watcher's is not compared, [by design](
 ## Tests
 
 Both in `cli/tests/custody/racing_copies.rs`.
+
+Tried by somebody who did not write it: of six copies sent to one node at once, one was saved and five got 409. A copy sent to the other node after the receipt got 409 too.
+An original and its copy that were sent to two nodes at once were both saved, since a node waits only for its own uploads. The known issues say so.
