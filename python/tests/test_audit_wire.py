@@ -1,6 +1,6 @@
 """The audit's client dates an answer by when it came, however late it reads it."""
 
-import runpy
+import importlib
 import socket
 import sys
 import threading
@@ -9,11 +9,13 @@ from pathlib import Path
 
 import pytest
 
-wire = runpy.run_path(str(Path(__file__).parents[2] / "audit" / "wire.py"))
-
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux dates the bytes of TCP")
-def test_an_answer_is_dated_by_its_own_bytes_and_not_by_a_hang_up() -> None:
+def test_an_answer_is_dated_by_its_own_bytes_and_not_by_a_hang_up(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.syspath_prepend(Path(__file__).parents[2])
+    wire = importlib.import_module("checks.harness.wire")
     times: dict[str, float] = {}
     asked, done = threading.Event(), threading.Event()
 
@@ -43,6 +45,6 @@ def test_an_answer_is_dated_by_its_own_bytes_and_not_by_a_hang_up() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, args=(listener,), daemon=True).start()
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-        outcome = wire["exchange"](url, wire["message"]("GET", "/"), 30, starved_clock)
+        outcome = wire.exchange(url, wire.message("GET", "/"), 30, starved_clock)
     assert outcome["status"] == 200
     assert times["before"] - 0.25 < outcome["got"] < times["after"] + 0.25
