@@ -71,7 +71,8 @@ The return must be delayed until the addresses are ready, or nothing is begun. I
 ## Other labs
 
 On the Zen 3, with the threshold of 16 labs and with none, as shares of 0.2.0's time: a lab without replicates took 0.88 and 0.83, one of a million 0.85 and 0.82, and one of 100,000 0.95 and 1.05.
-The new seed's lab takes 184.7 bytes a spectrum.
+The new seed's lab takes 184.7 bytes a spectrum. In `bench lab --spectra 20000000 --seed 90817 --first-wave 1 --hours 1`, once on a busy Zen 5, recent layers cost 1.9%, and 3.8% at worst.
+Merging took 2.4% of a core, and none of 19,750 answers was wrong.
 
 ## How it is tested
 
