@@ -177,3 +177,45 @@ In an earlier sitting 0.3 passed 494 for 10 s, and then only 363 and 311 for 30 
 | 0.3, run 3 | 420 | 73.96 | 23.57 | 672 | 970 | 17.1 | 62 |
 | 0.3, run 3 | 490 | 65.89 | 33.75 | 649 | 963 | 16.9 | 60 |
 | 0.3, run 3 | 560 | 70.76 | 28.64 | 689 | 967 | 20.3 | 71 |
+
+## The release, beside 0.2.0
+
+08a89b51 and the code of 0.3.0 ran by turns, three times each, on 32 cores of a virtual Zen 3 (family 25, model 1), built with `--profile quick`. Each kind of mesh had a fresh machine. No checked answer was wrong.
+"Host" is the seconds that the cores waited for their host during a whole run. We had decided beforehand to distrust a run with over about 30, and to read a wait from the second trial of a repeated rate.
+
+### 2,000 labs of 20,000
+
+f31e845d, with `SEED=81302 scripts/thin-labs BINARY 2000 20000 10 400 400 480 560 640 720`. Each rate was held for 8 s, with ten spectra checked.
+A cell has the good and the refused batches in %, the median wait and the 99th percentile in ms, and the cores.
+
+| Run | Host | 400 | 400 again | 480 | 560 | 640 | 720 |
+|---|---|---|---|---|---|---|---|
+| 0.2.0, 1 | 4.6 | 99.94, 0, 742/972, 20.8 | 100, 0, 743/972, 20.8 | 92.53, 5.49, 798/973, 22.4 | 72.52, 27.39, 770/972, 21.8 | 55.49, 38.59, 870/973, 20.7 | 56.84, 43.11, 766/972, 20.8 |
+| 0.3.0, 1 | 2.2 | 99.94, 0, 476/922, 16.3 | 100, 0, 485/942, 17.3 | 99.97, 0, 504/964, 19.8 | 100, 0, 529/968, 21.8 | 99.82, 0, 593/972, 23.8 | 72.99, 22.29, 651/971, 21.2 |
+| 0.2.0, 2 | 1.2 | 100, 0, 723/972, 19.7 | 99.88, 0, 732/972, 18.9 | 100, 0, 774/972, 21.4 | 76.88, 15.56, 852/973, 21.1 | 68.77, 24.57, 846/973, 22.1 | 57.50, 42.38, 773/972, 19.9 |
+| 0.3.0, 2 | 0.9 | 100, 0, 479/921, 16.4 | 99.94, 0, 486/944, 16.3 | 100, 0, 489/950, 18.5 | 100, 0, 513/964, 21.1 | 100, 0, 522/968, 22.2 | 100, 0, 578/971, 24.1 |
+| 0.2.0, 3 | 1.8 | 100, 0, 720/972, 18.6 | 100, 0, 728/972, 19.3 | 99.97, 0, 758/972, 21.4 | 76.72, 18.50, 781/973, 21.6 | 65.27, 34.73, 756/972, 20.2 | 61.22, 38.59, 777/972, 20.3 |
+| 0.3.0, 3 | 0.6 | 100, 0, 476/893, 16.2 | 100, 0, 483/949, 15.9 | 100, 0, 492/962, 18.5 | 100, 0, 503/966, 21.0 | 99.98, 0, 516/968, 22.2 | 99.97, 0, 554/969, 23.3 |
+
+**The median wait meets its goal of 500 ms,** with 483 to 486 against 728 to 743. **The highest passing rate is 1.5 times that of 0.2.0, where we wanted twice:** 640, 720 and 720 against 400, 480 and 480.
+Two runs passed the highest rate that we offered, so their peaks may be higher. They were 76 and 79% busy there, which leaves little hope for 960.
+
+### 200 labs of 100,000, on a calmer host
+
+e5a414ea, with `SEED=81301 scripts/thin-labs BINARY 200 100000 100 40 40 400 440 480 520 560`. The cells are as above.
+
+| Run | Host | 40 | 40 again | 400 | 440 | 480 | 520 | 560 |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0, 1 | **58.5** | 100, 0, 558/818, 3.6 | 100, 0, 559/885, 3.6 | 83.88, 15.75, 643/958, 18.5 | 65.94, 31.87, 669/970, 19.6 | 62.86, 32.71, 685/971, 20.2 | 72.38, 27.16, 689/966, 20.7 | 74.53, 23.17, 718/969, 24.4 |
+| 0.3.0, 1 | 22.9 | 100, 0, 405/599, 3.4 | 100, 0, 403/600, 3.4 | 100, 0, 603/880, 19.1 | 99.89, 0, 614/921, 20.1 | 99.79, 0, 626/935, 21.7 | 99.78, 0, 676/942, 24.4 | 51.58, 37.90, 671/985, 19.6 |
+| 0.2.0, 2 | 4.4 | 100, 0, 555/807, 3.4 | 100, 0, 559/817, 3.5 | 99.97, 0, 643/952, 21.6 | 99.89, 0, 666/955, 23.9 | 98.88, 0, 714/965, 25.6 | 56.56, 29.54, 733/973, 22.8 | 71.09, 27.72, 673/966, 22.5 |
+| 0.3.0, 2 | 6.0 | 100, 0, 406/690, 2.9 | 100, 0, 402/721, 2.9 | 100, 0, 596/852, 18.5 | 99.97, 0, 611/877, 20.0 | 99.95, 0, 626/935, 22.1 | 99.71, 0, 657/947, 23.8 | 47.95, 29.84, 747/981, 22.0 |
+| 0.2.0, 3 | 11.6 | 100, 0, 553/789, 3.2 | 100, 0, 555/807, 3.3 | 99.97, 0, 647/949, 21.7 | 99.91, 0, 667/954, 23.8 | 99.56, 0, 688/967, 25.0 | 65.26, 26.88, 706/973, 22.4 | 71.00, 27.41, 700/966, 22.0 |
+| 0.3.0, 3 | 7.8 | 100, 0, 408/655, 2.9 | 100, 0, 401/664, 3.1 | 99.97, 0, 595/880, 17.9 | 99.83, 0, 610/886, 19.7 | 99.74, 0, 628/913, 21.6 | 99.64, 0, 651/951, 23.4 | 88.33, 0, 714/971, 26.9 |
+
+**The median wait is on the line of its goal, 0.72:** the pairs give 0.721, 0.719 and 0.723. The first trials give 0.726 to 0.738, and none comes near 380 ms.
+**The highest passing rate misses its goal of 1.5 times.** It is 520 in every run, against 440 and 480, so 1.18 and 1.08 times. We compare no rate with the disturbed first run, and the second missed 480 only narrowly.
+
+One figure is worse. At 560, 0.3.0 had 52 and 48% good batches in two runs, where 0.2.0 had 71 to 75%. These were its first seconds of overload, and 0.2.0 had 57 and 65% in its own, at 520.
+
+The short wait does not last under load here: at 400 a second it is about 600 ms, against 645.
