@@ -598,3 +598,7 @@ The same reader checked `a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` 
 ## The limits of 0.2.0 after a fault (F1240)
 
 `a_load_that_began_during_a_fault_is_let_in_soon_after_it` is unchanged, and looser than the test of 0.2.0. The new `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare` has those limits, and is an expected failure. Not yet checked.
+
+## The simulated operator's choice (F1430)
+
+In the lab's simulation, `settle_disputes` counts receipts in the present records of the directory and the ledgers, and no longer in all past histories. Every assertion, fault and seed is the same. Not yet checked.

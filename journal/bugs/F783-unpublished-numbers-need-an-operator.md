@@ -9,6 +9,7 @@ Found by the lab's simulation, in seeds 23,049,780, 23,136,823 and 23,794,224. I
 3. The first node returns. Its ledger and the directory differ at N, and it is `damaged` until a peer confirms the lab or an operator runs `lab settle`.
 
 No disk was lost, neither file has a receipt, and nothing is lost or wrong. Either choice is right. We traced the first two seeds. The third fails the same assertion, and we only saw that it has a restore and a restart. So do 25,076,433 and 25,324,715, which we did not trace.
+Seeds 31,391,199, 31,602,910 and 31,813,467 have two ledgers that give one unpublished number to different files, neither with a receipt. In the last two, the restart is a second restore.
 
 ## Why the node cannot tell
 

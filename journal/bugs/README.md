@@ -416,3 +416,4 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
+| F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |

@@ -19,10 +19,15 @@ impl World {
                 promises.has_lost_a_disk || self.directory.tails.was_any_restored(),
                 "an ordinary restore needs an operator"
             );
+            // A choice can keep only what the directory or a ledger still has.
+            let mut held = vec![self.directory.present_history(lab).to_vec()];
+            held.extend(self.labs[lab].iter().map(|&node| {
+                let machine = &self.nodes[node].running.as_ref().unwrap().machine;
+                machine.records().map(|record| record.digest).collect()
+            }));
             // The choice holds for the later numbers too, so it goes by all the receipts.
             let receipts_kept = |digest| {
-                let all = self.directory.histories[lab].iter();
-                let its = all.filter(|it| it.get(number as usize - 1) == Some(&digest));
+                let its = held.iter().filter(|it| it.get(number as usize - 1) == Some(&digest));
                 let kept = its.map(|history| {
                     let receipts = promises.receipts.iter();
                     receipts.filter(|it| history.get(it.0 as usize - 1) == Some(&it.1)).count()

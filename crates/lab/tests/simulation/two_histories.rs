@@ -189,6 +189,30 @@ fn an_operator_chooses_between_histories_of_which_neither_knows_the_other() {
     }
 }
 
+/// Both histories gave file 3 the same number, but the abandoned disks were copied before that.
+#[test]
+fn an_operator_counts_no_receipt_for_a_side_that_has_forgotten_it() {
+    for mut world in worlds() {
+        world.directory.begin_era();
+        world.run_for(ms(5000));
+        let empty = world.copy_disks();
+        world.save([1]);
+        let abandoned = world.copy_disks();
+        world.save([3]);
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.save([2, 3]);
+        // File 2 stands for one that the lab has recorded by itself.
+        world.promises[0].receipts.retain(|receipt| receipt.1 == digest(3));
+        world.directory.backups.push(world.directory.state.clone());
+        world.go_back(EMPTY + 1, Some(abandoned));
+        world.start_lab();
+        world.await_recovery();
+        assert!(world.tally.contains_key("settlements after a lost disk"));
+        assert_eq!(world.directory.present_history(0)[..3], [2, 3, 1].map(digest));
+    }
+}
+
 #[test]
 fn a_record_that_a_deposed_leader_published_takes_no_receipts_number() {
     for (keep, is_ledger_old) in [(1, false), (1, true), (2, true)] {
