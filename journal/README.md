@@ -134,13 +134,13 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 In the order in which we would take them on.
 
-1. **A query at a large lab.** Thirty-two labs of 6 million carry 1.27 times the rate of 0.2.0, and we need twice ([results-0.3.md](results-0.3.md)). Labs take three quarters of the CPU there ([query-costs.md](query-costs.md)).
+1. **A query at a large lab.** Thirty-two labs of 6 million carry 1.31 times the rate of 0.2.0, and we need twice ([results-0.3.md](results-0.3.md)). Labs take three quarters of the CPU there ([query-costs.md](query-costs.md)).
    The kernel is bound by its instructions ([pacing.md](pacing.md)), and few labs give weak thresholds ([patience.md](patience.md)).
 2. **Gateways are slow to stop refusing after a fault** ([surging-quota.md](surging-quota.md)), and once they refuse, they settle with a quarter of the cores idle.
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer
    take another round trip or two ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
-4. **Cold frames.** Among 2,000 thin labs, labs cost twice their floor and leaves four times ([cold-frames.md](cold-frames.md)). Among 200, no gain in the highest rate has been shown.
+4. **Cold frames.** Among 2,000 thin labs, labs cost twice their floor and leaves four times ([cold-frames.md](cold-frames.md)). Among 200, the highest rate is only 1.1 to 1.2 times that of 0.2.0.
 5. **The width of the tiers has a fixed price,** about 25 cores for 256 leaves and 128 regionals, whatever the load ([full-size-run.md](full-size-run.md)).
 
 The breaches of promises that are still open are in [bugs/](bugs).

@@ -1,6 +1,6 @@
 # The wait and the highest rate of 0.3, beside 0.2.0
 
-We wanted a shorter wait, and twice the batches among 2,000 labs. **The wait fell by over a quarter among 200 labs and among dense ones, but by less than a tenth among 2,000.
+We wanted a shorter wait, and twice the batches among 2,000 labs. [The last section](#the-release-beside-020) has the release's figures. At first, **the wait fell by over a quarter among 200 labs and among dense ones, but by less than a tenth among 2,000.
 We saw no gain in the highest rate.**
 
 ## How we measured
@@ -219,3 +219,56 @@ e5a414ea, with `SEED=81301 scripts/thin-labs BINARY 200 100000 100 40 40 400 440
 One figure is worse. At 560, 0.3.0 had 52 and 48% good batches in two runs, where 0.2.0 had 71 to 75%. These were its first seconds of overload, and 0.2.0 had 57 and 65% in its own, at 520.
 
 The short wait does not last under load here: at 400 a second it is about 600 ms, against 645.
+
+### 32 labs of 6 million, again
+
+96a8e9f7, with the default seed. Each version's labs were filled once, and resumed for each run. The search began at 290 for 0.2.0 and at 400 for 0.3.0.
+
+```sh
+scripts/overload hundreds peak --binary BINARY --dir m --begin-at RATE --shape='--labs 32 --spectra-per-lab 6000000' --set lab.index_in_memory=true --seconds 30
+```
+
+| Run | Host | P /s | Search | Good % | Refused % | Wait | Busy % |
+|---|---|---|---|---|---|---|---|
+| 0.2.0, 1 | 3.3 | 331 | 290+ 377- 331+ 353- 331+ | 99.50 | 0 | 704/948 | 82 |
+| 0.3.0, 1 | 0.5 | 427 | 400+ 520- 456- 427+ 427+ | 99.66 | 0 | 664/930 | 74 |
+| 0.2.0, 2 | 1.4 | 306 | 290+ 377- 331+ 353- 331- 306+ | 99.74 | 0 | 673/914 | 73 |
+| 0.3.0, 2 | 0.6 | 456 | 400+ 520- 456+ 487- 456+ | 99.20 | 0 | 708/951 | 85 |
+| 0.2.0, 3 | 0.5 | 327 | 290+ 377- 331+ 353+ 353- 327+ | 99.44 | 0 | 689/959 | 78 |
+| 0.3.0, 3 | 0.6 | 400 | 400+ 520- 456- 427- 400+ | 99.62 | 0 | 661/938 | 75 |
+
+**The medians give 1.31 times the rate, where we wanted twice.** The pairs give 1.22 to 1.49, so this shows no gain over the 1.27 above. The labs were fresh, and had not taken deposits for hours.
+
+### 32 dense labs
+
+52e7ca79. The four commits of this section differ only in tests, test data and documents.
+
+```sh
+spectramesh bench mesh --seed 81303 --researchers 3000 --wan global --guarded --set lab.daily_budget=1000000000 \
+    --labs 32 --spectra-per-lab 4000000 --mass-slice 0.05 --batches-per-s 40 --warm-up 12 --seconds 15 --check 20
+```
+
+| Run | Host | Wait | Cores, summed over the nodes' roles | Of them, labs | Network, MB/s | Repaired, of 913 guessed batches | A deposit's median, ms |
+|---|---|---|---|---|---|---|---|
+| 0.2.0, 1 | 0.2 | 540/668 | 2.34 | 1.37 | 91.2 | | 880 |
+| 0.3.0, 1 | 0.4 | 401/561 | 2.20 | 1.28 | 103.0 | 29 | 938 |
+| 0.2.0, 2 | 0.1 | 538/663 | 2.30 | 1.36 | 91.3 | | 848 |
+| 0.3.0, 2 | 0.4 | 402/561 | 2.27 | 1.31 | 102.9 | 28 | 939 |
+| 0.2.0, 3 | 0.6 | 543/653 | 2.48 | 1.46 | 91.5 | | 717 |
+| 0.3.0, 3 | 0.4 | 403/556 | 2.32 | 1.33 | 103.5 | 32 | 844 |
+
+Every batch was good. **The median wait is 0.74 of that of 0.2.0, for 1 to 6% less CPU, so this goal is met.**
+Two figures are worse. The nodes sent 13% more bytes, and the median of a run's 16 deposits took 58 to 127 ms longer. We did not look for the causes.
+
+### The release against its goals
+
+| Goal | Measured | Verdict |
+|---|---|---|
+| 0.72 of the median wait among 200 labs, and towards 380 ms | 0.719 to 0.723, and 402 ms | On the line |
+| A median of 500 ms among 2,000 labs | 485 ms | Met |
+| Twice the highest rate there | 1.5 times, with no rate over 720 tried | **Missed** |
+| 1.5 times the highest rate among 200 labs | 1.08 and 1.18 times | **Missed** |
+| 0.85 of the median wait among dense labs, for no more CPU | 0.74, for no more CPU | Met |
+| Twice the highest rate among 32 labs of 6 million | 1.31 times | **Missed** |
+
+Thin labs held each rate for only 8 s, so both versions might pass less over 30 s. Gateways still refuse with cores to spare: whenever those of 0.3.0 did, the machine was 63 to 71% busy.
