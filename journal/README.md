@@ -50,6 +50,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [digests-for-removals.md](digests-for-removals.md) | How a mesh knows that a number was given anew |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
+| [founding.md](founding.md) | Founding a mesh from one file |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
 | [releasing-0.3.md](releasing-0.3.md) | The old guides against the new release, the old folders, the wheel, and what was not tried |
 | [levels.md](levels.md) | Rolling upgrades: where the level lives, the second build for CI, sample bytes, and the folders of old releases |
@@ -115,7 +116,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [safety-net.md](safety-net.md) | Which probes and checks CI runs, how they share the cores, and what they caught |
 | [one-harness.md](one-harness.md) | How the audit, the promise check and the probes came to share one harness, and what stays apart |
 | [checks-of-the-redesigns.md](checks-of-the-redesigns.md) | Four millions of schedules, the probes, and what the testers of the redesigns found |
-| [last-checks.md](last-checks.md) | The probes, audits and simulations after the last fix, and what they still found |
+| [last-checks.md](last-checks.md) | The probes, audits and simulations after the last fix of 0.2, and what they still found |
+| [last-check-0.3.md](last-check-0.3.md) | The same for 0.3, with old folders, installs and planted bugs |
 
 | Records of runs | |
 |---|---|
@@ -135,8 +137,9 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 In the order in which we would take them on.
 
 1. **A query at a large lab.** Thirty-two labs of 6 million carry 1.31 times the rate of 0.2.0, and we need twice ([results-0.3.md](results-0.3.md)). Labs take three quarters of the CPU there ([query-costs.md](query-costs.md)).
-   The kernel is bound by its instructions ([pacing.md](pacing.md)), and few labs give weak thresholds ([patience.md](patience.md)).
+   The kernel is bound by its instructions ([pacing.md](pacing.md), [second-lines.md](second-lines.md)), and few labs give weak thresholds ([patience.md](patience.md)).
 2. **Gateways are slow to stop refusing after a fault** ([surging-quota.md](surging-quota.md)), and once they refuse, they settle with a quarter of the cores idle.
+   The cut goes on deepening while the queue drains. A quota that eases quickly mends the first, and fails in floods ([easing-a-quota.md](easing-a-quota.md)).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer
    take another round trip or two ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).

@@ -35,3 +35,4 @@ So is `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare`
 ## On real processes
 
 [The promise check](../promise-check.md#on-c64056a8) then had spells of 429 after faults, at a quarter of the mesh's limit, on seeds 122112 and 122113. They may be this bug, which would then need less load than we thought.
+[The last check](../last-check-0.3.md#the-promise-check) had such spells on two of four seeds. In one, refusals went on for over 30 s after the fault.
