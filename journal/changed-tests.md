@@ -593,12 +593,17 @@ The same reader checked `a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` 
 
 ## A first wave with a long deadline (F1031)
 
-`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` is no longer an expected failure. Its scene and its limit are the same. Not yet checked.
+`a_lone_run_with_a_long_deadline_gets_most_of_the_mesh` is no longer an expected failure. Its scene and its limit are the same. Somebody else read the change, and agrees.
 
 ## The limits of 0.2.0 after a fault (F1240)
 
-`a_load_that_began_during_a_fault_is_let_in_soon_after_it` is unchanged, and looser than the test of 0.2.0. The new `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare` has those limits, and is an expected failure. Not yet checked.
+`a_load_that_began_during_a_fault_is_let_in_soon_after_it` is unchanged, and looser than the test of 0.2.0. The new `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare` has those limits, and is an expected failure. Somebody else read the change, and agrees.
 
 ## The simulated operator's choice (F1430)
 
-In the lab's simulation, `settle_disputes` counts receipts in the present records of the directory and the ledgers, and no longer in all past histories. Every assertion, fault and seed is the same. Not yet checked.
+In the lab's simulation, `settle_disputes` counts receipts in the present records of the directory and the ledgers, and no longer in all past histories. Every assertion, fault and seed is the same. Somebody else read the change, and agrees.
+
+## The last check
+
+`test_audit_wire.py` imports the audit's client from the harness, and is otherwise the same.
+Three bugs of `scripts/plant-bugs` have another place or another checker, since they were [no longer caught](last-check-0.3.md#bugs-planted-in-the-source). Nobody else has read these changes.

@@ -27,7 +27,7 @@ Each part had seven to ten cores, and builds of idle priority ran beside three o
 | 0: five meshes and 62 removals | Passed, and every planted bug was caught |
 | 1: ten directed meshes | Eight passed. In seed 11, `long_texts` had 45 late batches of 140 and did not provoke its case. In seed 19, two spells of `unasked_pause` had 8 good batches of 9, and 2 of 6. The audit's own threads woke 120 to 250 ms late then. Neither was traced |
 | 2: nine chosen meshes | Eight passed. In seed 44, a restore was felt for 5.8 s ([F1001](bugs/F1001-slow-deposits-and-behind-on-far-links.md)) |
-| 3: fifteen floods | FLOODS |
+| 3: fifteen floods | Fourteen passed. `abandoned` did not provoke its case, though all its batches were good |
 
 `chaos` passed with the seeds 14101 and 14102.
 

@@ -58,3 +58,5 @@ since 0.7 P kept it 66 to 70% busy where P had kept it 84% busy. But we did not 
 The runs of 598d774 in this table were on a slow and busy host, where P for 2,000 labs was 303, 382 and 127. There `one-core` missed twice, with 0.72 of what was possible, and `recovery` three times.
 We then raised a lab's aim. **The slow tenth has since run only in simulation,** and `three` only on a quicker machine.
 [2,000 thin labs for 180 s](thin-labs-regression.md#since-then) met their goal in four runs of four.
+
+In sum, at twice their limit, meshes on 8 machines still gave over nine tenths of the good batches that they gave at the limit.
