@@ -607,3 +607,5 @@ In the lab's simulation, `settle_disputes` counts receipts in the present record
 
 `test_audit_wire.py` imports the audit's client from the harness, and is otherwise the same.
 Three bugs of `scripts/plant-bugs` have another place or another checker, since they were [no longer caught](last-check-0.3.md#bugs-planted-in-the-source). Nobody else has read these changes.
+
+`restart_forgets_a_dropped_log` makes 5,199 deposits, and not 3,599. Its scene needs a log of over 5,000 entries, and on a busy machine more deposits share a publication. Its verdict and its waits are the same.

@@ -39,13 +39,15 @@ We mended that operator, and ran 50,000 further schedules, but not the million a
 
 ## The probes
 
-PROBES
+Of the 106 runs that rest on timing or on an earlier binary, 102 passed, and four of open bugs failed as expected.
+Of the other 249, 245 passed, three failed as expected, and **one failed.** `restart_forgets_a_dropped_log` found no snapshot to damage.
+In 24 of 24 diagnostic runs on busy cores, its emptied replica caught up from the leader's whole log, so its scene was not staged. It [now makes more deposits](changed-tests.md#the-last-check).
 
 ## Old folders, old guides and installs
 
-- OLD
+- The data folders of b58e5a5, 76c8faa, 8bd944f and 08a89b51 open whole, and give the same answers (`released_folders_open_whole`).
 - The 48 commands in the guides of 0.2.0, its Python examples and its deployment guide work, also with its own clients. The four differences are in the changelog.
-- From a clean clone, the README's demo ran. `cargo install`, the wheel and `pip install` from a git URL gave the same hits, once the clone was deleted. READMETEST
+- From a clean clone, the README's demo ran. `cargo install`, the wheel and `pip install` from a git URL gave the same hits, once the clone was deleted. The README's test command passed in such a clone too.
 - The container image was never built, and the Grafana dashboard never drawn.
 
 ## Bugs planted in the source

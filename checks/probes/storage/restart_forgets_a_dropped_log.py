@@ -11,8 +11,9 @@ from checks.harness.verdict import judge, need, until, within
 def the_directory_still_waits():
     with founded(OperatedMesh) as mesh:
         mesh.join("hill")
+        # The log keeps its last 5,000 entries. Deposits can share a publication, so each is sure of only one entry.
         with ThreadPoolExecutor(12) as pool:
-            list(pool.map(lambda number: mesh.deposit("hill", number), range(1, 3600)))
+            list(pool.map(lambda number: mesh.deposit("hill", number), range(1, 5200)))
         need("a withdrawal", mesh.at_lab("hill", "/v1/deposits/1", method="DELETE")[0] == 200)
         until("there is a snapshot", (mesh.folder / "directory-0/data/snapshot").exists)
         time.sleep(4)
