@@ -160,7 +160,7 @@ impl World {
         self.assert_durable(lab, copies, |disk| disk.synced_ledger.contains(&fact));
     }
 
-    fn assert_durable(&self, lab: usize, copies: usize, has_it: impl Fn(&Disk) -> bool) {
+    pub fn assert_durable(&self, lab: usize, copies: usize, has_it: impl Fn(&Disk) -> bool) {
         let is_durable = self.disks_with(lab, has_it) >= copies.min(self.labs[lab].len());
         assert!(
             is_durable || self.promises[lab].has_lost_a_disk,

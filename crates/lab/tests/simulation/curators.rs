@@ -6,7 +6,7 @@ use directory::{Command, Revocation};
 use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
-use spectra::LabId;
+use spectra::{LabId, Provenance};
 use spectramesh_lab::machine::{DepositName, Refusal, Request, Response};
 
 use crate::checker::Promises;
@@ -49,13 +49,17 @@ impl World {
     }
 
     pub fn deposit(&mut self, node: NodeId, digest: Digest) {
+        self.deposit_as(node, digest, Provenance::default());
+    }
+
+    pub fn deposit_as(&mut self, node: NodeId, digest: Digest, provenance: Provenance) {
         trace!(self, "curator: deposits {} at node {node}", files::name(&digest));
         let save = move |world: &mut World, is_stored: bool| {
             if is_stored {
                 let was_retired = world.directory.has_retired(world.nodes[node].lab, &digest);
                 world.request(
                     node,
-                    Request::Deposit(files::describe(digest)),
+                    Request::Deposit(files::describe_as(digest, provenance)),
                     move |world, outcome| {
                         if let Ok(Response::Saved(number)) = outcome {
                             let is_retired =
@@ -63,6 +67,7 @@ impl World {
                             let is_futile = was_retired.is_some() && is_retired == was_retired;
                             assert!(!is_futile, "a retired deposit gets a receipt");
                             world.note_receipt(node, number, digest);
+                            world.note_reading(world.nodes[node].lab, (number, digest), provenance);
                             world.give_context(node, digest, |_| ());
                         }
                     },
@@ -72,7 +77,9 @@ impl World {
         self.request(node, Request::Admit, move |world, admitted| {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
             if admitted.is_ok() && machine.recognise(digest, None).removal.is_none() {
-                world.give_context(node, digest, move |world| world.store_file(node, digest, save));
+                world.give_context(node, digest, move |world| {
+                    world.store_file(node, (digest, provenance), save)
+                });
             }
         });
     }

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use library::Digest;
 use rand::prelude::*;
 use search::Decisions;
+use spectra::Provenance;
 use spectramesh_lab::machine::{Fact, IndexContents};
 
 #[derive(Clone, Copy)]
 pub struct StoredFile {
     pub order: u32,
     pub is_synced: bool,
+    pub provenance: Provenance,
 }
 
 /// The `data_dir`, which may be emptied or go back to a backup.
@@ -19,6 +21,8 @@ pub struct Disk {
     pub files: BTreeMap<Digest, StoredFile>,
     /// Never synced.
     pub index: BTreeMap<u32, Digest>,
+    /// What each number was last indexed from. The real index does not know this.
+    pub index_readings: BTreeMap<u32, Provenance>,
     pub ledger: Vec<Fact>,
     pub synced_ledger: Vec<Fact>,
     pub is_ledger_whole: bool,
@@ -33,9 +37,21 @@ pub struct PolicyFile {
 }
 
 impl Disk {
-    pub fn write_file(&mut self, digest: Digest) {
+    /// A file that is there stays, whatever its reading.
+    pub fn write_file(&mut self, digest: Digest, provenance: Provenance) {
         let order = self.files.len() as u32 + 1;
-        self.files.entry(digest).or_insert(StoredFile { order, is_synced: false });
+        self.files.entry(digest).or_insert(StoredFile { order, is_synced: false, provenance });
+    }
+
+    pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {
+        self.files.get(digest).map(|file| file.provenance)
+    }
+
+    /// The real log keeps a file of another reading, but no longer counts it.
+    pub fn require_reading(&mut self, digest: &Digest, recorded: Option<Provenance>) {
+        if recorded.is_some() && self.reading_of(digest) != recorded {
+            self.files.remove(digest);
+        }
     }
 
     /// Returns the file's order, if it is there.

@@ -4,7 +4,7 @@
 use directory::{Command, DirectoryError, LabChange};
 use library::Digest;
 use search::Permission;
-use spectra::LabId;
+use spectra::{LabId, Provenance};
 use spectramesh_lab::machine::*;
 
 use crate::directory_host::member;
@@ -125,7 +125,7 @@ impl World {
                 let describe = |digest: &Digest| {
                     Some(FileDescription {
                         order: disk.sync_file(digest)?,
-                        deposit: files::describe(*digest),
+                        deposit: files::describe_as(*digest, disk.reading_of(digest)?),
                     })
                 };
                 let found = digests.iter().filter_map(describe).collect();
@@ -159,9 +159,13 @@ impl World {
             Action::Install(deposits) => {
                 let mut outcome = outcome;
                 for (number, digest) in deposits.iter().filter(|_| !is_full) {
-                    if disk.files.contains_key(digest)
-                        && disk.index.entry(*number).or_insert(*digest) != digest
-                    {
+                    let recorded = node.running.as_ref().unwrap().recorded_reading(digest);
+                    disk.require_reading(digest, recorded);
+                    let Some(provenance) = disk.reading_of(digest) else { continue };
+                    if !disk.index.contains_key(number) {
+                        disk.index_readings.insert(*number, provenance);
+                    }
+                    if disk.index.entry(*number).or_insert(*digest) != digest {
                         outcome = Err("the number is taken".into());
                     }
                 }
@@ -227,15 +231,17 @@ impl World {
     pub fn store_file(
         &mut self,
         id: NodeId,
-        digest: Digest,
+        (digest, provenance): (Digest, Provenance),
         then: impl FnOnce(&mut World, bool) + 'static,
     ) {
         let node = &mut self.nodes[id];
         if !node.is_disk_full {
-            node.disk.write_file(digest);
+            node.disk.write_file(digest, provenance);
         }
         self.on_disk(id, move |world| {
-            let is_stored = world.nodes[id].disk.sync_file(&digest).is_some();
+            let disk = &mut world.nodes[id].disk;
+            let is_stored =
+                disk.sync_file(&digest).and(disk.reading_of(&digest)) == Some(provenance);
             world.note_file(id, digest);
             then(world, is_stored);
         });
@@ -266,17 +272,20 @@ impl World {
     }
 
     fn offer(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
-        let (other, can_send) =
-            (self.nodes[id].peers[peer], self.nodes[id].disk.files.contains_key(&digest));
-        let serve = move |world: &mut World, caller| match &world.nodes[other].running {
-            Some(running) if can_send && running.machine.may_keep(&digest) => {
-                world.store_file(other, digest, |world, is_kept| world.reply(caller, is_kept));
+        let node = &self.nodes[id];
+        let (other, sent) = (node.peers[peer], node.disk.reading_of(&digest));
+        let recorded = node.running.as_ref().unwrap().recorded_reading(&digest);
+        let serve = move |world: &mut World, caller| match (&world.nodes[other].running, sent) {
+            (Some(running), Some(sent)) if running.machine.may_keep(&digest) => {
+                world.nodes[other].disk.require_reading(&digest, recorded);
+                world.store_file(other, (digest, sent), move |world, _| {
+                    world.reply(caller, world.nodes[other].disk.reading_of(&digest))
+                });
             }
-            _ => world.reply(caller, false),
+            _ => world.reply(caller, None),
         };
-        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, is_kept| {
-            let kept = (is_kept == Some(true)).then(Default::default);
-            world.send(id, Event::Offered { peer, digest, kept });
+        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, kept| {
+            world.send(id, Event::Offered { peer, digest, kept: kept.flatten() });
         });
     }
 
@@ -285,19 +294,22 @@ impl World {
         let serve = move |world: &mut World, caller| {
             let node = &mut world.nodes[other];
             let may_send = node.running.as_ref().is_some_and(|it| it.machine.may_send(&digest));
-            let has_it = may_send.then(|| node.disk.sync_file(&digest).is_some());
-            world.reply(caller, has_it);
+            let sent =
+                may_send.then(|| node.disk.sync_file(&digest).and(node.disk.reading_of(&digest)));
+            world.reply(caller, sent);
         };
-        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, has_it| {
-            match has_it.flatten() {
+        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, sent| {
+            match sent.flatten() {
                 None => world.send(id, Event::Fetched(Err("it cannot ask its peer".into()))),
-                Some(false) => world.send(id, Event::Fetched(Ok(false))),
-                Some(true) => world.store_file(id, digest, move |world, is_stored| {
-                    world.send(
-                        id,
-                        Event::Fetched(is_stored.then_some(true).ok_or(DISK_FULL.into())),
-                    );
-                }),
+                Some(None) => world.send(id, Event::Fetched(Ok(false))),
+                Some(Some(sent)) => {
+                    world.store_file(id, (digest, sent), move |world, is_stored| {
+                        world.send(
+                            id,
+                            Event::Fetched(is_stored.then_some(true).ok_or(DISK_FULL.into())),
+                        );
+                    })
+                }
             }
         });
     }

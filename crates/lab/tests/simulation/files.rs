@@ -2,7 +2,7 @@
 
 use directory::{NewDeposit, Reading, SealedName};
 use library::Digest;
-use spectra::{Bins, Hit, Query, SearchOptions, score};
+use spectra::{Bins, Hit, Provenance, Query, SearchOptions, score};
 
 /// How many precursors there are. A lab may lack some, and so be ruled out.
 pub const PRECURSORS: u8 = 5;
@@ -27,9 +27,13 @@ pub fn spectrum(digest: &Digest) -> Query {
 }
 
 pub fn describe(digest: Digest) -> NewDeposit {
+    describe_as(digest, Provenance::default())
+}
+
+pub fn describe_as(digest: Digest, provenance: Provenance) -> NewDeposit {
     let (mut bins, Query { key, charge, .. }) = (Bins::default(), spectrum(&digest));
     bins.insert(key, charge);
-    NewDeposit { digest, name: SealedName::default(), reading: Reading::of(1), bins }
+    NewDeposit { digest, name: SealedName::default(), reading: Reading::new(1, provenance), bins }
 }
 
 /// The hit that a deposit gives, as (number, digest), at the lab of this ordinal.

@@ -16,6 +16,7 @@ mod frozen_node;
 mod gateway;
 mod node;
 mod operator;
+mod readings;
 mod recovery;
 mod search_links;
 mod tails;
@@ -146,6 +147,20 @@ fn they_do_so_too_if_deposits_have_contexts() {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&1000), "too few {what}");
     }
     assert!(seeds() != USUAL_SEEDS || total.get("contexts given again") < Some(&30));
+}
+
+#[test]
+#[ignore = "it shows N5, which is open"]
+fn they_do_so_too_if_a_run_has_several_readings() {
+    let total = run_all(|seed| {
+        let with_tails = |world: &mut World, length| {
+            world.plan_readings(length);
+            world.plan_tails(length);
+        };
+        run_with(seed, if seed % 4 == 0 { with_tails } else { World::plan_readings }).tally
+    });
+    let receipts = total.get("receipts for one of several readings");
+    assert!(seeds() != USUAL_SEEDS || receipts > Some(&1000));
 }
 
 #[test]

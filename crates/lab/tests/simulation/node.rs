@@ -7,6 +7,7 @@ use directory::{DirectoryError, Era};
 use net::DualClockInstant;
 use rand::prelude::*;
 use search::{Access, Budgets, Decisions, Permission};
+use spectra::Provenance;
 use spectramesh_lab::machine::*;
 
 use crate::disk::{Disk, PolicyFile};
@@ -24,6 +25,7 @@ pub struct Running {
     pub status: SearchStatus,
     /// The index that searches get.
     pub snapshot: IndexContents,
+    pub snapshot_readings: BTreeMap<u32, Provenance>,
     pub access: Access,
     /// What the policy in `access` follows from.
     pub in_force: Decisions,
@@ -35,6 +37,10 @@ pub struct Running {
 }
 
 impl Running {
+    pub fn recorded_reading(&self, digest: &library::Digest) -> Option<Provenance> {
+        self.machine.record_of(digest).map(|record| record.reading.provenance)
+    }
+
     /// Nine seconds after a node has heard of a retirement, it searches the deposit for nobody.
     fn check_grace_periods(&mut self, now: Instant) {
         let count = self.status.retired.len() - self.status.hinted;
@@ -125,6 +131,7 @@ impl World {
             machine: LabMachine::new(boot, now),
             status: SearchStatus::default(),
             snapshot,
+            snapshot_readings: node.disk.index_readings.clone(),
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
             in_force: decisions,
             waiting: BTreeMap::new(),
@@ -169,8 +176,9 @@ impl World {
             trace!(self, "node {id} <- {}", crate::files::abridge(&event));
         }
         let (now, run) = (self.clock_of(id), self.nodes[id].run);
-        let Some(running) = &mut self.nodes[id].running else { return };
+        let Node { running: Some(running), disk, .. } = &mut self.nodes[id] else { return };
         if let Event::Index(contents) = &event {
+            running.snapshot_readings = disk.index_readings.clone();
             running.snapshot = contents.clone();
         }
         let is_routine = matches!(event, Event::Timer | Event::SyncRequested);

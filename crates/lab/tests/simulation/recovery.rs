@@ -104,7 +104,7 @@ impl World {
             require(machine.report().uncommitted == 0, "a deposit is unsettled")?;
             require(waiting.is_empty(), "a request has no answer")?;
         }
-        self.fault_in_contexts(lab).map_or(Ok(()), Err)
+        self.fault_in_readings(lab).or(self.fault_in_contexts(lab)).map_or(Ok(()), Err)
     }
 
     /// As an operator does, with what a node lists as lost. A file that no disk has lost must not be.
@@ -116,7 +116,8 @@ impl World {
                 let may_be_gone = promises.has_lost_a_disk
                     || promises.asked_to_withdraw.contains(&lost.record.digest);
                 assert!(may_be_gone, "a recorded deposit is on no disk");
-                self.at_node(node, move |world, node| world.deposit(node, lost.record.digest));
+                let (digest, provenance) = (lost.record.digest, lost.record.reading.provenance);
+                self.at_node(node, move |world, node| world.deposit_as(node, digest, provenance));
             }
         }
     }

@@ -213,6 +213,7 @@ impl World {
             Some(messages) => uplink.link.handle_frame(messages, &state, access, now.monotonic),
             None => uplink.link.review_held(&state, access, now.monotonic),
         };
+        let (mut searched, era) = (Vec::new(), self.directory.state.cursor().era.number());
         for request in actions.searches.iter().flatten() {
             let (Target { ordinal, pin, .. }, options) =
                 (request.targets[0], &request.params.options);
@@ -227,6 +228,7 @@ impl World {
                     .deposits
                     .iter()
                     .filter(|(n, _)| pin.spans(*n) && !left_out.contains(n) && scope.holds(*n));
+                searched.extend(deposits.clone().filter(|_| request.params.era.0 == era));
                 let hits = deposits
                     .filter_map(|(n, digest)| files::hit(&query, options, ordinal, (*n, digest)));
                 for hit in files::best(hits.filter(|hit| hit.score >= entry.threshold), options) {
@@ -244,6 +246,7 @@ impl World {
             let delay = due.saturating_duration_since(now.monotonic);
             self.after(delay, Host::Node(id), move |world| world.review_held(id));
         }
+        self.check_searched_readings(id, &searched);
         self.send_to_leaf(id, child, actions.replies);
         if actions.needs_lease {
             self.send(id, Event::LeaseWanted);

@@ -14,6 +14,7 @@ use crate::contexts::ContextModel;
 use crate::directory_host::DirectoryHost;
 use crate::gateway::Gateway;
 use crate::node::Node;
+use crate::readings::ReadingModel;
 use crate::search_links::Tier;
 
 pub type NodeId = usize;
@@ -60,6 +61,7 @@ pub struct World {
     /// By lab.
     pub promises: Vec<Promises>,
     pub contexts: ContextModel,
+    pub readings: ReadingModel,
     pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
@@ -101,6 +103,7 @@ impl World {
             tier: Tier::default(),
             promises: labs.iter().map(|_| Promises::default()).collect(),
             contexts: ContextModel::default(),
+            readings: ReadingModel::default(),
             answers: Vec::new(),
             nodes,
             labs,

@@ -1,0 +1,123 @@
+//! Runs that curators convert in several ways. All readings of a run have one digest, so neither a
+//! running hash nor a pin tells them apart.
+
+use std::time::Duration;
+
+use library::Digest;
+use rand::prelude::*;
+use spectra::Provenance;
+
+use crate::disk::Disk;
+use crate::files;
+use crate::world::{Host, NodeId, World, ms, trace};
+
+/// Other curators send these files too, as they are.
+const RUNS: u8 = 6;
+
+#[derive(Default)]
+pub struct ReadingModel {
+    receipts: Vec<Receipt>,
+}
+
+struct Receipt {
+    lab: usize,
+    deposit: (u32, Digest),
+    provenance: Provenance,
+    /// How often the directory had been restored, if it had the record then.
+    restores: Option<u32>,
+}
+
+pub fn reading(nth: u8) -> Provenance {
+    Provenance { entries: Some([nth; 16]), converted: Some([nth; 16]), ..Provenance::default() }
+}
+
+impl World {
+    pub fn plan_readings(&mut self, length: Duration) {
+        for _ in 0..self.random.random_range(2..8) {
+            let time = length.saturating_sub(ms(1000)).mul_f64(self.random.random());
+            let lab = self.random.random_range(0..self.labs.len());
+            self.after(time, Host::Outside, move |world| world.race_readings(lab));
+        }
+    }
+
+    /// Each node gets a reading of its own. One of them may record it just before a restore.
+    fn race_readings(&mut self, lab: usize) {
+        let digest = files::digest(self.random.random_range(0..RUNS));
+        for node in self.labs[lab].clone() {
+            let provenance = reading(self.random.random_range(0..3));
+            let (time, is_doomed) =
+                (ms(self.random.random_range(0..30)), self.random.random_ratio(1, 4));
+            self.nodes[node].is_change_doomed |= is_doomed;
+            self.after(time, Host::Node(node), move |world| {
+                world.deposit_as(node, digest, provenance)
+            });
+            if self.random.random() {
+                self.later(move |world| {
+                    world.at_node(node, move |world, _| world.deposit_as(node, digest, provenance))
+                });
+            }
+        }
+    }
+
+    /// For a receipt that answers an upload of this reading.
+    pub fn note_reading(&mut self, lab: usize, deposit: (u32, Digest), provenance: Provenance) {
+        if provenance.converted.is_some() {
+            self.count("receipts for one of several readings");
+        }
+        let has_it = |disk: &Disk| disk.reading_of(&deposit.1) == Some(provenance);
+        if !self.promises[lab].asked_to_withdraw.contains(&deposit.1) {
+            self.assert_durable(lab, 2, has_it);
+        }
+        let is_recorded = self.recorded_reading(lab, deposit) == Some(provenance);
+        let restores = is_recorded.then_some(self.directory.restores);
+        self.readings.receipts.push(Receipt { lab, deposit, provenance, restores });
+    }
+
+    fn recorded_reading(&self, lab: usize, (number, digest): (u32, Digest)) -> Option<Provenance> {
+        let page = self.directory.page(lab).ok()?;
+        let record = page.deposits.get(number as usize - 1)?;
+        (record.digest == digest).then_some(record.reading.provenance)
+    }
+
+    /// A receipt holds unless both the directory and a disk of the lab have gone back.
+    fn binding_receipts(&self, lab: usize) -> impl Iterator<Item = &Receipt> {
+        let has_all_disks = !self.promises[lab].has_lost_a_disk;
+        self.readings.receipts.iter().filter(move |it| {
+            it.lab == lab && (has_all_disks || it.restores == Some(self.directory.restores))
+        })
+    }
+
+    /// The node has just searched these deposits, for a gateway that knows the present era.
+    pub fn check_searched_readings(&self, node: NodeId, searched: &[(u32, Digest)]) {
+        let indexed = &self.nodes[node].running.as_ref().unwrap().snapshot_readings;
+        for receipt in self.binding_receipts(self.nodes[node].lab) {
+            let is_right = !searched.contains(&receipt.deposit)
+                || indexed[&receipt.deposit.0] == receipt.provenance;
+            assert!(is_right, "a node searches another reading than has the receipt");
+        }
+    }
+
+    /// For a lab at rest, whose nodes have all the directory's records.
+    pub fn fault_in_readings(&self, lab: usize) -> Option<&'static str> {
+        let is_kept = |it: &Receipt| self.recorded_reading(lab, it.deposit) == Some(it.provenance);
+        if !self.binding_receipts(lab).all(is_kept) {
+            return Some("the reading that has a receipt is lost");
+        }
+        let page = self.directory.page(lab).ok()?;
+        for record in page.deposits.iter().filter(|it| !page.retired.contains(&it.number)) {
+            for &id in &self.labs[lab] {
+                let (disk, running) = (&self.nodes[id].disk, self.nodes[id].running.as_ref()?);
+                let held = [
+                    running.machine.record_of(&record.digest).map(|it| it.reading.provenance),
+                    disk.reading_of(&record.digest),
+                    running.snapshot_readings.get(&record.number).copied(),
+                ];
+                if held != [Some(record.reading.provenance); 3] {
+                    trace!(self, "node {id} has {held:?} for deposit {}", record.number);
+                    return Some("a node keeps another reading than is recorded");
+                }
+            }
+        }
+        None
+    }
+}
