@@ -16,6 +16,8 @@ use time::UtcDateTime;
 use crate::files::other_owner_of;
 
 const FILE: &str = "acts.jsonl";
+/// A token has 64 hexadecimal digits. One that lost a few when it was copied is still easy to guess.
+const FEWEST_SECRET_DIGITS: usize = 33;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Act {
@@ -23,7 +25,6 @@ pub struct Act {
     /// In seconds since 1970.
     pub time: i64,
     pub by: String,
-    /// No secret is ever an argument.
     pub command: Vec<String>,
     /// Nothing while it runs, or if it was killed.
     pub outcome: Option<String>,
@@ -36,6 +37,22 @@ impl Act {
         let (id, time) =
             (format!("{:x}", rand::random::<u64>()), UtcDateTime::now().unix_timestamp());
         Act { id, time, by, command, outcome: None, subjects: Vec::new() }
+    }
+
+    /// Takes out all that may be a token, and returns that. No command asks for a token, but one
+    /// can be typed in place of any argument, and an error then repeats it.
+    pub fn hide_tokens(&mut self) -> Vec<String> {
+        let mut hidden = Vec::new();
+        for text in self.command.iter_mut().chain(&mut self.outcome).chain(&mut self.subjects) {
+            let may_be_secret = |digits: &&str| digits.len() >= FEWEST_SECRET_DIGITS;
+            while let Some(digits) =
+                text.split(|it: char| !it.is_ascii_hexdigit()).find(may_be_secret)
+            {
+                hidden.push(digits.to_owned());
+                *text = text.replacen(digits, "[hidden]", 1);
+            }
+        }
+        hidden
     }
 }
 
@@ -50,6 +67,8 @@ impl ActLog {
 
     pub fn note(&self, act: &Act) -> anyhow::Result<()> {
         let path = self.folder.join(FILE);
+        let mut act = act.clone();
+        act.hide_tokens();
         let append = || {
             let mut options = File::options();
             options.read(true).append(true).mode(0o600);
@@ -67,13 +86,14 @@ impl ActLog {
             let mut last = [b'\n'];
             file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
             let start = if last == [b'\n'] { "" } else { "\n" };
-            file.write_all(format!("{start}{}\n", serde_json::to_string(act)?).as_bytes())?;
+            file.write_all(format!("{start}{}\n", serde_json::to_string(&act)?).as_bytes())?;
             file.sync_data()
         };
         append().with_context(|| format!("cannot log this act in {}", path.display()))
     }
 
-    /// The acts in the order in which they began, and the number of lines that are damaged.
+    /// The acts in the order in which they began, and the number of lines that are damaged. Those
+    /// that 0.3.0 logged may hold tokens.
     pub fn read(&self) -> anyhow::Result<(Vec<Act>, usize)> {
         let path = self.folder.join(FILE);
         let bytes = match fs::read(&path) {
@@ -113,5 +133,18 @@ mod tests {
         done.outcome = Some("done".into());
         log.note(&done).unwrap();
         assert_eq!(log.read().unwrap(), (vec![done, killed], 1));
+    }
+
+    #[test]
+    fn no_token_reaches_the_file() {
+        let (folder, token) = (tempfile::tempdir().unwrap(), crate::Token::generate().secret);
+        let log = ActLog::in_folder(folder.path());
+        let words = ["18446744073709551615", &token, &format!("--contact=Bearer {}", &token[1..])];
+        let mut act = Act::new("ada".into(), words.map(str::to_owned).into());
+        (act.outcome, act.subjects) = (Some(format!("no {token}, {token}")), vec![token.clone()]);
+        log.note(&act).unwrap();
+        assert!(!fs::read_to_string(folder.path().join(FILE)).unwrap().contains(&token[1..20]));
+        let logged = log.read().unwrap().0.remove(0);
+        assert_eq!(logged.command, [words[0], "[hidden]", "--contact=Bearer [hidden]"]);
     }
 }

@@ -27,10 +27,14 @@ impl GivenTokens<'_> {
 
     /// Every name, by its form in lower case.
     pub fn spellings(&self) -> anyhow::Result<HashMap<String, String>> {
+        Ok(self.names()?.into_iter().map(|name| (name.to_ascii_lowercase(), name)).collect())
+    }
+
+    fn names(&self) -> anyhow::Result<Vec<String>> {
         let files = files_in(&self.folder.path.join("researchers"))?;
         let singles = files.iter().filter_map(|file| file.file_stem()?.to_str());
         let names = singles.chain(self.by_intakes.keys().map(String::as_str));
-        Ok(names.map(|name| (name.to_ascii_lowercase(), name.to_owned())).collect())
+        Ok(names.map(str::to_owned).collect())
     }
 
     pub fn hashes_of(&self, name: &str) -> anyhow::Result<Vec<[u8; 32]>> {
@@ -41,6 +45,24 @@ impl GivenTokens<'_> {
 }
 
 impl AdminFolder {
+    /// The researchers to whom this folder has given any of these tokens, in order.
+    pub fn holders_of(&self, tokens: &[String]) -> anyhow::Result<Vec<String>> {
+        let mut holders = Vec::new();
+        if tokens.is_empty() {
+            return Ok(holders);
+        }
+        let hashes = Vec::from_iter(tokens.iter().map(|token| directory::token_hash(token)));
+        let given = self.given_tokens()?;
+        for name in given.names()? {
+            if given.hashes_of(&name)?.iter().any(|hash| hashes.contains(hash)) {
+                holders.push(name);
+            }
+        }
+        holders.sort_unstable();
+        holders.dedup();
+        Ok(holders)
+    }
+
     pub(crate) fn given_tokens(&self) -> anyhow::Result<GivenTokens<'_>> {
         let mut by_intakes = HashMap::<_, Vec<_>>::new();
         for path in files_in(&self.path.join(INTAKES))? {

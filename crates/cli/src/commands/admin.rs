@@ -218,7 +218,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     note(&act);
-    let outcome = carry_out(task, &path, &mut act.subjects).await;
+    let outcome = match log::refuse_tokens(act.clone(), &path) {
+        Ok(()) => carry_out(task, &path, &mut act.subjects).await,
+        Err(refusal) => Err(refusal),
+    };
     act.outcome = Some(match &outcome {
         Ok(code) if *code == ExitCode::SUCCESS => "done".to_owned(),
         Ok(_) => "done, but not yet everywhere".to_owned(),
@@ -273,7 +276,7 @@ async fn carry_out(
         Task::Invite(invite) => invite.write(&folder()?).await?,
         Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
         Task::AddResearchers(newcomers) => *subjects = newcomers.add(&folder()?).await?,
-        Task::Log(log) => folder().and_then(|_| log.print(&ActLog::in_folder(path)))?,
+        Task::Log(log) => log.print(&folder()?, &ActLog::in_folder(path))?,
         Task::Researchers { json } => {
             researchers::print(directory().await?.researchers().await?, json)?
         }

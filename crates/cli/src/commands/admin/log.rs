@@ -1,6 +1,8 @@
 //! `admin log`, and what each command writes for it.
 
-use admin::{Act, ActLog};
+use std::path::Path;
+
+use admin::{Act, ActLog, AdminFolder};
 use client::printable;
 use serde_json::json;
 use time::UtcDateTime;
@@ -19,10 +21,19 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn print(self, log: &ActLog) -> anyhow::Result<()> {
+    pub fn print(self, folder: &AdminFolder, log: &ActLog) -> anyhow::Result<()> {
         let (mut acts, damaged) = log.read()?;
         if damaged > 0 {
             eprintln!("warning: {damaged} of the log's lines are damaged, and are left out");
+        }
+        let hidden = Vec::from_iter(acts.iter_mut().flat_map(Act::hide_tokens));
+        if !hidden.is_empty() {
+            eprintln!(
+                "warning: an earlier release wrote what may be tokens into acts.jsonl{}. Replace \
+                 each, a researcher's with `spectramesh admin add-researcher NAME --replace`, and \
+                 then delete it from that file",
+                in_brackets(&folder.holders_of(&hidden)?)
+            );
         }
         if let Some(word) = &self.word {
             acts.retain(|act| {
@@ -64,6 +75,18 @@ pub fn own_act() -> Act {
     let by = ["SUDO_USER", "LOGNAME", "USER"].iter().find_map(|name| std::env::var(name).ok());
     let words = std::env::args_os().skip(2).map(|word| word.to_string_lossy().into_owned());
     Act::new(by.unwrap_or_else(|| "unknown".to_owned()), words.collect())
+}
+
+/// A token that became the name of a researcher, a group or a lab would be shown to others.
+pub fn refuse_tokens(mut act: Act, folder: &Path) -> anyhow::Result<()> {
+    let Ok(folder) = AdminFolder::open(folder) else { return Ok(()) };
+    if let Some(name) = folder.holders_of(&act.hide_tokens())?.first() {
+        anyhow::bail!(
+            "an argument is a token of {name}, so nothing was done. Commands take names. To end \
+             that token, run `spectramesh admin revoke-researcher {name}`"
+        );
+    }
+    Ok(())
 }
 
 /// A full disk must not keep anybody from revoking a stolen key.
