@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::memory::Memory;
 use crate::stored::Place;
-use crate::{Error, Result, page_cache};
+use crate::{Error, Result, page_cache, private_folder};
 
 const LAYER: &str = "layer";
 const SEGMENT: &str = "segment";
@@ -95,7 +95,11 @@ impl Folder {
     ) -> Result<T> {
         let Some(folder) = &self.path else { return Ok(T::default()) };
         let path = folder.join(name.text());
-        work(&path).map_err(Error::at(&path))
+        let outcome = match self.is_shared {
+            true => private_folder::within(folder, |folder| work(&folder.join(name.text()))),
+            false => work(&path),
+        };
+        outcome.map_err(Error::at(&path))
     }
 
     pub fn read(&self, name: Name) -> Result<Memory> {
@@ -192,4 +196,36 @@ fn holds(path: &Path, bytes: &[u8]) -> io::Result<bool> {
         }
     }
     Ok(file.read(&mut buffer)? == 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn what_a_stranger_puts_in_the_place_of_a_shared_folder_is_never_used() {
+        let place = tempfile::tempdir().unwrap();
+        let [path, own] = ["index", "own"].map(|name| place.path().join(name));
+        let (mut folder, _) = Folder::open(&path).unwrap();
+        folder.is_shared = true;
+        let (name, precious) = (Name::Layer(2), own.join(Name::Layer(2).text()));
+        private_folder::open(&own).and_then(|_| fs::write(&precious, "precious")).unwrap();
+        let open_to_all = || {
+            fs::create_dir(&path)?;
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o777))?;
+            symlink(&precious, path.join(name.text()))
+        };
+        for replace in [&open_to_all as &dyn Fn() -> _, &|| symlink(&own, &path)] {
+            fs::remove_dir_all(&path).and_then(|()| replace()).unwrap();
+            assert!(folder.read(name).is_err());
+            assert!(folder.write(name, b"index", true).is_err());
+            assert!(folder.repair(name, b"index").is_err());
+            assert_eq!(fs::read(&precious).unwrap(), b"precious");
+        }
+        fs::remove_file(&path).unwrap();
+        folder.write(name, b"index", true).unwrap();
+        assert_eq!(&folder.read(name).unwrap()[..], b"index");
+    }
 }

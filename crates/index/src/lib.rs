@@ -16,6 +16,7 @@ mod kept_groups;
 mod layer;
 mod memory;
 pub mod page_cache;
+pub mod private_folder;
 mod prefetch;
 mod recovery;
 mod room;

@@ -1,11 +1,10 @@
 //! An index that takes no room on the disk, and still outlasts its process.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
-use index::Index;
+use index::{Index, private_folder};
 
 use crate::{Error, Library};
 
@@ -53,16 +52,8 @@ fn remove_former_index(folder: &Path, shared_memory: &Path, name: &str) {
 
 /// Everybody may make folders in `/dev/shm`, so one that is there already must be our own.
 fn claim(folder: &Path) -> io::Result<fs::File> {
-    match DirBuilder::new().mode(0o700).create(folder) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-        _ => {}
-    }
-    let found = fs::symlink_metadata(folder)?;
-    if found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o077 != 0 {
-        return Err(io::Error::other("other users can reach it, so remove it"));
-    }
     // Nodes in containers may have one path for different folders.
-    let lock = fs::File::open(folder)?;
+    let lock = private_folder::open(folder)?;
     lock.try_lock().map_err(|_| io::Error::other("another node is using it"))?;
     Ok(lock)
 }
