@@ -127,6 +127,10 @@ impl Eras {
         all
     }
 
+    pub fn include(&self, era: Era) -> bool {
+        era == self.current || self.ended.contains_key(&era)
+    }
+
     /// Whether the cursor has seen more revisions of an earlier era than this history has.
     pub fn have_lost(&self, cursor: Cursor) -> bool {
         let kept = self.ended.get(&cursor.era).copied().unwrap_or(0);

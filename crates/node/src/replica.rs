@@ -40,5 +40,6 @@ impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Monitored for StatusRe
         metrics.gauge("directory_leading", "1 at the leader.", u32::from(is_leading));
         metrics.gauge("directory_term", "The Raft term.", status.term);
         metrics.gauge("directory_applied", "The last log entry applied.", status.applied_index);
+        metrics.gauge("directory_revision", "The changes that its state holds.", status.revision);
     }
 }

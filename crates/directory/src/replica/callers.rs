@@ -29,20 +29,39 @@ impl Core {
                 | LabChange::RecordSince(..)
                 | LabChange::Start
                 | LabChange::Publish(_),
-            ) => {
-                self.require_ready()?;
-            }
+            ) => self.require_current().await?,
             Request::ForLab(..) | Request::Administer(_) | Request::Amend { .. } => {
                 self.catch_up().await?
             }
             _ => {}
         }
         self.check_probation(is_on_probation)?;
+        self.check_state_for(&request).await?;
         self.check_caller(caller)?;
         let response = self.carry_out(caller, request).await;
         // A read has caught up by now, and may have met the revocation only then.
         self.check_probation(is_on_probation)?;
         self.check_caller(caller).and(response)
+    }
+
+    /// Nothing is answered from a state that may differ from the other replicas'.
+    async fn check_state_for(&self, request: &Request) -> Result<(), DirectoryError> {
+        match request {
+            // They tell of the nodes, and not of the state.
+            Request::Status
+            | Request::LastCheckIns
+            | Request::CallRoll(_)
+            | Request::ForceRecovery { .. }
+            | Request::Register(_)
+            | Request::Chart
+            | Request::Drain { .. }
+            | Request::Goodbye => Ok(()),
+            // After a restore these race against revoked keys, and no revision matters to them.
+            Request::GiveBack(_) | Request::ReportLoss => self.require_no_doubt(),
+            // It first leaves its report, and then looks for itself.
+            Request::CheckIn { .. } => Ok(()),
+            _ => self.require_sound().await,
+        }
     }
 
     /// The refusal is the one that a new connection would get.

@@ -209,7 +209,8 @@ impl Core {
         let query = std::mem::take(&mut report.tree);
         let wait = wait.min(if query.is_in_doubt { WAIT_IN_DOUBT } else { LONGEST_WAIT });
         self.check_ins.note(node, report, cursor);
-        self.require_ready()?;
+        self.require_no_doubt()?;
+        self.require_current().await?;
         self.ensure_seal_key().await?;
         let mut news = self.check_ins.news_for(node.role).subscribe();
         let mut roll_call = self.check_ins.roll_call.subscribe();
@@ -221,11 +222,10 @@ impl Core {
                 if node.role == Role::Gateway => {}
             () = sleep(wait) => {}
         }
-        self.require_ready()?;
-        // A leader that has only just been elected may not have applied its log.
-        if !self.is_admitted() {
-            return Err(DirectoryError::unavailable("the replica has not caught up yet"));
-        }
+        self.require_current().await?;
+        // A node of another era gets all revocations, however they are numbered, and must not be held up.
+        let is_same_era = self.machine.read().state.cursor().era == cursor.era;
+        if is_same_era { self.require_sound().await } else { self.require_no_doubt() }?;
         let (mut news, notices) = {
             let machine = self.machine.read();
             (machine.news_since(cursor, node), machine.state.notices_since(cursor, node.role))
@@ -254,7 +254,7 @@ impl Core {
     pub async fn spread_revocations(&self) {
         let mut shut_out_at = Cursor::default();
         loop {
-            let is_ready = self.require_ready().is_ok();
+            let is_ready = self.require_ready().is_ok() && self.is_current();
             let (revoked, latest) = {
                 let state = &self.machine.read().state;
                 self.endpoint.level().hear(state.level());

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Core;
-use crate::Era;
 use crate::raft::LogId;
 use crate::state::Command;
+use crate::{Cursor, Era};
 
 /// The eras that a replica's snapshot and log have been through.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +78,18 @@ impl Core {
     /// Whether a replica that has settled this can be brought up to date from this one's log.
     pub fn can_lead(&self, other: Settled) -> bool {
         self.continues(other.applied) && self.continues(other.membership)
+    }
+
+    /// Whether a replica that has `applied` this entry, and stands at `cursor`, is of another history.
+    /// More revisions from the same entries show no restore. They show that the states differ.
+    pub fn has_given_up(&self, applied: Option<LogId>, cursor: Cursor) -> bool {
+        !self.continues(applied) || {
+            let own = self.machine.read();
+            match applied.is_some_and(|last| own.can_tell(last)) {
+                true => !own.state.eras().include(cursor.era),
+                false => own.state.lacks(cursor),
+            }
+        }
     }
 
     /// Whether this replica's log goes on from that entry.

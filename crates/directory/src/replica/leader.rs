@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::{LinearizerOption, ReadPolicy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Core;
 use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerResponse};
@@ -21,12 +21,15 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 impl Core {
     /// Returns once the local state holds everything that was committed before the call.
     pub async fn catch_up(self: &Arc<Core>) -> Result<(), DirectoryError> {
+        let began = Instant::now();
         let caught_up = async {
             let reply = self.ask_leader(Lane::Control, PeerRequest::ReadIndex);
             let PeerReply::ReadIndex(id) = reply.await? else { return Err(no_majority()) };
             self.await_applied(id).await
         };
-        timeout(TIMEOUT, caught_up).await.map_err(|_| no_majority())?
+        timeout(TIMEOUT, caught_up).await.map_err(|_| no_majority())??;
+        self.note_current_as_of(began);
+        Ok(())
     }
 
     /// A count is not enough: a replica that was given up may have applied more, of another history.
@@ -81,7 +84,9 @@ impl Core {
     }
 
     pub async fn propose(self: &Arc<Core>, mut command: Command) -> Outcome {
+        self.require_no_doubt()?;
         self.check_level_of(&command).await?;
+        self.machine.read().state.complete_lookup(&mut command);
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(TIMEOUT / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;

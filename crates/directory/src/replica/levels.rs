@@ -53,9 +53,19 @@ impl Core {
         let is_lacking =
             |slot: &usize| !all[*slot].as_ref().is_some_and(|it| it.build.supports(level));
         match Vec::from_iter((0..all.len()).filter(is_lacking)) {
-            slots if slots.is_empty() => Ok(()),
+            slots if slots.is_empty() => self.check_all_agree().await,
             slots => Err(DirectoryError::Invalid(format!(
                 "the replicas of slots {slots:?} are silent, or do not support level {level}"
+            ))),
+        }
+    }
+
+    async fn check_all_agree(&self) -> Result<(), DirectoryError> {
+        match self.slots_not_in_agreement().await {
+            slots if slots.is_empty() => Ok(()),
+            slots => Err(DirectoryError::Invalid(format!(
+                "the replicas of slots {slots:?} are not known to have the leader's state; see what \
+                 `spectramesh status` says of them"
             ))),
         }
     }

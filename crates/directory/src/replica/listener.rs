@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
-use super::peers::MAX_PEER_FRAME;
+use super::peers::{MAX_PEER_FRAME, PeerAnswer, PeerRequest};
 use crate::Ending;
 use crate::protocol::{MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
 use crate::state::MAX_ADMIN_REQUEST;
@@ -42,8 +42,13 @@ impl Core {
         rpc::serve(connection, MAX_PEER_FRAME, |request| {
             let (core, checked) = (self.clone(), self.check_caller(&caller));
             async move {
-                checked?;
-                core.answer_peer(request).await
+                let is_status = matches!(request, PeerRequest::PeerStatus);
+                let response = match checked {
+                    Ok(()) => core.answer_peer(request).await,
+                    Err(refusal) => Err(refusal),
+                };
+                let report = (is_status && response.is_ok()).then(|| core.state_report());
+                PeerAnswer { response, report }
             }
         })
         .await

@@ -8,12 +8,10 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
-use super::lag::Lag;
 use super::peers::{Lane, Newcomer, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
 use super::recovery::{Action, next_action};
 use super::rejoin::REJOIN_TIMEOUT;
 use super::{Core, RaftInstance, ReplicaError};
-use crate::raft::LogId;
 use crate::{DirectoryError, Phase};
 
 const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
@@ -21,8 +19,12 @@ const PAUSE_OTHERWISE: Duration = Duration::from_millis(100);
 /// With every slot present, elections that take longer than this are stuck.
 const TIME_FOR_ELECTIONS: Duration = Duration::from_secs(8);
 const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
-const ABANDONED: &str = "the operator, since its disk has records that the other replicas gave up when \
-                         they went back to a backup; empty its `data_dir`, and start it again";
+const ABANDONED: &str = "the operator, since its disk has records that the other replicas lack. If they \
+                         went back to a backup or gave this slot up, empty its `data_dir`, and start \
+                         it again. If not, keep it, and upgrade the others";
+/// Only a leader of 0.3.0 refuses such a replica.
+const AHEAD: &str = "an upgrade of the leader, whose state lacks changes that this replica has \
+                     applied; keep this replica's `data_dir`";
 const OUT_OF_REACH: &str = "calls from the other replicas, which cannot reach it; check its firewall, \
                             and its address in their `directory`";
 
@@ -34,7 +36,6 @@ pub struct Notes {
     pub found_no_leader: bool,
     /// It leads, but too few of the others can call it.
     pub is_out_of_reach: bool,
-    pub lag: Lag,
     lost_slots: Option<(Vec<usize>, Instant)>,
 }
 
@@ -69,7 +70,6 @@ impl Core {
             if let Some(leader) = leader {
                 stuck_since = Instant::now();
                 self.notes().lost_slots = None;
-                self.note_lag(leader);
                 if let Err(error) = self.join(&instance, leader).await {
                     return error;
                 }
@@ -137,22 +137,17 @@ impl Core {
         instance: &RaftInstance,
         leader: &PeerStatus,
     ) -> Result<(), ReplicaError> {
-        let update = format!("slot {} to bring it up to date", leader.id.slot());
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
-            let what = match &*self.notes() {
-                Notes { is_out_of_reach: true, .. } => OUT_OF_REACH.to_owned(),
-                Notes { lag, .. } if lag.is_behind => update,
-                _ => String::new(),
-            };
-            self.wait_for(what);
+            let is_out_of_reach = self.notes().is_out_of_reach;
+            self.wait_for(if is_out_of_reach { OUT_OF_REACH } else { "" }.to_owned());
             return Ok(());
         }
         let era = leader.history.current;
         if *instance.era.get_or_init(|| era) != era {
             return self.start_over(instance, LogFate::Kept).await;
         }
-        if self.notes().waiting_for != ABANDONED {
-            self.wait_for(update);
+        if ![ABANDONED, AHEAD].contains(&self.notes().waiting_for.as_str()) {
+            self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
         }
         let cursor = self.machine.read().state.cursor();
         let newcomer = Newcomer { id: instance.id, era, settled: self.settled(), cursor };
@@ -161,6 +156,8 @@ impl Core {
         match self.ask(leader.id.slot(), Lane::Control, &request, time_limit).await {
             Ok(PeerReply::DropLog) => self.start_over(instance, LogFate::Dropped).await?,
             Ok(_) => {}
+            // A restore would have begun another era.
+            Err(DirectoryError::Rewound) if cursor.era == era => self.wait_for(AHEAD.to_owned()),
             Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
             Err(error) => tracing::info!(%error, "not admitted yet"),
         }
@@ -180,12 +177,6 @@ impl Core {
             self.start_next_instance(None).await?;
         }
         Ok(())
-    }
-
-    fn note_lag(&self, leader: &PeerStatus) {
-        let index = |last: Option<LogId>| last.map_or(0, |last| last.index);
-        let own = index(self.machine.read().meta.last_log_id);
-        self.notes().lag.observe(own, index(leader.settled.applied), Instant::now().into());
     }
 
     fn lost_slots(&self) -> Option<Vec<usize>> {

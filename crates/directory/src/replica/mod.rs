@@ -4,11 +4,12 @@ mod allowance;
 mod callers;
 mod check_ins;
 mod compaction;
+mod comparing;
 mod erasing;
 mod glances;
 mod history;
 mod installing;
-mod lag;
+mod keeping_up;
 mod leader;
 mod levels;
 mod listener;
@@ -36,6 +37,7 @@ use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
 use tokio::sync::Semaphore;
 
 use self::check_ins::CheckIns;
+use self::comparing::{Comparisons, Verdict};
 use self::installing::IncomingSnapshot;
 use self::membership::Notes;
 use self::network::Network;
@@ -151,6 +153,8 @@ impl Replica {
             check_ins: CheckIns::default(),
             registry: Mutex::default(),
             probation: Default::default(),
+            current_as_of: Mutex::new(Instant::now().into()),
+            comparisons: Comparisons::default(),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -173,6 +177,13 @@ impl Replica {
         move || core.metrics(|all| all.purged.map(|last| last.index))
     }
 
+    /// Applies a command that is in no log.
+    #[cfg(test)]
+    pub(crate) fn state_changer(&self) -> impl Fn(crate::Command) + Send + Sync + use<> {
+        let machine = self.core.machine.clone();
+        move |command| machine.apply_unlogged(command)
+    }
+
     /// Serves until it fails or `stop` is ready. A leader hands over before it stops.
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), ReplicaError> {
         let Replica { core, listener } = self;
@@ -186,6 +197,8 @@ impl Replica {
             error = core.keep_volumes() => Err(error.into()),
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations() => Ok(()),
+            () = core.keep_up() => Ok(()),
+            () = core.compare_states() => Ok(()),
             () = core.erase_names() => Ok(()),
             () = core.compact_log() => Ok(()),
             () = core.peers.keep_connected() => Ok(()),
@@ -269,6 +282,8 @@ struct Core {
     check_ins: CheckIns,
     registry: Mutex<Registry>,
     probation: probation::Probation,
+    current_as_of: Mutex<tokio::time::Instant>,
+    comparisons: Comparisons,
 }
 
 impl Core {
@@ -293,6 +308,7 @@ impl Core {
         let next = RaftInstance::begin(id, config, &self.network, &self.log, &self.machine).await?;
         era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;
+        self.note_current_as_of(Instant::now().into());
         Ok(id)
     }
 
@@ -353,8 +369,9 @@ impl Core {
     fn checked_phase(&self) -> Phase {
         match self.phase() {
             Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
-            Phase::Following if self.notes().lag.is_behind => Phase::Joining,
             Phase::Leading if self.notes().is_out_of_reach => Phase::Leaderless,
+            phase if phase.is_serving() && !self.is_current() => Phase::Joining,
+            phase if phase.is_serving() && self.verdict() != Verdict::Sound => Phase::Joining,
             phase => phase,
         }
     }
@@ -388,7 +405,9 @@ impl Core {
         let index = |last: Option<crate::raft::LogId>| last.map_or(0, |last| last.index);
         let phase = self.shown_phase();
         let noted = Some(self.notes().waiting_for.clone()).filter(|what| !what.is_empty());
-        let waiting_for = noted.or_else(|| self.volumes.waiting_for()).unwrap_or_default();
+        let is_behind = || (!self.is_current()).then(|| "a majority to bring it up to date".into());
+        let waiting_for = noted.or_else(|| self.doubt()).or_else(is_behind);
+        let waiting_for = waiting_for.or_else(|| self.volumes.waiting_for()).unwrap_or_default();
         let applied = self.machine.read();
         ReplicaStatus {
             slot: self.slot,

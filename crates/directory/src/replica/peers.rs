@@ -9,11 +9,12 @@ use net::{Address, Build, Endpoint, Service};
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::history::{History, Settled};
 use crate::raft::{Incarnation, LogId, SnapshotMeta, Types, Vote};
 use crate::state::{Command, VolumeId};
+use crate::storage::Checkpoints;
 use crate::{Cursor, DirectoryError, Era, OwnAddresses, RecordedDeposit, ReplicaConfig};
 use net::rpc::Client;
 
@@ -106,6 +107,13 @@ pub struct PeerStatus {
     pub level: u16,
 }
 
+/// What a replica adds to its [`PeerStatus`]. One of 0.3.0 adds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateReport {
+    pub checkpoints: Checkpoints,
+    pub is_in_doubt: bool,
+}
+
 impl AsRef<History> for PeerStatus {
     fn as_ref(&self) -> &History {
         &self.history
@@ -131,7 +139,20 @@ pub struct Newcomer {
 }
 
 pub type PeerResponse = Result<PeerReply, DirectoryError>;
-type PeerLink = Client<PeerRequest, PeerResponse>;
+type PeerLink = Client<PeerRequest, PeerAnswer>;
+
+/// A response as it travels. A replica of 0.3.0 reads no further than the response, and sends no more.
+#[derive(Serialize, Deserialize)]
+pub struct PeerAnswer {
+    pub response: PeerResponse,
+    /// Only after a [`PeerStatus`].
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_at_the_end")]
+    pub report: Option<StateReport>,
+}
+
+fn unless_at_the_end<'de, D: Deserializer<'de>>(from: D) -> Result<Option<StateReport>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or(None))
+}
 
 #[derive(Clone)]
 pub struct Peers(Arc<[Route]>, Arc<ReplicaConfig>);
@@ -237,9 +258,47 @@ impl Peers {
         request: &PeerRequest,
         time_limit: Duration,
     ) -> PeerResponse {
+        self.exchange(slot, lane, request, time_limit).await?.response
+    }
+
+    pub async fn report_of(&self, slot: usize) -> Option<(PeerStatus, Option<StateReport>)> {
+        let answer = self.exchange(slot, Lane::Control, &PeerRequest::PeerStatus, PEER_TIMEOUT);
+        match answer.await.ok()? {
+            PeerAnswer { response: Ok(PeerReply::PeerStatus(status)), report } => {
+                (status.id.slot() == slot).then_some((status, report))
+            }
+            _ => None,
+        }
+    }
+
+    async fn exchange(
+        &self,
+        slot: usize,
+        lane: Lane,
+        request: &PeerRequest,
+        time_limit: Duration,
+    ) -> Result<PeerAnswer, DirectoryError> {
         let route = self.0.get(slot).ok_or_else(|| DirectoryError::unavailable("no such slot"))?;
-        let response = route.lanes[lane as usize].call(request, time_limit).await?;
+        let answer = route.lanes[lane as usize].call(request, time_limit).await?;
         *route.last_answer() = Some(Instant::now());
-        response
+        Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use postcard::{from_bytes, to_stdvec};
+
+    use super::*;
+
+    #[test]
+    fn replicas_of_0_3_0_and_later_ones_read_each_others_status() {
+        let response = || Ok(PeerReply::PeerStatus(PeerStatus::default()));
+        let encode = |report| to_stdvec(&PeerAnswer { response: response(), report }).unwrap();
+        let (old, new) = (to_stdvec(&response()).unwrap(), encode(Some(StateReport::default())));
+        assert_eq!(encode(None), old);
+        assert_eq!(to_stdvec(&from_bytes::<PeerResponse>(&new).unwrap()).unwrap(), old);
+        let report_in = |bytes: &[u8]| from_bytes::<PeerAnswer>(bytes).unwrap().report;
+        assert_eq!((report_in(&old), report_in(&new)), (None, Some(StateReport::default())));
     }
 }

@@ -143,7 +143,7 @@ impl Core {
         }
     }
 
-    async fn admission(&self) {
+    pub(super) async fn admission(&self) {
         let mut progress = self.machine.progress();
         while !self.is_admitted() && progress.changed().await.is_ok() {}
     }

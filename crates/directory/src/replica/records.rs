@@ -11,7 +11,8 @@ use tokio::time::timeout;
 use super::Core;
 use crate::protocol::TIMEOUT;
 use crate::state::{
-    Command, Comparison, LabChange, Lookup, Outcome, RecordsChange, VOLUME, Volume, VolumeId,
+    Command, Comparison, LabChange, Lookup, MAX_NAMES_AT_ONCE, Outcome, RecordsChange, VOLUME,
+    Volume, VolumeId,
 };
 use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
@@ -74,8 +75,28 @@ impl Core {
                 self.ensure_seal_key().await?;
                 self.change_records(lab, RecordsChange::ByLab(era, change)).await
             }
+            LabChange::DropUnpublished => {
+                self.keep_names_before_reopening(lab, era).await?;
+                self.change_records(lab, RecordsChange::ByLab(era, change)).await
+            }
             _ => self.change_records(lab, RecordsChange::ByLab(era, change)).await,
         }
+    }
+
+    /// If the caller gives up meanwhile, its next call goes on where this one has ended.
+    async fn keep_names_before_reopening(
+        self: &Arc<Core>,
+        lab: LabId,
+        era: Option<Era>,
+    ) -> Result<(), DirectoryError> {
+        let Some(id) = self.machine.read().state.volume_to_reopen(lab) else { return Ok(()) };
+        let volume = self.volume(id).await?;
+        let names = self.machine.read().state.names_only_in(lab, &volume)?;
+        for some in names.chunks(MAX_NAMES_AT_ONCE) {
+            let change = RecordsChange::ByLab(era, LabChange::Name(some.to_vec()));
+            self.change_records(lab, change).await?;
+        }
+        Ok(())
     }
 
     /// The caller has caught up.

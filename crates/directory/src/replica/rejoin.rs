@@ -58,7 +58,7 @@ impl Core {
             // A leader that has just lost its majority would fill an empty disk with a log that
             // may be stale, and so hide from recovery how many disks were lost.
             self.await_applied(self.read_index().await?).await?;
-            if !self.continues(settled.applied) || self.machine.read().state.lacks(cursor) {
+            if self.has_given_up(settled.applied, cursor) {
                 return Err(DirectoryError::Rewound);
             }
             while self.phase() == Phase::Leading && self.history().current == era {

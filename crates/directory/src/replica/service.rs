@@ -84,7 +84,7 @@ impl Core {
             }
             Request::OwnLab => {
                 let lab = lab_of(caller)?;
-                self.require_ready()?;
+                self.require_current().await?;
                 Ok(Reply::OwnLab(Box::new(self.own_lab(lab)?)))
             }
             Request::Register(own) if caller.role == Role::Aggregator => {
@@ -195,6 +195,7 @@ impl Core {
         let page = || self.machine.read().changes_since(cursor, page_bytes as usize);
         // Only the last page claims to be fresh, so only it waits for a majority.
         if page_bytes == MAX_PAGE
+            && self.is_current()
             && let Some(delta @ Delta { complete: false, .. }) = page()
         {
             return Ok(delta);

@@ -38,8 +38,8 @@ pub struct Deposits {
 pub struct Sealed {
     /// The running hash at the end of each volume.
     ends: Vec<[u8; 32]>,
-    /// The sealed records that are retired or have got a new name. Those that were neither
-    /// named nor withdrawn may leave the name to their volume.
+    /// The sealed records that are retired or have got a new name, which amends the name in their
+    /// volume.
     loose: BTreeMap<u32, RecordedDeposit>,
     /// The volumes that this replica does not yet leave to their files.
     recent: BTreeMap<u32, PackedVolume>,
@@ -168,16 +168,27 @@ impl Deposits {
         self.open_hashes.push(History::shorten(&self.running_hash));
     }
 
+    /// For a record that is at hand. A volume keeps the name that it was sealed with, since that may
+    /// have the later context. [`State::ledger_from`](super::State::ledger_from) joins the two.
+    pub fn amend_name(&mut self, number: u32, name: SealedName) {
+        let held = self.name_mut(number);
+        *held = held.amended_by(name);
+    }
+
     /// For a record that is at hand.
-    pub fn set_name(&mut self, number: u32, name: SealedName) {
+    pub fn erase_name(&mut self, number: u32) {
         if let Some(volume) = self.sealed.recent.get_mut(&volume_of(number)) {
-            volume.set_name(number, name.clone());
+            volume.erase_name(number);
         }
+        *self.name_mut(number) = SealedName::default();
+    }
+
+    fn name_mut(&mut self, number: u32) -> &mut SealedName {
         let record = match number.checked_sub(self.sealed_count() + 1) {
             Some(place) => self.open.get_mut(place as usize),
             None => self.sealed.loose.get_mut(&number),
         };
-        record.expect("the caller has looked the record up").name = name;
+        &mut record.expect("the caller has looked the record up").name
     }
 
     pub fn erase_names(&mut self) {

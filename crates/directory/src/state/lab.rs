@@ -127,7 +127,7 @@ impl Lab {
 
     /// For a deposit that is retired. Says whether this was news.
     pub fn withdraw(&mut self, number: u32) -> bool {
-        self.deposits.set_name(number, SealedName::default());
+        self.deposits.erase_name(number);
         self.withdrawn.insert(number)
     }
 
@@ -137,16 +137,14 @@ impl Lab {
 
     pub fn name_deposit(&mut self, digest: &[u8; 32], name: SealedName) {
         if let Some(number) = self.number_of(digest).filter(|_| !self.is_withdrawn(digest)) {
-            let held = &self.deposits.get(number).expect("it has just been found").name;
-            self.deposits.set_name(number, held.amended_by(name));
+            self.deposits.amend_name(number, name);
         }
     }
 
-    /// Seals what is full, and lets go of the records that were `loosened` to no effect.
+    /// Seals what is full, and lets go of the `loosened` records that are not retired.
     pub fn seal(&mut self, loosened: Vec<u32>) {
         for number in loosened {
-            let has_name = self.deposits.get(number).is_some_and(|own| !own.name.0.is_empty());
-            if !has_name && !self.retired_set.contains(&number) {
+            if !self.retired_set.contains(&number) {
                 self.deposits.leave_to_volume(number);
             }
         }

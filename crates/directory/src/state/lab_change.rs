@@ -90,6 +90,8 @@ impl LabChange {
             }
             LabChange::Name(names) => {
                 require(names.len() <= MAX_NAMES_AT_ONCE, "too many names in one call")?;
+                // A replica of 0.3.0 would not keep that record at hand, and the others would.
+                require(names.iter().all(|(_, name)| !name.0.is_empty()), "a name is empty")?;
                 names.iter().try_for_each(|(_, name)| check_name(name))
             }
             _ => Ok(()),

@@ -1,5 +1,8 @@
 //! Changes that may concern a sealed record. The replica that is asked reads the volumes first, and
 //! the entry carries what it found.
+//!
+//! Names are erased from entries that some replicas have applied and others have not. So nothing but
+//! a name may depend on a name, and least of all which records stay at hand.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +35,14 @@ impl RecordsChange {
     }
 }
 
+/// The records that a change may read.
+struct Concerned {
+    numbers: Vec<u32>,
+    digests: Vec<[u8; 32]>,
+    /// The digests are known to be in no volume before this one.
+    first_unchecked: u32,
+}
+
 /// What a search of a lab's first `volumes` has found. Logs hold this type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lookup {
@@ -47,6 +58,20 @@ impl Lookup {
         let mark = self.found.last().filter(|last| last.number == 0);
         mark.is_none_or(|mark| deposits.volumes_up_to(&mark.digest) == self.volumes)
     }
+
+    /// A replica of 0.3.0 lets go of a record if it gets the entry that named it without the name. It
+    /// still decides as the others do, if each later entry brings that record again.
+    fn bring_those_at_hand(&mut self, concerned: &Concerned, deposits: &Deposits) {
+        let by_digest = concerned.digests.iter().filter_map(|digest| deposits.number_of(digest));
+        let mut numbers = BTreeSet::from_iter(concerned.numbers.iter().copied().chain(by_digest));
+        self.found.iter().for_each(|record| _ = numbers.remove(&record.number));
+        let sealed = numbers.range(..=deposits.sealed_count());
+        self.found.splice(..0, sealed.filter_map(|number| deposits.get(*number)).map(nameless));
+    }
+}
+
+fn nameless(record: &RecordedDeposit) -> RecordedDeposit {
+    RecordedDeposit { name: SealedName::default(), ..*record }
 }
 
 /// A search that is under way.
@@ -83,27 +108,26 @@ impl Search {
     pub fn look_through(&mut self, volume: &[RecordedDeposit]) {
         for record in volume {
             if self.numbers.remove(&record.number) | self.digests.remove(&record.digest) {
-                let nameless = RecordedDeposit { name: SealedName::default(), ..*record };
-                self.lookup.found.push(nameless);
+                self.lookup.found.push(nameless(record));
             }
         }
     }
 }
 
 impl State {
-    /// Begins to look for the sealed records that `change` concerns, going on from an `earlier`
-    /// search for the same change if there was one.
-    pub fn search(&self, id: LabId, change: &RecordsChange, earlier: Lookup) -> Search {
-        let none = Deposits::default();
-        let deposits = self.labs.get(&id).map_or(&none, |lab| &lab.deposits);
+    fn concerned(&self, id: LabId, deposits: &Deposits, change: &RecordsChange) -> Concerned {
         let (mut numbers, mut digests, mut first_unchecked) = (Vec::new(), Vec::new(), 0);
         match change {
             RecordsChange::Retire(number) | RecordsChange::RetireByDigest(number, _) => {
                 numbers.push(*number)
             }
-            // Nobody searches a former lab, and nobody could give back a file that it has lost.
-            RecordsChange::RetireAgain(_) if self.member(id).is_err() => {}
-            RecordsChange::RetireAgain(all) => digests.extend(all),
+            RecordsChange::RetireAgain(all) => {
+                digests.extend(all);
+                // Nobody searches a former lab, and nobody could give back a file that it has lost.
+                if self.member(id).is_err() {
+                    first_unchecked = deposits.volumes();
+                }
+            }
             RecordsChange::ByLab(_, change) => match change {
                 LabChange::Withdraw(number) => numbers.push(*number),
                 LabChange::Settle(word) => numbers.push(word.dispute.number),
@@ -120,6 +144,8 @@ impl State {
                 LabChange::Restore(lost, _) | LabChange::RestoreAndPublish(lost) => {
                     numbers.extend((lost.first..=u32::MAX).take(lost.deposits.len()));
                     numbers.extend(lost.retired.iter().chain(&lost.withdrawn));
+                    digests.extend(lost.deposits.iter().map(|deposit| deposit.digest));
+                    first_unchecked = deposits.volumes();
                 }
                 LabChange::DropUnpublished if self.may_unseal(id) => {
                     numbers.extend((1..=deposits.sealed_count()).rev().take(VOLUME as usize));
@@ -130,12 +156,23 @@ impl State {
                 | LabChange::Start => {}
             },
         }
+        Concerned { numbers, digests, first_unchecked }
+    }
+
+    /// Begins to look for the sealed records that `change` concerns, going on from an `earlier`
+    /// search for the same change if there was one.
+    pub fn search(&self, id: LabId, change: &RecordsChange, earlier: Lookup) -> Search {
+        let none = Deposits::default();
+        let deposits = self.labs.get(&id).map_or(&none, |lab| &lab.deposits);
+        let (concerned, volumes) = (self.concerned(id, deposits, change), deposits.volumes());
+        let mut lookup = Lookup { era: self.eras.current, volumes, found: Vec::new() };
+        lookup.bring_those_at_hand(&concerned, deposits);
+        let Concerned { mut numbers, mut digests, first_unchecked } = concerned;
         // Open records may be sealed before the entry is applied. It is then refused, and made anew.
         numbers.retain(|number| *number <= deposits.count() && deposits.get(*number).is_none());
         digests.retain(|digest| deposits.number_of(digest).is_none());
-        let volumes = deposits.volumes();
         let mut search = Search {
-            lookup: Lookup { era: self.eras.current, volumes, found: Vec::new() },
+            lookup,
             numbers: numbers.into_iter().collect(),
             digests: digests.into_iter().collect(),
             first_unchecked,
@@ -149,6 +186,21 @@ impl State {
         search
     }
 
+    /// At the leader, for an entry that a replica of 0.3.0 may have made.
+    pub fn complete_lookup(&self, command: &mut Command) {
+        if let Command::ChangeRecords { lab: id, lookup, change } = command
+            && let Some(lab) = self.labs.get(id).filter(|_| !self.has_outdated(*id, lookup))
+        {
+            lookup.bring_those_at_hand(&self.concerned(*id, &lab.deposits, change), &lab.deposits);
+        }
+    }
+
+    fn has_outdated(&self, id: LabId, lookup: &Lookup) -> bool {
+        let deposits = self.labs.get(&id).map(|lab| &lab.deposits);
+        (lookup.era, lookup.volumes) != (self.eras.current, deposits.map_or(0, Deposits::volumes))
+            || deposits.is_some_and(|deposits| !lookup.fits(deposits))
+    }
+
     /// Only these entries seal volumes, so the logs of earlier releases still find all they need.
     pub(super) fn change_records(
         &mut self,
@@ -156,18 +208,16 @@ impl State {
         lookup: Lookup,
         change: RecordsChange,
     ) -> Outcome {
-        let volumes = self.labs.get(&id).map_or(0, |lab| lab.deposits.volumes());
-        if (lookup.era, lookup.volumes) != (self.eras.current, volumes)
-            || self.labs.get(&id).is_some_and(|lab| !lookup.fits(&lab.deposits))
-        {
+        if self.has_outdated(id, &lookup) {
             self.note_late_names(id, &change);
             return Err(DirectoryError::Overtaken);
         }
         let mut loosened = Vec::new();
-        for record in lookup.found.into_iter().filter(|_| volumes > 0) {
+        for record in lookup.found.into_iter().filter(|_| lookup.volumes > 0) {
             let number = record.number;
             loosened.extend(self.lab_mut(id).deposits.loosen(record).then_some(number));
         }
+        let gives_names = matches!(change, RecordsChange::ByLab(_, LabChange::Name(_)));
         let outcome = match change {
             RecordsChange::ByLab(era, change) => self.apply_for_lab(id, era, change),
             RecordsChange::Retire(number) => self.retire_for_good(id, number).map(|()| 0),
@@ -179,6 +229,10 @@ impl State {
                 Ok(0)
             }
         };
+        if gives_names && outcome.is_ok() {
+            // They stay at hand even if the entry has lost its names on the way here.
+            loosened.clear();
+        }
         if self.labs.contains_key(&id) {
             self.lab_mut(id).seal(loosened);
         }

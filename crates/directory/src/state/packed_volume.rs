@@ -1,6 +1,6 @@
 //! A volume as a replica keeps it in memory: encoded, which takes under half the room of its records.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -11,29 +11,29 @@ use crate::{RecordedDeposit, SealedName};
 #[derive(Clone, Debug)]
 pub struct PackedVolume {
     encoded: Arc<[u8]>,
-    /// By number. They overrule the encoded names, so that a change need not unpack the volume.
-    names: Arc<BTreeMap<u32, SealedName>>,
+    /// The numbers whose encoded names no longer count, so that a withdrawal need not unpack the volume.
+    erased: Arc<BTreeSet<u32>>,
 }
 
 impl PackedVolume {
     pub fn of(records: &[RecordedDeposit]) -> PackedVolume {
         let encoded = postcard::to_stdvec(records).expect("records hold only plain data");
-        PackedVolume { encoded: encoded.into(), names: Arc::default() }
+        PackedVolume { encoded: encoded.into(), erased: Arc::default() }
     }
 
     pub fn unpack(&self) -> Vec<RecordedDeposit> {
         let mut records: Vec<RecordedDeposit> =
             postcard::from_bytes(&self.encoded).expect("it was encoded here");
         for record in &mut records {
-            if let Some(name) = self.names.get(&record.number) {
-                record.name = name.clone();
+            if self.erased.contains(&record.number) {
+                record.name = SealedName::default();
             }
         }
         records
     }
 
-    pub fn set_name(&mut self, number: u32, name: SealedName) {
-        Arc::make_mut(&mut self.names).insert(number, name);
+    pub fn erase_name(&mut self, number: u32) {
+        Arc::make_mut(&mut self.erased).insert(number);
     }
 
     pub fn erase_names(&mut self) {

@@ -34,6 +34,11 @@ impl RevocationList {
         self.revisions.contains_key(revocation)
     }
 
+    /// In an order that does not depend on when they were made.
+    pub fn sorted(&self) -> impl ExactSizeIterator<Item = &Revocation> {
+        self.revisions.keys()
+    }
+
     /// Oldest first, each with its revision.
     pub fn made_in(
         &self,

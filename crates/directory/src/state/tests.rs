@@ -1,3 +1,5 @@
+mod determinism;
+
 use proptest::prelude::*;
 use spectra::{Provenance, Revision};
 

@@ -7,7 +7,7 @@ use spectra::LabId;
 
 use super::State;
 use super::deposits::{Bounds, Sealed, Volume, volume_of};
-use crate::{DepositPage, DirectoryError, RecordedDeposit};
+use crate::{DepositPage, DirectoryError, RecordedDeposit, SealedName};
 
 /// A lab's volumes are counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,11 +99,13 @@ impl State {
         volume: &[RecordedDeposit],
     ) -> Result<DepositPage, DirectoryError> {
         let lab = self.member(id)?;
-        let overrules = |loose: &&RecordedDeposit| {
-            !loose.name.0.is_empty() || lab.withdrawn.contains(&loose.number)
-        };
-        let latest = volume.iter().filter(|record| record.number > after).map(|record| {
-            lab.deposits.get(record.number).filter(overrules).unwrap_or(record).clone()
+        let latest = volume.iter().filter(|sealed| sealed.number > after).map(|sealed| {
+            let name = match lab.deposits.get(sealed.number).map(|loose| &loose.name) {
+                _ if lab.withdrawn.contains(&sealed.number) => SealedName::default(),
+                Some(later) if !later.0.is_empty() => sealed.name.amended_by(later.clone()),
+                _ => sealed.name.clone(),
+            };
+            RecordedDeposit { name, ..*sealed }
         });
         Ok(DepositPage { deposits: latest.collect(), ..self.ledger(id, u32::MAX)? })
     }

@@ -16,6 +16,10 @@ impl Lineage {
         }
     }
 
+    pub fn reaches(&self, index: u64) -> bool {
+        self.0.first().is_some_and(|oldest| oldest.index <= index)
+    }
+
     /// Whether `id` is the entry that was applied at its index, if one was.
     pub fn agrees_with(&self, id: LogId) -> bool {
         match self.0.iter().rfind(|first| first.index <= id.index) {

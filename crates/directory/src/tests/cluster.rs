@@ -46,6 +46,7 @@ struct Process {
     status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
     purged: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+    change: Box<dyn Fn(Command) + Send + Sync>,
 }
 
 pub struct Cluster {
@@ -116,9 +117,10 @@ impl Cluster {
         let opened = runtime.spawn(async move { Replica::open(config, endpoint, &data_dir).await });
         let replica = opened.await.unwrap().unwrap();
         let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
-        let purged = Box::new(replica.purge_reader());
+        let (purged, change) =
+            (Box::new(replica.purge_reader()), Box::new(replica.state_changer()));
         runtime.spawn(async { replica.run(std::future::pending()).await.unwrap() });
-        self.processes[slot] = Some(Process { runtime, status, id, purged });
+        self.processes[slot] = Some(Process { runtime, status, id, purged, change });
     }
 
     /// Without warning, and waits until nothing more can reach the disk.
@@ -190,6 +192,13 @@ impl Cluster {
     /// The last entry that Raft has purged.
     pub fn purged(&self, slot: usize) -> Option<u64> {
         (self.processes[slot].as_ref().unwrap().purged)()
+    }
+
+    /// As if the other replicas had skipped it.
+    pub fn apply_only_at(&self, slots: &[usize], command: &Command) {
+        for slot in slots {
+            (self.processes[*slot].as_ref().unwrap().change)(command.clone());
+        }
     }
 
     /// Waits until every running replica serves, and returns the leader's slot.

@@ -4,6 +4,7 @@
 mod abandoned_disks;
 mod catching_up;
 mod cluster;
+mod differing;
 mod emptied_disks;
 mod eras;
 mod erasing;
