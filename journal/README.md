@@ -29,6 +29,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 | Keeping data | |
 |---|---|
+| [replicas-that-agree.md](replicas-that-agree.md) | No entry depends on an erased name, and replicas compare their states |
 | [directory.md](directory.md) | Raft with disks that may go back |
 | [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
 | [index-damage.md](index-damage.md) | Searching a checked copy in memory, and what a scrub cannot promise |

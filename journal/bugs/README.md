@@ -34,6 +34,10 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 
 | Id | What happened |
 |---|---|
+| S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
+| G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
+| G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
+| G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
 | F500 | [`lab watch` takes a copy whose peaks were computed anew for a new run](F500-reprocessed-copy-taken-for-a-new-run.md) |
 | F501 | [`lab watch` ties a new run to an old neighbour that has the same precursors](F501-runs-with-the-same-precursors-stay-tied.md) |
