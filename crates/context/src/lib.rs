@@ -3,11 +3,13 @@
 mod deposit_context;
 mod field;
 mod filter;
+mod place;
 mod table;
 mod vocabulary;
 
 pub use deposit_context::DepositContext;
 pub use field::{Field, InvalidContext};
 pub use filter::ContextFilter;
+pub use place::countries_of;
 pub use table::ContextTable;
 pub use vocabulary::{in_words, name_of, terms, unknown_terms};

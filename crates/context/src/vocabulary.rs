@@ -23,6 +23,24 @@ static NAMES: LazyLock<HashMap<(Field, String), &str>> = LazyLock::new(|| {
     names
 });
 
+/// From the [words](words_of) of each country's names to its code. Lists such as ISO 3166 turn a
+/// name around, as in `Tanzania, United Republic of`.
+static COUNTRIES: LazyLock<HashMap<Vec<String>, &str>> = LazyLock::new(|| {
+    let usual = Country::get_countries().map(|country| (country.long_name, country.alpha2));
+    let lines = include_str!("countries.txt").lines().filter_map(|line| line.split_once(" | "));
+    let other = lines.flat_map(|(code, names)| alternatives(names).map(move |name| (name, code)));
+    usual.into_iter().chain(other).map(|(name, code)| (words_of(name), code)).collect()
+});
+
+/// Folded and sorted, and without those that tell no two countries apart.
+pub(crate) fn words_of(name: &str) -> Vec<String> {
+    let words = name.split([' ', ',', '(', ')', '-']).map(fold);
+    let mut words =
+        Vec::from_iter(words.filter(|it| !["", "the", "of", "and", "&"].contains(&it.as_str())));
+    words.sort_unstable();
+    words
+}
+
 /// Each spelling of the file, between its field and its name.
 fn listed() -> impl Iterator<Item = (Field, &'static str, &'static str)> {
     include_str!("vocabulary.txt").split("\n[").skip(1).flat_map(|section| {
@@ -52,6 +70,12 @@ fn is_term(text: &str) -> bool {
 
 /// The usual name for a value, if the vocabulary has it.
 pub fn name_of(field: Field, value: &str) -> Option<&'static str> {
+    let as_a_country = || COUNTRIES.get(&words_of(value)).copied();
+    long_known_name_of(field, value).or_else(|| (field == Field::Country).then(as_a_country)?)
+}
+
+/// Likewise, but only by the spellings that a lab of 0.3.0 knows too.
+pub(crate) fn long_known_name_of(field: Field, value: &str) -> Option<&'static str> {
     NAMES.get(&(field, fold(value))).copied()
 }
 
@@ -65,7 +89,7 @@ pub(crate) fn keys(field: Field, value: &str) -> Vec<String> {
     spellings.map(|spelling| plain(name_of(field, spelling).unwrap_or(spelling))).collect()
 }
 
-/// A warning for each bare term that no name finds.
+/// A warning for each bare term that no name finds, and each country that no code finds.
 pub fn unknown_terms(context: &DepositContext) -> Vec<String> {
     let named = context.iter().filter(|(field, _)| *field != Field::Dataset);
     let values = named.flat_map(|(field, value)| alternatives(value).map(move |it| (field, it)));
@@ -75,7 +99,19 @@ pub fn unknown_terms(context: &DepositContext) -> Vec<String> {
              term. Write its name too, as in \"NAME ({term})\""
         )
     };
-    values.filter(|&(field, it)| is_term(it) && name_of(field, it).is_none()).map(warn).collect()
+    let warning = |(field, value)| match name_of(field, value) {
+        None if is_term(value) => Some(warn((field, value))),
+        None if field == Field::Country
+            && keys(field, value).iter().all(|key| name_of(field, key).is_none()) =>
+        {
+            Some(format!(
+                "SpectraMesh knows no country called {value}, so researchers find it only by those \
+                 words. Write the country's ISO code, such as KE"
+            ))
+        }
+        _ => None,
+    };
+    values.filter_map(warning).collect()
 }
 
 /// A value for people to read, with a name in place of each term that has one.
@@ -116,6 +152,12 @@ mod tests {
             (Country, "UK", "United Kingdom"),
             (Country, "Philippines", "PHL"),
             (Country, "Viet Nam", "vn"),
+            (Country, "Tanzania, United Republic of", "Tanzania"),
+            (Country, "Korea (the Republic of)", "KR"),
+            (Country, "Korea, Democratic People's Republic of", "KP"),
+            (Country, "Congo, The Democratic Republic of the", "CD"),
+            (Country, "Republic of the Congo", "CG"),
+            (Country, "Virgin Islands, U.S.", "VI"),
         ] {
             assert!(is_same(field, one, other), "{one} is {other}");
         }

@@ -68,4 +68,4 @@ pub use peptide::{
 pub use problem::{FileError, Problem};
 pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};
-pub use sdrf::Sdrf;
+pub use sdrf::{ListedContext, Sdrf};

@@ -4,9 +4,8 @@ use std::io::Read;
 use std::path::Path;
 
 use crate::FileError;
-use crate::lines::Lines;
 use crate::problem::{Fault, Finding};
-use crate::sheet::{Header, Opened, Sheet};
+use crate::sheet::{Header, Opened, Sheet, saved_by_hand};
 
 /// All folded. A sheet that has both a user name and a name has the full name in the second.
 const NAME: &str = "username user login researcher name";
@@ -48,19 +47,11 @@ impl People {
             finding.in_sheet(file)
         };
         let name_in = |header: &Header| header.column(NAME).or(header.column(EMAIL));
-        let mut lines = Lines::open(input, file)?;
-        let other_kind = match lines.peek() {
-            [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Some("in UTF-16"),
-            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => Some("a workbook"),
-            _ => None,
-        };
-        if let Some(kind) = other_kind {
-            return Err(unreadable(format!("it is {kind}; save it as \"CSV UTF-8\"")));
-        }
         // A wrong delimiter leaves one cell, which is a name only if there is one column.
-        let opened = Sheet::open(lines, |header| {
+        let is_header = |header: &Header| {
             name_in(header).is_some_and(|it| !header.written[it].contains([',', ';']))
-        });
+        };
+        let opened = Sheet::open(saved_by_hand(input, file)?, is_header, heads_another);
         let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
             return Err(unreadable(
                 "it has no column called name or email; save it as CSV, with a first row such as \
@@ -70,6 +61,10 @@ impl People {
         };
         // Spreadsheets and editors often leave out the last line break.
         sheet.is_whole = |_| true;
+        // R quotes its headers. Anybody else's first cell may be a staff number.
+        if !sheet.is_quoted {
+            sheet.deny_row_names();
+        }
         let name = name_in(&sheet.header);
         let [email, groups, expires, token] =
             [EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| sheet.header.column(names));
@@ -80,6 +75,9 @@ impl People {
         let unread_columns = unread.map(|(_, title)| title.clone()).collect();
         let mut rows = Vec::new();
         while let Some(row) = sheet.next().map_err(faulty)? {
+            if row.is_named() && row.is_short() {
+                return Err(faulty(Finding::between_entries(Fault::OtherColumns, Some(row.line))));
+            }
             if rows.len() == most {
                 return Err(unreadable(format!("it has more than {most} rows; split it")));
             }
@@ -89,6 +87,14 @@ impl People {
         }
         Ok(People { rows, unread_columns })
     }
+}
+
+/// Some titles alone may be values, as in a group called `researcher`.
+fn heads_another(line: &Header) -> bool {
+    let titles = [NAME, EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| line.column(names));
+    titles.iter().flatten().count() > 1
+        || titles[0] == Some(0)
+        || line.column("name username email emailaddress groups").or(titles[3]).is_some()
 }
 
 #[cfg(test)]
@@ -124,5 +130,22 @@ mod tests {
     fn a_list_without_a_header_or_with_too_many_rows_is_refused() {
         assert!(read(b"ada\nbo\n").unwrap_err().contains("first row"));
         assert!(read(b"name\nada\nbo\ncy\n").unwrap_err().contains("more than 2"));
+    }
+
+    #[test]
+    fn joined_sheets_must_have_the_same_columns() {
+        for second in ["name,expires", "Email", "team,name", "name;groups", "user,team"] {
+            let joined = format!("name,groups\ncy,hill\n{second}\n");
+            assert!(read(joined.as_bytes()).unwrap_err().contains("line 3"), "{second}");
+        }
+        let same = "name,groups\ncy,researcher\n\u{feff}Name,Groups,\n7,user\n";
+        assert_eq!(read(same.as_bytes()).unwrap(), ["cy/researcher", "7/user"]);
+    }
+
+    #[test]
+    fn a_row_with_a_cell_too_many_shifts_nothing() {
+        assert!(read(b"name,groups\n10234,hill,core\n").unwrap_err().contains("more cells"));
+        assert!(read(b"name\tgroups\nada\thill\t2030-01-01\n").is_err());
+        assert_eq!(read(b"\"name\"\t\"groups\"\n\"1\"\t\"ada\"\t\"a\"\n").unwrap(), ["ada/a"]);
     }
 }

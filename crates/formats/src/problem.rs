@@ -168,8 +168,8 @@ pub(crate) enum Fault {
     )]
     RowsApart(String),
     #[error(
-        "from here on the table has other columns than its header; deposit the libraries that were \
-         joined one by one"
+        "from here on the table has other columns than its header; if several files were joined, \
+         give them one by one"
     )]
     OtherColumns,
     #[error("END IONS is missing before the next BEGIN IONS")]

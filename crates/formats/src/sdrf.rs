@@ -9,9 +9,8 @@ use std::path::Path;
 use context::{DepositContext, Field};
 
 use crate::FileError;
-use crate::lines::Lines;
 use crate::problem::Finding;
-use crate::sheet::{Header, Opened, Sheet, fold};
+use crate::sheet::{Header, Opened, Row, Sheet, fold, saved_by_hand};
 
 const DATA_FILE: &str = "commentdatafile";
 const SYNTHETIC: &str = "syntheticpeptide";
@@ -29,15 +28,40 @@ const COLUMNS: [(Field, &str); 10] = [
     (Field::Origin, "syntheticpeptide origin"),
 ];
 /// Folded.
-const NO_VALUES: [&str; 6] =
-    ["", "notavailable", "notapplicable", "anonymized", "pooled", "unknown"];
+const NO_VALUES: [&str; 8] =
+    ["", "na", "notavailable", "notapplicable", "notcollected", "notprovided", "pooled", "unknown"];
+/// Folded. These also overrule what another column of the row says of the same field.
+const WITHHELD: [&str; 6] =
+    ["anonymized", "anonymised", "withheld", "redacted", "confidential", "restrictedaccess"];
 const ENDINGS: [&str; 12] = [
     ".gz", ".zip", ".tar", ".raw", ".d", ".wiff", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt",
     ".blib",
 ];
 
-/// For each field, by name in lower case: the name as it was first written, and its accessions.
-type Values = BTreeMap<Field, BTreeMap<String, (String, BTreeSet<String>)>>;
+/// What some rows say of one field.
+#[derive(Default)]
+struct Said {
+    /// By name in lower case: the name as it was first written, and its accessions.
+    values: BTreeMap<String, (String, BTreeSet<String>)>,
+    /// Why the first row that could not be used was not.
+    doubt: Option<String>,
+}
+
+/// A field that the rows leave blank or withhold is here too.
+type Values = BTreeMap<Field, Said>;
+/// A name, and its accession.
+type Value = (String, Option<String>);
+/// For each field, the place and the folded name of each of its columns.
+type Columns = BTreeMap<Field, Vec<(usize, String)>>;
+
+/// What an SDRF file makes of a deposit's context.
+#[derive(Debug, Default)]
+pub struct ListedContext {
+    pub context: DepositContext,
+    /// The fields that have a column but get no value, so that an earlier one must go. Where a cell
+    /// had to be left out, with the reason.
+    pub unset: Vec<(Field, Option<String>)>,
+}
 
 /// What an SDRF file says of each of its data files.
 #[derive(Default)]
@@ -51,8 +75,10 @@ impl Sdrf {
         let file = path.to_string_lossy();
         let unreadable = |reason: String| FileError::Unreadable { file: file.to_string(), reason };
         let faulty = |finding: Finding| finding.in_sheet(&file);
-        let lines = Lines::open(crate::open(path)?, &file)?;
-        let opened = Sheet::open(lines, |header| header.column(DATA_FILE).is_some());
+        let is_header = |header: &Header| header.column(DATA_FILE).is_some();
+        let heads_another = move |line: &Header| is_header(line) || !columns_of(line).is_empty();
+        let opened =
+            Sheet::open(saved_by_hand(crate::open(path)?, &file)?, is_header, heads_another);
         let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
             return Err(unreadable(
                 "this is no SDRF file: it has no column comment[data file]".into(),
@@ -65,46 +91,59 @@ impl Sdrf {
         if data_file == Some(last) {
             sheet.is_whole =
                 |name| ENDINGS.iter().any(|it| name.to_ascii_lowercase().ends_with(it.as_bytes()));
-        } else if columns.iter().all(|(column, ..)| *column != last) {
+        } else if columns.values().flatten().all(|(column, _)| *column != last) {
             sheet.is_whole = |_| true;
         }
         let mut sdrf = Sdrf::default();
         while let Some(row) = sheet.next().map_err(faulty)? {
             let Some(run) = row.text(data_file) else { continue };
             let of_run = sdrf.runs.entry(run_of(&run)).or_default();
-            for (column, field, name) in &columns {
-                let cell = row.text(Some(*column)).unwrap_or_default();
-                let Some((value, accession)) = value_in(&cell, *field, name) else { continue };
+            for (&field, columns) in &columns {
+                let found = values_in(&row, field, columns);
+                // That a sample is not synthetic says nothing of its origin.
+                if found == Ok(Vec::new()) && columns.iter().all(|(_, name)| name == SYNTHETIC) {
+                    continue;
+                }
                 for values in [&mut *of_run, &mut sdrf.all] {
-                    let known = values.entry(*field).or_default().entry(value.to_lowercase());
-                    let (_, accessions) = known.or_insert_with(|| (value.clone(), BTreeSet::new()));
-                    accessions.extend(accession.map(str::to_owned));
+                    values.entry(field).or_default().add(found.clone());
                 }
             }
         }
         Ok(sdrf)
     }
 
-    /// By the rows whose data file has this name, whatever its ending. With it come warnings of the
-    /// fields that had to be left out.
-    pub fn context_of(&self, file_name: &str) -> Option<(DepositContext, Vec<(Field, String)>)> {
+    /// By the rows whose data file has this name, whatever its ending.
+    pub fn context_of(&self, file_name: &str) -> Option<ListedContext> {
         self.runs.get(&run_of(file_name)).map(context_from)
     }
 
     /// Likewise by all rows, for a library that was made of all the data files.
-    pub fn context_of_all(&self) -> (DepositContext, Vec<(Field, String)>) {
+    pub fn context_of_all(&self) -> ListedContext {
         context_from(&self.all)
     }
 }
 
-/// Each with its place and its folded name.
-fn columns_of(header: &Header) -> Vec<(usize, Field, String)> {
+impl Said {
+    fn add(&mut self, found: Result<Vec<Value>, String>) {
+        self.doubt = self.doubt.take().or(found.clone().err());
+        for (name, accession) in found.unwrap_or_default() {
+            let known = self.values.entry(name.to_lowercase());
+            known.or_insert((name, BTreeSet::new())).1.extend(accession);
+        }
+    }
+}
+
+fn columns_of(header: &Header) -> Columns {
     let column = |(place, folded): (usize, &String)| {
         let name = ["characteristics", "comment"].iter().find_map(|it| folded.strip_prefix(it))?;
         let (field, _) = COLUMNS.iter().find(|(_, names)| names.split(' ').any(|it| it == name))?;
         Some((place, *field, name.to_owned()))
     };
-    header.folded.iter().enumerate().filter_map(column).collect()
+    let mut columns = Columns::new();
+    for (place, field, name) in header.folded.iter().enumerate().filter_map(column) {
+        columns.entry(field).or_default().push((place, name));
+    }
+    columns
 }
 
 fn run_of(file: &str) -> String {
@@ -112,29 +151,53 @@ fn run_of(file: &str) -> String {
     ENDINGS.iter().fold(&name[..], |name, ending| name.strip_suffix(ending).unwrap_or(name)).into()
 }
 
+/// What one row says of a field, or why that cannot be used.
+fn values_in(
+    row: &Row<'_>,
+    field: Field,
+    columns: &[(usize, String)],
+) -> Result<Vec<Value>, String> {
+    let mut values = Vec::new();
+    for (place, column) in columns {
+        let cell = row.text(Some(*place)).unwrap_or_default();
+        let (name, accession) = term_in(&cell);
+        let name = match &*fold(name) {
+            word if WITHHELD.contains(&word) => return Ok(Vec::new()),
+            word if NO_VALUES.contains(&word) || column == SYNTHETIC && word != "synthetic" => {
+                continue;
+            }
+            // A day says more of a patient than a context may.
+            _ if field == Field::Collected => {
+                name.get(..7).filter(|it| field.check(it).is_ok()).unwrap_or(name)
+            }
+            _ => name,
+        };
+        values.push((name.to_owned(), accession.map(str::to_owned)));
+    }
+    if field != Field::Country || values.is_empty() {
+        return Ok(values);
+    }
+    let countries = context::countries_of(&Vec::from_iter(values.iter().map(|it| it.0.as_str())))?;
+    Ok(countries.into_iter().map(|country| (country.to_owned(), None)).collect())
+}
+
 /// A cell is a name, or is like `NT=Q Exactive;AC=MS:1001911`.
-fn value_in<'a>(cell: &'a str, field: Field, column: &str) -> Option<(String, Option<&'a str>)> {
+fn term_in(cell: &str) -> (&str, Option<&str>) {
     let part = |key: &str| {
         let mut pairs = cell.split(';').filter_map(|pair| pair.split_once('='));
         pairs.find(|(it, _)| it.trim().eq_ignore_ascii_case(key)).map(|(_, value)| value.trim())
     };
     let name = part("NT").or(part("AC")).unwrap_or(cell);
-    let value = match field {
-        _ if NO_VALUES.contains(&&*fold(name)) => return None,
-        Field::Origin if column == SYNTHETIC && fold(name) != "synthetic" => return None,
-        // A day or a town says more of a patient than a context may.
-        Field::Collected => name.get(..7).filter(|it| field.check(it).is_ok()).unwrap_or(name),
-        Field::Country => name.split([':', ',']).map(str::trim).find(|part| {
-            column == "country" || context::name_of(field, part).is_some() && name.starts_with(part)
-        })?,
-        _ => name,
-    };
-    Some((value.to_owned(), part("AC").filter(|accession| *accession != value)))
+    (name, part("AC").filter(|accession| *accession != name))
 }
 
-fn context_from(values: &Values) -> (DepositContext, Vec<(Field, String)>) {
-    let (mut context, mut warnings) = (DepositContext::default(), Vec::new());
-    for (&field, values) in values {
+fn context_from(values: &Values) -> ListedContext {
+    let (mut context, mut unset) = (DepositContext::default(), Vec::new());
+    for (&field, Said { values, doubt }) in values {
+        if values.is_empty() {
+            unset.push((field, doubt.clone()));
+            continue;
+        }
         let spell = |(name, accessions): &(String, BTreeSet<String>)| {
             let is_known = |text| context::name_of(field, text).is_some();
             match accessions.first().filter(|_| accessions.len() == 1 && field != Field::Origin) {
@@ -146,10 +209,10 @@ fn context_from(values: &Values) -> (DepositContext, Vec<(Field, String)>) {
         let joined = || Vec::from_iter(values.values().map(spell)).join(" | ");
         match context.with([(field, &*reagent.map_or_else(joined, str::to_owned))]) {
             Ok(longer) => context = longer,
-            Err(error) => warnings.push((field, error.to_string())),
+            Err(error) => unset.push((field, Some(error.to_string()))),
         }
     }
-    (context, warnings)
+    ListedContext { context, unset }
 }
 
 /// An SDRF file names each sample's channel, and a context names the set of reagents.
@@ -191,10 +254,12 @@ mod tests {
             "Cy / NT=Vicugna pacos;AC=NCBITaxon:30538 / not available / 2Y / not applicable / 03.11.2026 / label free sample / LTQ / A.2.d.zip",
         ]);
         let sdrf = sdrf.unwrap();
-        let (first, warnings) = sdrf.context_of("a.1.mzML.gz").unwrap();
+        let ListedContext { context: first, unset: warnings } =
+            sdrf.context_of("a.1.mzML.gz").unwrap();
         let wanted = "Homo sapiens\t\tCOVID-19 | normal\tKenya\t2026-11\tQ Exactive\t\tTMT10plex";
         assert_eq!((first.encoded(), warnings.len()), (wanted, 0));
-        let (second, warnings) = sdrf.context_of("A.2.mgf").unwrap();
+        let ListedContext { context: second, unset } = sdrf.context_of("A.2.mgf").unwrap();
+        let warnings = Vec::from_iter(unset.into_iter().filter(|(_, why)| why.is_some()));
         let wanted = "Vicugna pacos (NCBITaxon:30538)\t\t\t\t\tLTQ\t\tlabel free sample";
         assert_eq!((second.encoded(), warnings[0].0), (wanted, Field::Collected));
         assert!(sdrf.context_of("A.3.mgf").is_none());
@@ -212,5 +277,37 @@ mod tests {
     fn another_table_is_refused_by_the_column_that_it_lacks() {
         let error = read(&["peptide / scan", "PEPK / 1"]).err().unwrap();
         assert!(error.to_string().contains("comment[data file]"));
+    }
+
+    #[test]
+    fn a_field_that_is_withheld_or_no_country_is_unset() {
+        let of = |cells: &str| {
+            let header = "characteristics[country] / characteristics[geographic location] / comment[data file]";
+            read(&[header, &format!("{cells} / a.raw")]).unwrap().context_of_all()
+        };
+        for cells in
+            ["Kisumu, Kenya / not available", "Kenya / Kisumu", "n.a. / NT=Kenya (Kisumu);AC=GAZ:1"]
+        {
+            assert_eq!(of(cells).context.get(Field::Country), Some("Kenya"), "{cells}");
+        }
+        for (cells, is_explained) in
+            [("anonymized / Kenya", false), ("Kisumu / ", true), ("Kenya / Gulu, Uganda", true)]
+        {
+            let ListedContext { context, unset } = of(cells);
+            assert!(context.is_empty(), "{cells}");
+            assert_eq!((unset[0].0, unset[0].1.is_some()), (Field::Country, is_explained));
+        }
+    }
+
+    #[test]
+    fn joined_files_must_have_the_same_columns() {
+        let first = "characteristics[disease] / characteristics[individual] / comment[data file]";
+        let second = "characteristics[individual] / characteristics[disease] / comment[data file]";
+        let (row, next) = ("normal / 17 / a.raw", "23 / malaria / b.raw");
+        assert!(read(&[first, row, first, next]).is_ok());
+        for between in ["\n", ""] {
+            let error = read(&[first, &format!("{row}{between}{second}"), next]).err().unwrap();
+            assert!(error.to_string().contains("other columns"));
+        }
     }
 }

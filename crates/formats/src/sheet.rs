@@ -13,6 +13,7 @@ use crate::transcoding::decode;
 /// Room for a title and remarks.
 const MAX_LINES_ABOVE_HEADER: usize = 100;
 const MAX_ROW_BYTES: usize = 8 << 20;
+const DELIMITERS: [u8; 3] = *b"\t,;";
 const BLANKS: [&str; 7] = ["", "null", "NULL", "NA", "nan", "NaN", "#N/A"];
 
 /// `Q-Value`, `q_value` and `QValue` are one name. R writes `X.SpecFile` for `#SpecFile`.
@@ -30,9 +31,17 @@ pub(crate) struct Header {
 impl Header {
     pub fn of(line: &[u8], delimiter: u8) -> Self {
         let cells = builder(delimiter).from_reader(line).into_byte_records().next();
-        let cells = cells.and_then(Result::ok).unwrap_or_default();
+        Self::of_cells(&cells.and_then(Result::ok).unwrap_or_default())
+    }
+
+    fn of_cells(cells: &ByteRecord) -> Self {
         let written = Vec::from_iter(cells.iter().map(|cell| decode(cell).trim().to_owned()));
         Self { folded: written.iter().map(|name| fold(name)).collect(), written }
+    }
+
+    /// Without the empty ones that a spreadsheet adds at the end.
+    fn names(&self) -> &[String] {
+        &self.folded[..self.folded.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1)]
     }
 
     /// The column of the first of these folded names that the table has. Blanks part the names.
@@ -48,6 +57,8 @@ pub(crate) enum Opened<'a> {
     NoHeader(String),
 }
 
+type HeaderTest = Box<dyn Fn(&Header) -> bool + Send>;
+
 /// The rows below a header.
 pub(crate) struct Sheet<'a> {
     pub header: Header,
@@ -57,24 +68,31 @@ pub(crate) struct Sheet<'a> {
     record: ByteRecord,
     delimiter: u8,
     /// The header begins with a quote, so its writer knows how to quote.
-    is_quoted: bool,
+    pub is_quoted: bool,
     /// R gives each row a first cell that the header does not name. The first row tells.
     has_row_names: Option<bool>,
     /// Whether the last cell of a file without a last line break can be trusted.
     pub is_whole: fn(&[u8]) -> bool,
+    /// A row with tabs may have cells past the header's last.
+    pub may_overflow: bool,
+    heads_another: HeaderTest,
+    /// Where the last row had a number, which a header has not. It spares most rows a closer look.
+    number_at: Option<usize>,
 }
 
 impl<'a> Sheet<'a> {
     /// The header is the first line that `is_header` knows, and its delimiter is the table's.
+    /// `heads_another` knows the header of any table of this kind that may have been joined to it.
     pub fn open(
         mut lines: Lines<'a>,
         mut is_header: impl FnMut(&Header) -> bool,
+        heads_another: impl Fn(&Header) -> bool + Send + 'static,
     ) -> Result<Opened<'a>, Finding> {
         let (mut title, mut widest) = (String::new(), (0, String::new()));
         for _ in 0..MAX_LINES_ABOVE_HEADER {
             let Some(line) = lines.next()? else { break };
             let text = line.untrimmed.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line.untrimmed);
-            for delimiter in *b"\t,;" {
+            for delimiter in DELIMITERS {
                 let header = Header::of(text, delimiter);
                 if is_header(&header) {
                     // Percolator's list of proteins runs on past the last column.
@@ -100,6 +118,9 @@ impl<'a> Sheet<'a> {
                         is_quoted,
                         has_row_names,
                         is_whole: |_| false,
+                        may_overflow: false,
+                        heads_another: Box::new(heads_another),
+                        number_at: None,
                     };
                     return Ok(Opened::Sheet(Box::new(sheet)));
                 }
@@ -124,6 +145,7 @@ impl<'a> Sheet<'a> {
     }
 
     /// The next row that is neither empty nor the header again, as in tables that were joined.
+    /// Any other header is fatal, since the rows below it would be read by the wrong columns.
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Finding> {
         loop {
             self.reader.get_mut().row_bytes = 0;
@@ -136,15 +158,37 @@ impl<'a> Sheet<'a> {
                 Err(csv::ErrorKind::Io(error)) => return Err(stop(Fault::from_io(&error))),
                 Err(other) => return Err(stop(Fault::Io(format!("{other:?}")))),
             }
-            let cells = || self.record.iter().map(<[u8]>::trim_ascii);
-            let is_header = cells().zip(&self.header.written).all(|(cell, name)| {
-                cell.strip_prefix(BYTE_ORDER_MARK).unwrap_or(cell) == name.as_bytes()
-            });
-            if !is_header && !cells().all(<[u8]>::is_empty) {
+            let is_empty = self.record.iter().all(|cell| cell.trim_ascii().is_empty());
+            if !is_empty && !self.repeats_header().map_err(stop)? {
                 let first = self.check_shape().map_err(stop)?;
                 return Ok(Some(Row { header: &self.header, record: &self.record, first, line }));
             }
         }
+    }
+
+    fn repeats_header(&mut self) -> Result<bool, Fault> {
+        let record = &self.record;
+        let is_number = |cell: &[u8]| {
+            cell.first().is_some_and(u8::is_ascii_digit)
+                && cell.iter().all(|byte| b"0123456789.,eE+-".contains(byte))
+        };
+        // Where a file lacks its last line break, the next one's header goes on in its last row.
+        if record.len() <= self.header.folded.len() + usize::from(self.has_row_names == Some(true))
+            && self.number_at.and_then(|place| record.get(place)).is_some_and(is_number)
+        {
+            return Ok(false);
+        }
+        self.number_at = record.iter().position(is_number);
+        let line = Header::of_cells(record);
+        if line.names() == self.header.names() {
+            return Ok(true);
+        }
+        let is_parted_otherwise =
+            || DELIMITERS.iter().any(|&other| (self.heads_another)(&Header::of(&record[0], other)));
+        if (self.heads_another)(&line) || line.names().len() == 1 && is_parted_otherwise() {
+            return Err(Fault::OtherColumns);
+        }
+        Ok(false)
     }
 
     /// Gives the place of the cell that lies under the header's first.
@@ -168,8 +212,26 @@ impl<'a> Sheet<'a> {
                 char::from(self.delimiter)
             )));
         }
+        if !self.may_overflow && has_more(first + width) {
+            return Err(Fault::OtherColumns);
+        }
         Ok(first)
     }
+}
+
+/// Opens a table that people save from a spreadsheet, which also offers forms that are no plain text.
+pub(crate) fn saved_by_hand<'a>(
+    input: impl Read + Send + 'a,
+    file: &str,
+) -> Result<Lines<'a>, crate::FileError> {
+    let mut lines = Lines::open(input, file)?;
+    let kind = match lines.peek() {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "in UTF-16",
+        [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => "a workbook",
+        _ => return Ok(lines),
+    };
+    let reason = format!("it is {kind}; save it as \"CSV UTF-8\"");
+    Err(crate::FileError::Unreadable { file: file.to_owned(), reason })
 }
 
 impl Finding {

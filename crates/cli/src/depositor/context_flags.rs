@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use client::printable;
 use context::{DepositContext, Field};
-use formats::Sdrf;
+use formats::{ListedContext, Sdrf};
 
 use crate::output::warn;
 
@@ -93,7 +93,7 @@ impl ContextSource<'_> {
 
     /// What becomes of the `earlier` context of the file with this name.
     pub fn apply(&self, name: &str, earlier: &DepositContext) -> anyhow::Result<DepositContext> {
-        let (listed, left_out) = match &self.sdrf {
+        let ListedContext { context: listed, mut unset } = match &self.sdrf {
             None => Default::default(),
             Some(sdrf) if self.flags.whole_sdrf => sdrf.context_of_all(),
             Some(sdrf) => sdrf.context_of(name).with_context(|| {
@@ -104,14 +104,22 @@ impl ContextSource<'_> {
                 )
             })?,
         };
-        for (field, reason) in left_out {
-            if self.flags.values().all(|(given, _)| given != field) {
+        unset.retain(|(field, _)| self.flags.values().all(|(given, _)| given != *field));
+        for (field, reason) in &unset {
+            if let Some(reason) = reason {
                 warn(printable(&format!(
                     "warning: {name} does not get the SDRF file's {field}, since {reason}. Give it \
                      with --{field}"
                 )));
             }
+            if let Some(value) = earlier.get(*field) {
+                warn(printable(&format!(
+                    "warning: {name} loses its {field} \"{value}\", since the SDRF file's column \
+                     gives none. To keep it, give it with --{field}"
+                )));
+            }
         }
-        Ok(earlier.with(listed.iter().chain(self.flags.values()))?)
+        let removals = unset.iter().map(|(field, _)| (*field, ""));
+        Ok(earlier.with(removals.chain(listed.iter()).chain(self.flags.values()))?)
     }
 }

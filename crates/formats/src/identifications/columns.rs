@@ -73,6 +73,21 @@ impl Columns {
                 || choices.iter().find_map(is_chosen).is_some())
     }
 
+    /// Whether a line names a column of spectra and one of peptides, as no row of values does.
+    pub fn head_a_table(header: &Header, choices: &[ColumnChoice]) -> bool {
+        let places = places_in(header, Dialect::of(header));
+        let is_chosen = |it: &&ColumnChoice| {
+            it.name.as_ref().is_some_and(|name| header.column(&fold(name)).is_some())
+        };
+        let has = |role: &Role| {
+            places.contains_key(role)
+                || choices.iter().filter(is_chosen).any(|it| it.roles.contains(role))
+        };
+        [Role::Peptide, Role::PlainPeptide].iter().any(has)
+            && ([Role::Title, Role::TitleOrScan, Role::Scan, Role::Id].iter().any(has)
+                || header.column("id").is_some())
+    }
+
     /// `q_value` is the column that an mzTab's metadata declares to be one.
     pub fn find(
         header: &Header,

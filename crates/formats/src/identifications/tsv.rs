@@ -36,10 +36,16 @@ pub(super) fn read(
     let find = |it: &Header| Columns::find(it, &rules.columns, metadata.q_value.as_deref());
     // A title may have a column's name too. If no line is a whole header, the widest says why.
     let mut refusals = Vec::new();
-    let opened = Sheet::open(lines, |header| {
+    let is_header = |header: &Header| {
         let width = header.folded.iter().filter(|name| !name.is_empty()).count();
         Columns::are_named_in(header, &rules.columns)
             && find(header).map_err(|why| refusals.push((Reverse(width), why))).is_ok()
+    };
+    let (choices, is_mztab) = (rules.columns.clone(), table.summary.format == "mztab");
+    let opened = Sheet::open(lines, is_header, move |line| match is_mztab {
+        // Its other sections have headers too. A second file numbers its runs anew.
+        true => line.column("psh") == Some(0) || line.column("mztabversion") == Some(1),
+        false => Columns::head_a_table(line, &choices),
     });
     let mut sheet = match opened? {
         Opened::Sheet(sheet) => sheet,
@@ -53,6 +59,7 @@ pub(super) fn read(
     };
     let columns = find(&sheet.header)?;
     sheet.allow_stray_quotes();
+    sheet.may_overflow = true;
     if rules.columns.iter().any(|it| it.roles.contains(&Role::RowNames) && it.name.is_none()) {
         sheet.deny_row_names();
     }
