@@ -57,7 +57,8 @@ fn each_tools_peptides_are_read() {
         ("(UniMod:1)AEEK", "[Acetyl]-AEEK"),
         (".(UniMod:1)AEEK", "[Acetyl]-AEEK"),
     ] {
-        let table = format!("{head}2\t_AK_\t{written}\t500.25\t200.5\t100\n");
+        let bare = String::from_iter(peptide.split(['[', ']']).step_by(2)).replace('-', "");
+        let table = format!("{head}2\t_{bare}_\t{written}\t500.25\t200.5\t100\n");
         assert_eq!(entries(table)[0].peptide, peptide);
     }
 }
