@@ -136,6 +136,13 @@ pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
     })
 }
 
+/// Whether a line between two entries, which would pass for prose, shows that a file of another
+/// format was joined on. XML may have any number of its tags on one line.
+pub(crate) fn is_of_a_joined_file(line: &[u8]) -> bool {
+    ["</spectrum>", ":spectrum>", "</scan>"].iter().any(|tag| contains(line, tag))
+        || is_transitions_header(line) && !is_comment(line)
+}
+
 fn is_transitions_header(line: &[u8]) -> bool {
     // Most lines of other files are spared the parsing.
     line.windows(9).any(|word| word.eq_ignore_ascii_case(b"precursor"))

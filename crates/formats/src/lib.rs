@@ -39,8 +39,10 @@ mod peak_list;
 mod people;
 mod peptide;
 mod problem;
+mod protein_fields;
 mod proteins;
 mod reader;
+mod readers;
 mod record;
 mod reference;
 mod sdrf;
@@ -50,6 +52,7 @@ mod sqlite;
 mod text;
 mod transcoding;
 mod transitions;
+mod unfinished_database;
 mod xml;
 
 pub use acquisition::Acquisition;
@@ -66,6 +69,9 @@ pub use peptide::{
     PlacedModification, former_name,
 };
 pub use problem::{FileError, Problem};
-pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
+pub use reader::{
+    LibraryReader, QueryReader, open, read_library, read_library_as, read_library_in, read_queries,
+};
+pub use readers::Readers;
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};
 pub use sdrf::{ListedContext, Sdrf};

@@ -6,11 +6,12 @@ use spectra::{Entry, Spectrum};
 
 use crate::acquisition::measure;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
+use crate::format::is_of_a_joined_file;
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding};
-use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::{Parser, Record};
 use crate::text::{excerpt, leading_integer};
 
@@ -60,6 +61,7 @@ fn write_spectrum(out: &mut impl Write, spectrum: &Spectrum) -> io::Result<()> {
 
 pub(crate) struct Mgf<'a> {
     lines: Lines<'a>,
+    readers: Readers,
     /// A `CHARGE` outside the entries holds for those after it that have none.
     default_charge: Result<Charge, Fault>,
     /// One lost `BEGIN IONS` is one problem, not one for each peak.
@@ -70,9 +72,10 @@ pub(crate) struct Mgf<'a> {
 }
 
 impl<'a> Mgf<'a> {
-    pub fn new(lines: Lines<'a>) -> Self {
+    pub fn new(lines: Lines<'a>, readers: Readers) -> Self {
         Self {
             lines,
+            readers,
             default_charge: Ok(Charge::Unstated),
             stray_reported: false,
             in_preamble: true,
@@ -89,19 +92,19 @@ impl<'a> Mgf<'a> {
             if !terminated && BEGIN.as_bytes().starts_with(text) {
                 return Err(Finding::between_entries(Fault::CutOff, Some(number)));
             }
-            match split_at(text, b'=') {
-                Some((key, value)) if is(key, "CHARGE") => {
-                    self.default_charge = Charge::parse(value)
+            let is_stray = match split_at(text, b'=') {
+                _ if is_of_a_joined_file(text) => true,
+                Some((key, value)) => {
+                    if is(key, "CHARGE") {
+                        self.default_charge = Charge::parse(value);
+                    }
+                    false
                 }
-                None if self.in_preamble && text[0].is_ascii_digit() && !text.contains(&0) => {}
-                None if is_debris(text) && !self.stray_reported => {
-                    self.stray_reported = true;
-                    return Err(Finding::between_entries(
-                        Fault::Stray(excerpt(text)),
-                        Some(number),
-                    ));
-                }
-                _ => {}
+                None if self.in_preamble && text[0].is_ascii_digit() => text.contains(&0),
+                None => is_debris(text),
+            };
+            if is_stray && !std::mem::replace(&mut self.stray_reported, true) {
+                return Err(Finding::between_entries(Fault::Stray(excerpt(text)), Some(number)));
             }
         }
         Ok(None)
@@ -112,7 +115,7 @@ impl Parser for Mgf<'_> {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         let Some(first_line) = self.seek_entry()? else { return Ok(None) };
         let mut record = Record::starting_at(index, first_line);
-        let mut header = Header::default();
+        let mut header = Header { readers: self.readers, ..Header::default() };
         loop {
             let line = self.lines.next().map_err(|stop| record.interrupted_by(stop))?;
             let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
@@ -167,19 +170,18 @@ fn first_time(value: &[u8]) -> Option<f64> {
     measure(text).or_else(|| measure(text.split(['-', ',']).next()?))
 }
 
-/// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost,
-/// and so does a spectrum of an XML file that was joined on.
+/// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost.
 fn is_debris(line: &[u8]) -> bool {
     line[0].is_ascii_digit()
         || line.contains(&0)
         || starts_with(line, END)
         || starts_with(line, BEGIN)
-        || ["</spectrum>", "</scan>"].iter().any(|tag| starts_with(line, tag))
 }
 
 /// The fields whose meaning depends on others, which may come in any order.
 #[derive(Default)]
 struct Header {
+    readers: Readers,
     has_charge_line: bool,
     /// Mascot allows `PEPMASS=m/z intensity charge`.
     charge_in_pepmass: Charge,
@@ -222,8 +224,8 @@ impl Header {
             record.decoy |= value.split(|&byte| byte == b';').all(|mark| is(mark, "decoy:true"));
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
             record.decoy |= fields::is_yes(value);
-        } else if is(key, "PROTEIN") {
-            record.add_proteins(Proteins::in_library(value));
+        } else {
+            record.proteins.offer(key, value, self.readers);
         }
         Ok(())
     }

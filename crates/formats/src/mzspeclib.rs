@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 
 use crate::fields::{self, Charge, is, split_at, starts_with};
+use crate::format::is_of_a_joined_file;
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
 use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::{Parser, Record};
 use crate::text::excerpt;
 
@@ -49,7 +51,7 @@ struct Attributes {
 }
 
 impl Attributes {
-    fn read(&mut self, accession: &[u8], value: &[u8]) -> Result<(), Fault> {
+    fn read(&mut self, accession: &[u8], value: &[u8], readers: Readers) -> Result<(), Fault> {
         let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
         let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
@@ -67,7 +69,7 @@ impl Attributes {
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => {
-                let more = Proteins::in_library(value);
+                let more = Proteins::in_library(value, readers);
                 self.proteins = Some(self.proteins.map_or(more, |so_far| so_far.min(more)));
             }
             b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
@@ -117,11 +119,12 @@ pub(crate) struct MzSpecLib<'a> {
 struct Sets {
     by_name: HashMap<(Section, Vec<u8>), Attributes>,
     bytes: usize,
+    readers: Readers,
 }
 
 impl<'a> MzSpecLib<'a> {
-    pub fn new(lines: Lines<'a>) -> Self {
-        Self { sets: Sets { by_name: HashMap::new(), bytes: 0 }, lines }
+    pub fn new(lines: Lines<'a>, readers: Readers) -> Self {
+        Self { sets: Sets { by_name: HashMap::new(), bytes: 0, readers }, lines }
     }
 
     /// Finds the next `<Spectrum=N>`, and learns the attribute sets on the way.
@@ -138,9 +141,10 @@ impl<'a> MzSpecLib<'a> {
             if !terminated && !text.ends_with(b">") && !text.starts_with(b"#") {
                 return Err(here(Fault::CutOff));
             }
-            if text.starts_with(b"<") {
+            let is_foreign = is_of_a_joined_file(text);
+            if text.starts_with(b"<") && !is_foreign {
                 set = set_heading(text);
-            } else if text[0].is_ascii_digit() || text.contains(&0) {
+            } else if is_foreign || text[0].is_ascii_digit() || text.contains(&0) {
                 stray = stray.or_else(|| Some(here(Fault::Stray(excerpt(text)))));
             } else if let (Some(key), Some((accession, value))) = (&set, attribute(text)) {
                 self.sets.bytes += text.len() + key.1.len();
@@ -149,8 +153,11 @@ impl<'a> MzSpecLib<'a> {
                         "there is over 1 MiB of attribute sets".into(),
                     )));
                 }
-                let outcome =
-                    self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
+                let outcome = self.sets.by_name.entry(key.clone()).or_default().read(
+                    accession,
+                    value,
+                    self.sets.readers,
+                );
                 stray = stray.or(outcome.err().map(here));
             }
         }
@@ -215,7 +222,7 @@ impl Sets {
                 }
                 Ok(())
             }
-            (_, Some((accession, value))) => open.own.read(accession, value),
+            (_, Some((accession, value))) => open.own.read(accession, value, self.readers),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Telling decoys from targets by the names of their proteins.
 
 use crate::fields::starts_with;
+use crate::readers::Readers;
 
 /// How the species of lentiviruses begin in UniProt, which calls their Rev proteins `REV_HV1H2` and so on.
 const LENTIVIRUSES: [&str; 10] =
@@ -24,13 +25,17 @@ impl Proteins {
         verdicts.min().unwrap_or(Self::Target)
     }
 
-    pub fn in_library(list: &[u8]) -> Self {
+    pub fn in_library(list: &[u8], readers: Readers) -> Self {
         let list = String::from_utf8_lossy(list);
         // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
         let separators = [',', ';', '/'];
         let is_count = |it: &&str| it.trim_end_matches(separators).trim().parse::<u64>().is_ok();
         let names = String::from_iter(list.split_inclusive(separators).filter(|it| !is_count(it)));
-        Self::in_list(&names, &separators, has_decoy_prefix)
+        let is_decoy = match readers {
+            Readers::Current => is_decoy_protein,
+            Readers::Of030 => has_decoy_prefix,
+        };
+        Self::in_list(&names, &separators, is_decoy)
     }
 
     /// A separator may also stand in a protein's description, or in brackets. A tab does not.
@@ -69,15 +74,23 @@ fn may_be_accession(word: &str) -> bool {
     word.starts_with(char::is_alphabetic) && word.contains(|it: char| it.is_ascii_digit())
 }
 
-/// Databases mark their decoys in more ways than spectral libraries do.
+/// The one rule, for libraries and for search engines' tables.
 pub(crate) fn is_decoy_protein(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
     let accession = accession_of(&lower);
+    // A human protein is called so, and a virus's Rev may be written `HIV1_Rev`.
+    let is_receptor = lower.starts_with("decoy receptor");
+    let is_virus = |it: &str| {
+        !it.contains(['_', '|'])
+            && LENTIVIRUSES.iter().chain(&["HIV"]).any(|virus| starts_with(it.as_bytes(), virus))
+    };
     has_decoy_prefix(name)
-        || ["decoy", "#decoy#", "random_", "reversed_", "shuffled_", "##"]
+        || lower.starts_with("decoy") && !is_receptor
+        || accession.strip_suffix("_rev").is_some_and(|rest| !is_virus(rest))
+        || ["#decoy#", "random_", "reversed_", "shuffled_", "##"]
             .iter()
             .any(|it| lower.starts_with(it))
-        || ["_reversed", ":reversed", "_decoy", "_rev"].iter().any(|it| accession.ends_with(it))
+        || ["_reversed", ":reversed", "_decoy"].iter().any(|it| accession.ends_with(it))
         || accession.contains("_reversed|")
 }
 

@@ -8,8 +8,11 @@ use spectra::Revision;
 
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
+use crate::readers::Readers;
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
-use crate::{Format, advice, mgf, msp, mzml, mzspeclib, mzxml, sqlite, transitions};
+use crate::{
+    Format, advice, mgf, msp, mzml, mzspeclib, mzxml, sqlite, transitions, unfinished_database,
+};
 
 const MAX_WARNINGS: usize = 100;
 
@@ -18,6 +21,9 @@ pub fn open(path: &Path) -> Result<File, FileError> {
     let file = path.display().to_string();
     if path.is_dir() {
         return Err(FileError::Folder { file, advice: advice::for_folder(path) });
+    }
+    if let Some(reason) = unfinished_database::check(path) {
+        return Err(FileError::Unreadable { file, reason });
     }
     File::open(path)
         .map_err(|error| FileError::Disk { file, reason: format!("cannot read it: {error}") })
@@ -46,7 +52,17 @@ pub fn read_library_in<'a>(
     source: impl Read + Send + 'a,
     file_name: &str,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(Some(scratch), source, file_name).map(LibraryReader::of)
+    read_library_as(Readers::Current, scratch, source, file_name)
+}
+
+/// Like [`read_library_in`], by the rules of these readers.
+pub fn read_library_as<'a>(
+    readers: Readers,
+    scratch: &Path,
+    source: impl Read + Send + 'a,
+    file_name: &str,
+) -> Result<LibraryReader<'a>, FileError> {
+    Records::open_in(readers, Some(scratch), source, file_name).map(LibraryReader::of)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
@@ -134,10 +150,11 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
-        Self::open_in(None, source, file)
+        Self::open_in(Readers::Current, None, source, file)
     }
 
     pub fn open_in(
+        readers: Readers,
         scratch: Option<&Path>,
         source: impl Read + Send + 'a,
         file: &str,
@@ -145,17 +162,17 @@ impl<'a> Records<'a> {
         let mut lines = Lines::open(source, file)?;
         let mut format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
-            Format::Mgf => Box::new(mgf::Mgf::new(lines)),
+            Format::Mgf => Box::new(mgf::Mgf::new(lines, readers)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines)),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines)),
             Format::Blib | Format::Dlib => {
-                let library = sqlite::Library::open(lines.into_input(), file, scratch)?;
+                let library = sqlite::Library::open(lines.into_input(), file, scratch, readers)?;
                 format = library.format();
                 Box::new(library)
             }
-            Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
-            Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
-            Format::Transitions => Box::new(transitions::Transitions::open(lines, file)?),
+            Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format, readers)),
+            Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines, readers)),
+            Format::Transitions => Box::new(transitions::Transitions::open(lines, file, readers)?),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
         Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })
@@ -192,6 +209,7 @@ impl Iterator for Records<'_> {
             }
             Some(Ok(record)) => {
                 self.next_index += 1;
+                record.judge_proteins();
                 if record.peaks.ends_in_number {
                     record.warning.get_or_insert(Fault::EndMayBeCut);
                     record.may_be_cut.get_or_insert(Fault::EndMayBeCut);

@@ -7,6 +7,7 @@ use crate::numbered_names::NumberedName;
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
+use crate::protein_fields::ProteinFields;
 use crate::proteins::Proteins;
 use crate::reference::labelled_scan;
 use crate::text::excerpt;
@@ -90,6 +91,7 @@ pub(crate) struct Record {
     pub usi: Option<String>,
     pub decoy: bool,
     pub may_be_decoy: bool,
+    pub proteins: ProteinFields,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
@@ -134,6 +136,15 @@ impl Record {
         self.decoy |= proteins == Proteins::Decoy;
         self.may_be_decoy |= proteins == Proteins::InDoubt;
         self.is_read_anew |= self.may_be_decoy;
+    }
+
+    /// For when all its fields have been read.
+    pub fn judge_proteins(&mut self) {
+        match self.proteins.verdict() {
+            Ok(verdict) => self.add_proteins(verdict),
+            // Like a fault of its peptide, this does not matter to a query.
+            Err(fault) => self.peptide = Some(Err(fault)),
+        }
     }
 
     /// The number that the file calls a scan.

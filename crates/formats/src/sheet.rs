@@ -76,6 +76,8 @@ pub(crate) struct Sheet<'a> {
     /// A row with tabs may have cells past the header's last.
     pub may_overflow: bool,
     heads_another: HeaderTest,
+    /// The header's columns, up to the last that has a name.
+    named: usize,
     /// Where the last row had a number, which a header has not. It spares most rows a closer look.
     number_at: Option<usize>,
 }
@@ -110,6 +112,7 @@ impl<'a> Sheet<'a> {
                     let (reader, record) =
                         (builder(delimiter).from_reader(feed), ByteRecord::new());
                     let sheet = Self {
+                        named: header.names().len(),
                         header,
                         title,
                         reader,
@@ -180,12 +183,20 @@ impl<'a> Sheet<'a> {
         }
         self.number_at = record.iter().position(is_number);
         let line = Header::of_cells(record);
-        if line.names() == self.header.names() {
+        if line.names() == &self.header.folded[..self.named] {
             return Ok(true);
         }
         let is_parted_otherwise =
             || DELIMITERS.iter().any(|&other| (self.heads_another)(&Header::of(&record[0], other)));
-        if (self.heads_another)(&line) || line.names().len() == 1 && is_parted_otherwise() {
+        // That header's first name is lost in the row's last cell, so its next few must tell.
+        let beyond = line.names().get(self.header.folded.len()..).unwrap_or_default();
+        let titles = &self.header.folded;
+        let is_title = |name: &String| !name.is_empty() && titles.contains(name);
+        let goes_on = self.has_row_names != Some(true) && beyond.iter().take(3).any(is_title);
+        if goes_on
+            || (self.heads_another)(&line)
+            || line.names().len() == 1 && is_parted_otherwise()
+        {
             return Err(Fault::OtherColumns);
         }
         Ok(false)
@@ -321,6 +332,11 @@ impl<'a> Row<'a> {
 
     pub fn text(&self, column: Option<usize>) -> Option<Cow<'a, str>> {
         self.bytes(column).map(decode)
+    }
+
+    /// What the header calls a column.
+    pub fn title(&self, column: usize) -> &'a str {
+        &self.header.written[column]
     }
 
     /// The cells past the header's last.

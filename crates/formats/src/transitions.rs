@@ -11,14 +11,16 @@ use crate::format::{FRAGMENT, PRECURSOR, heads_transitions};
 use crate::lines::Lines;
 use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
-use crate::proteins::Proteins;
-use crate::record::{Parser, Record};
-use crate::sheet::{Opened, Row, Sheet, fold};
+use crate::protein_fields::lists_proteins;
+use crate::readers::Readers;
+use crate::record::{Parser, Record, peptide_fault};
+use crate::sheet::{Opened, Row, Sheet};
 use crate::text::excerpt;
 
 const OTHER_MARK: &str =
     "has another decimal mark than its m/z; save the table without separators of thousands";
-/// Spectronaut leaves isotope labels out of `ModifiedPeptide`.
+/// Spectronaut leaves isotope labels out of `ModifiedPeptide`, and Prosit all modifications out of
+/// `LabeledPeptide`. So all of these are read.
 const PEPTIDE: &str = "labeledpeptide labeledsequence modifiedpeptide modifiedpeptidesequence \
     fullunimodpeptidename modifiedsequence";
 const INTENSITY: &str = "libraryintensity relativeintensity relativefragmentintensity";
@@ -30,17 +32,18 @@ const NAMING: [&str; 3] = [
 ];
 /// Each is remembered in about 16 bytes.
 const MAX_PRECURSORS: usize = 14_000_000;
+const MAX_PROTEIN_COLUMNS: usize = 32;
 const MAX_ISOMERS: usize = 20_000;
 
 struct Columns {
-    count: usize,
+    readers: Readers,
     precursor: Option<usize>,
     fragment: Option<usize>,
     intensity: Option<usize>,
-    peptide: Option<usize>,
+    peptides: Vec<usize>,
     charge: Option<usize>,
     decoy: Option<usize>,
-    proteins: Option<usize>,
+    proteins: Vec<usize>,
     naming: [Option<usize>; 3],
 }
 
@@ -65,27 +68,43 @@ pub(crate) struct Transitions<'a> {
 }
 
 impl<'a> Transitions<'a> {
-    pub fn open(lines: Lines<'a>, file: &str) -> Result<Self, FileError> {
-        let opened = Sheet::open(lines, heads_transitions);
+    pub fn open(lines: Lines<'a>, file: &str, readers: Readers) -> Result<Self, FileError> {
+        let is_current = readers == Readers::Current;
+        let opened = Sheet::open(lines, heads_transitions, move |line| {
+            is_current && line.column(PRECURSOR).is_some()
+        });
         let lacks = |column: &str| FileError::Unreadable {
             file: file.to_owned(),
             reason: format!("it is a library with a row for each fragment, but has no {column}"),
         };
-        let sheet = match opened.map_err(|stop| FileError::unreadable(file, stop.fault))? {
+        let mut sheet = match opened.map_err(|stop| FileError::unreadable(file, stop.fault))? {
             Opened::Sheet(sheet) => sheet,
             Opened::NoHeader(_) => return Err(lacks("header")),
         };
+        sheet.may_overflow = !is_current;
         let header = &sheet.header;
         let required = |names, called| header.column(names).map(Some).ok_or_else(|| lacks(called));
+        let first_peptide = required(PEPTIDE, "column ModifiedPeptide")?;
+        let (peptides, proteins) = if is_current {
+            let is_listed = |column: &usize| lists_proteins(header.folded[*column].as_bytes());
+            let proteins = (0..header.folded.len()).filter(is_listed).take(MAX_PROTEIN_COLUMNS);
+            (
+                PEPTIDE.split_whitespace().filter_map(|it| header.column(it)).collect(),
+                proteins.collect(),
+            )
+        } else {
+            let proteins = header.column("proteingroup proteingroups proteinid proteinname");
+            (Vec::from_iter(first_peptide), Vec::from_iter(proteins))
+        };
         let columns = Columns {
-            count: header.folded.len(),
+            readers,
             precursor: header.column(PRECURSOR),
             fragment: header.column(FRAGMENT),
             intensity: required(INTENSITY, "column LibraryIntensity or RelativeIntensity")?,
-            peptide: required(PEPTIDE, "column ModifiedPeptide")?,
+            peptides,
             charge: required("precursorcharge", "column PrecursorCharge")?,
             decoy: header.column("decoy isdecoy"),
-            proteins: header.column("proteingroup proteingroups proteinid proteinname"),
+            proteins,
             naming: NAMING.map(|names| header.column(names)),
         };
         let (open, ready, seen) = Default::default();
@@ -111,9 +130,6 @@ impl<'a> Transitions<'a> {
         let (columns, open) = (&self.columns, &mut self.open);
         let precursor = row.bytes(columns.precursor).unwrap_or_default();
         if precursor != open.precursor {
-            if is_of_another_table(&row, columns) {
-                return Err(stop(Fault::OtherColumns));
-            }
             let next = Isomers { precursor: precursor.to_vec(), ..Isomers::default() };
             self.ready.extend(std::mem::replace(open, next).records);
         }
@@ -121,7 +137,8 @@ impl<'a> Transitions<'a> {
         let place = *open.places.entry(key).or_insert(open.records.len());
         if place == open.records.len() {
             if !self.seen.insert(key) {
-                let peptide = row.bytes(columns.peptide).unwrap_or_default();
+                let peptide =
+                    columns.peptides.iter().find_map(|&at| row.bytes(Some(at))).unwrap_or_default();
                 return Err(stop(Fault::RowsApart(excerpt(peptide))));
             }
             open.records.push(columns.begin(&row));
@@ -150,14 +167,6 @@ impl<'a> Transitions<'a> {
     }
 }
 
-/// Whether it is wider than the header, or is a header that differs. To leave out just that row
-/// would leave the rest to be read by the wrong columns.
-fn is_of_another_table(row: &Row<'_>, columns: &Columns) -> bool {
-    let mut cells = (0..columns.count).filter_map(|column| row.text(Some(column)));
-    row.overflow().any(|cell| !cell.trim().is_empty())
-        || row.number(columns.precursor).is_err() && cells.any(|cell| fold(&cell) == PRECURSOR)
-}
-
 impl Parser for Transitions<'_> {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         while self.ready.is_empty() {
@@ -173,16 +182,18 @@ impl Parser for Transitions<'_> {
 impl Columns {
     fn key_of(&self, row: &Row<'_>) -> u64 {
         let mut hasher = DefaultHasher::new();
-        let columns = [self.precursor, self.peptide, self.charge, self.decoy];
+        let columns = [self.precursor, self.charge, self.decoy];
         columns.iter().chain(&self.naming).for_each(|&at| row.bytes(at).hash(&mut hasher));
+        self.peptides.iter().for_each(|&at| row.bytes(Some(at)).hash(&mut hasher));
         hasher.finish()
     }
 
     /// An entry without peaks, from the first of its rows.
     fn begin(&self, row: &Row<'_>) -> Record {
         let mut record = Record { line: Some(row.line), is_read_anew: true, ..Record::default() };
-        if let Some(text) = row.text(self.peptide) {
-            record.add_peptide(&text, Peptide::parse(&text));
+        if let Some((column, peptide)) = self.peptide_in(row) {
+            record.add_reading(peptide);
+            let text = row.text(Some(column)).unwrap_or_default();
             let charge = row.text(self.charge).unwrap_or_default();
             let name = text.trim_matches('_');
             let name = &name[..name.floor_char_boundary(spectra::Entry::MAX_PEPTIDE_BYTES)];
@@ -193,14 +204,45 @@ impl Columns {
         record
     }
 
+    /// The column that tells most of the peptide. The others may only leave modifications out.
+    fn peptide_in(&self, row: &Row<'_>) -> Option<(usize, Result<Peptide, Fault>)> {
+        let mut cells = self.peptides.iter().filter_map(|&at| Some((at, row.text(Some(at))?)));
+        let (mut column, first) = cells.next()?;
+        let mut fullest = match Peptide::parse(&first) {
+            Ok(peptide) => peptide,
+            Err(error) => return Some((column, Err(peptide_fault(&first, error)))),
+        };
+        for (at, text) in cells.filter(|(_, text)| *text != first) {
+            let fault = match Peptide::parse(&text) {
+                Ok(other) if fullest.includes(&other) => continue,
+                Ok(other) if other.includes(&fullest) => {
+                    (column, fullest) = (at, other);
+                    continue;
+                }
+                Ok(_) => {
+                    let other =
+                        row.complaint(Some(at), "are two peptides; remove the wrong column");
+                    Fault::Cell(row.complaint(Some(column), &format!("and {other}")))
+                }
+                Err(error) => peptide_fault(&text, error),
+            };
+            return Some((column, Err(fault)));
+        }
+        Some((column, Ok(fullest)))
+    }
+
     fn describe(&self, row: &Row<'_>, record: &mut Record) -> Result<(), Fault> {
         let mark = row.text(self.decoy).unwrap_or_default().to_ascii_lowercase();
         match &*mark {
             "1" | "1.0" | "true" => record.decoy = true,
             "" | "0" | "0.0" | "false" => {
-                record.add_proteins(Proteins::in_library(
-                    row.bytes(self.proteins).unwrap_or_default(),
-                ));
+                for &column in &self.proteins {
+                    let list = row.bytes(Some(column)).unwrap_or_default();
+                    record.proteins.add(row.title(column).as_bytes(), list, self.readers);
+                }
+                let is_named_so =
+                    row.bytes(self.naming[0]).is_some_and(|it| it.starts_with(b"DECOY_"));
+                record.decoy = is_named_so && self.readers == Readers::Current;
             }
             _ => return Err(Fault::Cell(row.complaint(self.decoy, "is neither 0 nor 1"))),
         }

@@ -245,3 +245,24 @@ async fn a_deposit_whose_file_is_now_refused_is_kept_and_is_restored_from_a_back
         is_whole().await;
     }
 }
+
+#[tokio::test]
+async fn a_deposit_in_which_0_3_0_kept_a_decoy_is_restored_as_it_was_and_never_doubled() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let file = [isomer_file("target"), isomer_file("decoy\nPROTEIN_IDS=REV__P1")].concat();
+    let entry = |index| Entry { index, peptide: CORRECTED.into(), ..original_entries().remove(0) };
+    lab.reboot(LAB, |data| save_as_read_by(Revision(3), data, &file, vec![entry(0), entry(1)]));
+    curator.await_holding(1).await;
+    for is_lost in [false, true] {
+        if is_lost {
+            lab.reboot(LAB, wipe);
+            assert_eq!(curator.to_restore().await, [1]);
+        }
+        let receipt = curator.save("name=again.mgf", file.clone()).await;
+        assert!(receipt.deposit == 1 && receipt.warnings[0].contains("--replace"), "{receipt:?}");
+        assert_eq!(saved_peptides(&lab.data(LAB), &file), [CORRECTED; 2]);
+    }
+    let receipt = curator.save("replace=known", file).await;
+    assert_eq!((receipt.deposit, receipt.replaced, receipt.spectra), (2, Some(1), 1));
+}

@@ -5,23 +5,25 @@ mod counting;
 use self::counting::{Counting, Msp, OtherReading};
 use crate::Format;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
+use crate::format::is_of_a_joined_file;
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
-use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::Record;
 use crate::text::excerpt;
 
 const NAME: &str = "Name:";
 
-pub(crate) fn parser(lines: Lines<'_>, format: Format) -> Msp<'_> {
+pub(crate) fn parser(lines: Lines<'_>, format: Format, readers: Readers) -> Msp<'_> {
     let is_spectrasts = format == Format::Sptxt;
-    Msp::of(Entries { lines, stray_reported: false, is_spectrasts })
+    Msp::of(Entries { lines, readers, stray_reported: false, is_spectrasts })
 }
 
 struct Entries<'a> {
     lines: Lines<'a>,
+    readers: Readers,
     /// One lost `Name:` is one problem, not one for each peak.
     stray_reported: bool,
     /// SpectraST never miscounts. MSP excerpts that stop inside their last list are in common use.
@@ -41,7 +43,9 @@ impl Entries<'_> {
             if is_cut_name(&line) {
                 return Err(here(Fault::CutOff));
             }
-            let is_debris = line.text[0].is_ascii_digit() || line.text.contains(&0);
+            let is_debris = line.text[0].is_ascii_digit()
+                || line.text.contains(&0)
+                || is_of_a_joined_file(line.text);
             if is_debris && !std::mem::replace(&mut self.stray_reported, true) {
                 return Err(here(Fault::Stray(excerpt(line.text))));
             }
@@ -52,7 +56,7 @@ impl Entries<'_> {
     fn next(&mut self, index: u32) -> Result<Option<(Record, Counting)>, Finding> {
         let Some(mut record) = self.seek_entry(index)? else { return Ok(None) };
         let writer = self.is_spectrasts.then_some(Origin::Zero);
-        let mut header = Header { writer, ..Header::default() };
+        let mut header = Header { writer, readers: self.readers, ..Header::default() };
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
                 let (peaks, announced) = (&record.peaks, header.announced_peaks);
@@ -95,6 +99,7 @@ fn is_cut_name(line: &Line<'_>) -> bool {
 /// The fields whose meaning depends on others, which may come in any order.
 #[derive(Default)]
 struct Header {
+    readers: Readers,
     announced_peaks: Option<usize>,
     parent: Option<f64>,
     /// Parsed only when needed, so that an unused `MW: N/A` does no harm.
@@ -137,8 +142,8 @@ impl Header {
             record.decoy |= starts_with(value, "DECOY");
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.decoy |= fields::is_yes(value);
-        } else if is(key, "Protein") {
-            record.add_proteins(Proteins::in_library(value));
+        } else {
+            record.proteins.offer(key, value, self.readers);
         }
         Ok(())
     }

@@ -124,6 +124,23 @@ impl Peptide {
         draft.finish()
     }
 
+    /// Whether it has the other's residues, and each of its modifications at the same site. Two
+    /// notations may name one modification differently, so only their masses can tell two apart.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        let [Ok(mut own), Ok(other)] = [self, other].map(|it| notation::parse(&it.proforma)) else {
+            return false;
+        };
+        own.residues == other.residues
+            && other.modifications.iter().all(|(site, wanted)| {
+                let is_it = |(at, found): &Placed| {
+                    let masses = found.mass().zip(wanted.mass());
+                    at == site && masses.is_none_or(|(one, other)| (one - other).abs() <= 0.5)
+                };
+                let place = own.modifications.iter().position(is_it);
+                place.map(|place| own.modifications.swap_remove(place)).is_some()
+            })
+    }
+
     /// Without the charge.
     pub fn proforma(&self) -> &str {
         &self.proforma

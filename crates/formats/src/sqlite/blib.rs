@@ -3,10 +3,12 @@
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::{Peaks, Schema, begin_record, numbers, text};
+use super::{Peaks, Schema, begin_record, least, numbers, text};
 use crate::Format;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
+use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::Record;
 
 /// SQLite has no checksums, and the last page of a long row holds nothing but the end of its arrays.
@@ -16,13 +18,23 @@ const ZEROED_PAGE: [u8; 200] = [0; 200];
 pub(super) const SCHEMA: Schema = Schema {
     format: Format::Blib,
     required: &["RefSpectra", "RefSpectraPeaks"],
-    looked_up: &[("RefSpectraPeaks", "RefSpectraID"), ("Modifications", "RefSpectraID")],
+    looked_up: &[
+        ("RefSpectraPeaks", "RefSpectraID"),
+        ("Modifications", "RefSpectraID"),
+        ("RefSpectraProteins", "RefSpectraId"),
+        ("Proteins", "id"),
+    ],
     next_row: "SELECT rowid, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, id, numPeaks
                FROM RefSpectra WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
     read,
 };
 
-fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Result<Record> {
+fn read(
+    database: &Connection,
+    tables: &[&str],
+    row: &Row<'_>,
+    readers: Readers,
+) -> rusqlite::Result<Record> {
     let ((mut record, notation), id) = (begin_record(row)?, row.get(5)?);
     let peaks = peaks(database, id, text(row, 6)?.parse().ok())?;
     let outcome = peaks.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
@@ -32,7 +44,22 @@ fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Resu
         let listed = listed.transpose()?.unwrap_or_default();
         record.add_peptide(&notation, Peptide::with_list(&notation, SiteList::Placed(&listed)));
     }
+    let lists_proteins = ["RefSpectraProteins", "Proteins"].iter().all(|it| tables.contains(it));
+    if lists_proteins && readers == Readers::Current {
+        record.add_proteins(proteins(database, id)?);
+    }
     Ok(record)
+}
+
+fn proteins(database: &Connection, id: i64) -> rusqlite::Result<Proteins> {
+    let mut listed = database.prepare_cached(
+        "SELECT accession FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins
+         LEFT JOIN Proteins INDEXED BY by_spectrum_Proteins ON Proteins.id = +ProteinId
+         WHERE RefSpectraId = ?1 LIMIT 1024",
+    )?;
+    least(listed.query_map([id], |row| {
+        Ok(Proteins::in_library(text(row, 0)?.as_bytes(), Readers::Current))
+    })?)
 }
 
 /// BiblioSpec compresses an array only where that shrinks it, but other writers always do.
@@ -42,7 +69,8 @@ fn peaks(
     count: Option<usize>,
 ) -> rusqlite::Result<Result<Peaks, Fault>> {
     let mut arrays = database.prepare_cached(
-        "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks WHERE RefSpectraID = ?1",
+        "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
+         WHERE RefSpectraID = ?1",
     )?;
     let decode = |row: &Row<'_>| {
         let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
@@ -65,7 +93,8 @@ fn peaks(
 /// `peptideModSeq` may round a mass to one decimal. This table has it in full.
 fn modifications(database: &Connection, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
     let mut listed = database.prepare_cached(
-        "SELECT position, mass FROM Modifications WHERE RefSpectraID = ?1 LIMIT 1024",
+        "SELECT position, mass FROM Modifications INDEXED BY by_spectrum_Modifications
+         WHERE RefSpectraID = ?1 LIMIT 1024",
     )?;
     listed.query_map([id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))?.collect()
 }

@@ -2,9 +2,11 @@
 
 use rusqlite::{Connection, Row};
 
-use super::{Peaks, Schema, begin_record, numbers, text};
+use super::{Peaks, Schema, begin_record, least, numbers, text};
 use crate::peptide::{Peptide, PeptideError, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
+use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::Record;
 use crate::{Format, fields};
 
@@ -18,7 +20,12 @@ pub(super) const SCHEMA: Schema = Schema {
     read,
 };
 
-fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Result<Record> {
+fn read(
+    database: &Connection,
+    tables: &[&str],
+    row: &Row<'_>,
+    readers: Readers,
+) -> rusqlite::Result<Record> {
     let (mut record, notation) = begin_record(row)?;
     let outcome = peaks(row)?.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
     let misfit = || Fault::Array("it is damaged, or does not fit MassEncodedLength".into());
@@ -26,7 +33,9 @@ fn read(database: &Connection, tables: &[&str], row: &Row<'_>) -> rusqlite::Resu
     if !notation.is_empty() {
         record.add_peptide(&notation, peptide(&notation));
     }
-    record.decoy = !tables.is_empty() && is_only_in_decoys(database, &text(row, 1)?)?;
+    if !tables.is_empty() {
+        record.add_proteins(proteins(database, &text(row, 1)?, readers)?);
+    }
     Ok(record)
 }
 
@@ -49,9 +58,21 @@ fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
     }))
 }
 
-fn is_only_in_decoys(database: &Connection, sequence: &str) -> rusqlite::Result<bool> {
-    let mut marks = database
-        .prepare_cached("SELECT isDecoy FROM peptidetoprotein WHERE PeptideSeq = ?1 LIMIT 1024")?;
-    let marks = marks.query_map([sequence], |row| Ok(fields::is_yes(text(row, 0)?.as_bytes())))?;
-    Ok(marks.collect::<Result<Vec<_>, _>>()?.into_iter().min() == Some(true))
+/// Predictors leave `isDecoy` false for every protein, so the accession counts too.
+fn proteins(database: &Connection, sequence: &str, readers: Readers) -> rusqlite::Result<Proteins> {
+    let mut listed = database.prepare_cached(
+        "SELECT * FROM peptidetoprotein INDEXED BY by_spectrum_peptidetoprotein
+         WHERE PeptideSeq = ?1 LIMIT 1024",
+    )?;
+    let mark = listed.column_index("isDecoy")?;
+    let accession =
+        listed.column_index("ProteinAccession").ok().filter(|_| readers == Readers::Current);
+    let verdicts = listed.query_map([sequence], |row| {
+        Ok(match accession {
+            _ if fields::is_yes(text(row, mark)?.as_bytes()) => Proteins::Decoy,
+            Some(column) => Proteins::in_library(text(row, column)?.as_bytes(), readers),
+            None => Proteins::Target,
+        })
+    })?;
+    least(verdicts)
 }

@@ -21,7 +21,10 @@ use crate::advice::SQLITE_MAGIC;
 use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
+use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::record::{Parser, Record};
+use crate::text::excerpt;
 
 const MAX_FILE_BYTES: u64 = 64 << 30;
 /// Room for a row with both of its arrays.
@@ -37,7 +40,7 @@ struct Schema {
     /// The row after a given one. It begins with the columns that [`begin_record`] reads.
     next_row: &'static str,
     /// It is told which of `looked_up` exist.
-    read: fn(&Connection, &[&str], &Row<'_>) -> rusqlite::Result<Record>,
+    read: fn(&Connection, &[&str], &Row<'_>, Readers) -> rusqlite::Result<Record>,
 }
 
 pub(crate) struct Library {
@@ -45,6 +48,7 @@ pub(crate) struct Library {
     schema: &'static Schema,
     tables: Vec<&'static str>,
     last_row: i64,
+    readers: Readers,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
 }
@@ -76,7 +80,12 @@ fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Locat
 }
 
 impl Library {
-    pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
+    pub fn open(
+        input: Input<'_>,
+        file: &str,
+        scratch: Option<&Path>,
+        readers: Readers,
+    ) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
             let reason = format!("it cannot be copied to {folder}: {error}");
@@ -96,8 +105,15 @@ impl Library {
             {
                 continue;
             }
+            if readers == Readers::Current
+                && let Some(damage) = first_damage(&database, schema).map_err(unreadable)?
+            {
+                let reason = format!("the SQLite database is damaged ({damage}); copy it again");
+                return Err(FileError::Unreadable { file: file.to_owned(), reason });
+            }
             let mut tables = Vec::new();
             // Not every writer makes the indexes without which each entry would scan a whole table.
+            // The file's own are never used, since the check does not compare them with their tables.
             for (table, column) in schema.looked_up {
                 if has(table)? {
                     let index = format!("CREATE INDEX by_spectrum_{table} ON {table} ({column})");
@@ -105,7 +121,14 @@ impl Library {
                     tables.push(*table);
                 }
             }
-            return Ok(Self { database, schema, tables, last_row: i64::MIN, _copy: location });
+            return Ok(Self {
+                database,
+                schema,
+                tables,
+                last_row: i64::MIN,
+                readers,
+                _copy: location,
+            });
         }
         Err(FileError::unknown_format(file, SQLITE_MAGIC))
     }
@@ -123,7 +146,10 @@ impl Library {
         if row_number <= std::mem::replace(&mut self.last_row, row_number) {
             return Err(rusqlite::Error::InvalidQuery);
         }
-        Ok(Some(Record { index, ..(self.schema.read)(&self.database, &self.tables, row)? }))
+        Ok(Some(Record {
+            index,
+            ..(self.schema.read)(&self.database, &self.tables, row, self.readers)?
+        }))
     }
 }
 
@@ -141,6 +167,11 @@ fn begin_record(row: &Row<'_>) -> rusqlite::Result<(Record, String)> {
     let outcome = Charge::parse(charge.as_bytes()).map(|charge| record.charge = charge);
     record.note(outcome, None);
     Ok((record, notation))
+}
+
+/// What all the proteins of an entry make it.
+fn least(verdicts: impl Iterator<Item = rusqlite::Result<Proteins>>) -> rusqlite::Result<Proteins> {
+    Ok(verdicts.collect::<Result<Vec<_>, _>>()?.into_iter().min().unwrap_or(Proteins::Target))
 }
 
 type Peaks = (Vec<f64>, Vec<f64>);
@@ -194,8 +225,36 @@ fn distrust(database: &Connection) -> rusqlite::Result<()> {
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES)?;
     database.execute_batch(
         "PRAGMA cell_size_check = ON; PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
-         PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY",
+         PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY;
+         PRAGMA ignore_check_constraints = ON",
     )
+}
+
+/// Asks SQLite's own check. A query passes over the rows that a damaged page has lost.
+fn first_damage(database: &Connection, schema: &Schema) -> rusqlite::Result<Option<String>> {
+    let runs_own_sql = database.query_row(
+        "SELECT EXISTS (SELECT 1 FROM sqlite_schema AS it WHERE type = 'table' AND CASE
+            WHEN rootpage > 0 THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(it.name) WHERE hidden)
+            ELSE 1 END)",
+        [],
+        |row| row.get(0),
+    )?;
+    // The whole file up to its first fault, unless that would compute another table's columns.
+    let mut scopes = vec!["1"];
+    if runs_own_sql {
+        scopes.clear();
+        for table in schema.required.iter().chain(schema.looked_up.iter().map(|it| &it.0)) {
+            scopes.extend(is_plain_table(database, table)?.then_some(table));
+        }
+    }
+    for scope in scopes {
+        let verdict =
+            database.query_row(&format!("PRAGMA quick_check({scope})"), [], |row| text(row, 0))?;
+        if verdict != "ok" {
+            return Ok(Some(excerpt(verdict.lines().last().unwrap_or_default())));
+        }
+    }
+    Ok(None)
 }
 
 /// Neither a view nor a virtual table, and without computed columns.

@@ -14,7 +14,7 @@ fn zlib(bytes: &[u8]) -> Vec<u8> {
     packed
 }
 
-fn dlib(change: &str) -> Vec<u8> {
+pub fn dlib(change: &str) -> Vec<u8> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let database = rusqlite::Connection::open(&file).unwrap();
     let tables = "CREATE TABLE entries (PrecursorMz double, PrecursorCharge int, PeptideModSeq string,

@@ -3,6 +3,7 @@
 
 use api::{DepositName, Question, Replace};
 use directory::RecordedDeposit;
+use formats::Readers;
 use library::{Digest, Manifest};
 use spectra::{Provenance, shorten};
 
@@ -35,6 +36,7 @@ impl Staged {
             request,
             deposit,
             request.skip_invalid,
+            Readers::Current,
             save_context,
         )?;
         Ok(Staged { digest, manifest, report })
@@ -76,6 +78,14 @@ pub fn stage(
         return Ok(confirmed(digest, manifest, survey, is_same));
     };
     let number = record.number;
+    let restored = |readers| {
+        // Files that were taken once are taken again, so nobody need recall --skip-invalid.
+        let deposit = (digest, record.reading.provenance);
+        let builder = disk.library.index().builder();
+        let (manifest, report) =
+            parse::stage(&disk.library, builder, request, deposit, true, readers, || Ok(()))?;
+        Ok(Staged { digest, manifest, report })
+    };
     match held {
         _ if !is_same && request.answer.replace.is_some() => replacement(),
         // Only other flags can make one revision read the same files in two ways.
@@ -86,13 +96,9 @@ pub fn stage(
             ))
         }
         Some(manifest) => Ok(confirmed(digest, manifest, survey, is_same)),
-        None if is_same => {
-            // Files that were taken once are taken again, so nobody need recall --skip-invalid.
-            let deposit = (digest, record.reading.provenance);
-            let builder = disk.library.index().builder();
-            let (manifest, report) =
-                parse::stage(&disk.library, builder, request, deposit, true, || Ok(()))?;
-            Ok(Staged { digest, manifest, report })
+        None if is_same => restored(Readers::Current),
+        None if was_read_by_030(disk, record, request)? => {
+            restored(Readers::Of030).map(|it: Staged| confirmed(digest, it.manifest, survey, false))
         }
         None if !found.is_lost => Err(Refusal::Refilling.into()),
         None => Err(match survey {
@@ -166,6 +172,17 @@ fn is_proved_same(disk: &Storage, record: &RecordedDeposit, survey: &Survey) -> 
             survey.read_alike_since <= provenance.revision
                 && survey.spectra == record.reading.spectra()
         }
+    }
+}
+
+fn was_read_by_030(
+    disk: &Storage,
+    record: &RecordedDeposit,
+    request: &DepositRequest,
+) -> Result<bool, DepositError> {
+    match parse::survey_as(Readers::Of030, request, |_| ()) {
+        Err(DepositError::Unreadable(_)) => Ok(false),
+        survey => Ok(is_proved_same(disk, record, &survey?)),
     }
 }
 

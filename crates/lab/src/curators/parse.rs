@@ -1,7 +1,7 @@
 //! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
 use api::Answer;
-use formats::{FileError, LibraryItem, LibraryReader};
+use formats::{FileError, LibraryItem, LibraryReader, Readers};
 use index::SegmentBuilder;
 use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
 use parking_lot::Mutex;
@@ -74,11 +74,16 @@ pub struct Survey {
 }
 
 /// Reads the file without keeping anything, and shows each entry to `visit`.
-pub fn survey(
+pub fn survey(request: &DepositRequest, visit: impl FnMut(&Entry)) -> Result<Survey, DepositError> {
+    survey_as(Readers::Current, request, visit)
+}
+
+pub fn survey_as(
+    readers: Readers,
     request: &DepositRequest,
     mut visit: impl FnMut(&Entry),
 ) -> Result<Survey, DepositError> {
-    let mut entries = Entries::of(request, true)?;
+    let mut entries = Entries::of(request, true, readers)?;
     let (mut spectra, mut digest) = (0, EntriesDigest::default());
     for entry in &mut entries {
         let entry = entry?;
@@ -98,9 +103,10 @@ pub fn stage(
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
     skip_invalid: bool,
+    readers: Readers,
     before_keeping: impl Fn() -> Result<(), DepositError>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
-    let mut entries = Entries::of(request, skip_invalid)?;
+    let mut entries = Entries::of(request, skip_invalid, readers)?;
     let is_large = request.upload.file.written() >= LARGE_FILE_BYTES;
     let save = |entries: &mut dyn Iterator<Item = _>| {
         let mut count = 0;
@@ -139,10 +145,14 @@ struct Entries {
 }
 
 impl Entries {
-    fn of(request: &DepositRequest, skip_invalid: bool) -> Result<Entries, DepositError> {
+    fn of(
+        request: &DepositRequest,
+        skip_invalid: bool,
+        readers: Readers,
+    ) -> Result<Entries, DepositError> {
         let file = &request.upload.file;
         let source = file.read().map_err(library::Error::from)?;
-        let reader = formats::read_library_in(file.folder(), source, &request.name);
+        let reader = formats::read_library_as(readers, file.folder(), source, &request.name);
         let reader = reader.map_err(|error| match error {
             FileError::Disk { reason, .. } => DepositError::Disk(reason),
             faulty => DepositError::Unreadable(faulty.to_string()),

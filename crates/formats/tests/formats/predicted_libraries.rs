@@ -1,0 +1,95 @@
+//! Predictors mark a decoy only by its proteins, and leave modifications out of some columns.
+
+use spectramesh_formats::{LibraryItem, Readers, read_library_as};
+
+use crate::more_samples::blib;
+use crate::public_libraries::dlib;
+use crate::{any_mass, queries};
+
+fn read_by(readers: Readers, file: impl AsRef<[u8]>) -> Vec<String> {
+    let scratch = tempfile::tempdir().unwrap();
+    let items = read_library_as(readers, scratch.path(), file.as_ref(), "file").unwrap();
+    Vec::from_iter(items.with_rules(any_mass()).map(|item| match item {
+        Ok(LibraryItem::Entry(entry)) => entry.peptide,
+        Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
+        Err(problem) => problem.message,
+    }))
+}
+
+fn read(file: impl AsRef<[u8]>) -> Vec<String> {
+    read_by(Readers::Current, file)
+}
+
+fn table(columns: &str, rows: &[&str]) -> String {
+    let rows = String::from_iter(rows.iter().map(|row| format!("{row},500,2,200,1\n")));
+    format!("{columns},PrecursorMz,PrecursorCharge,FragmentMz,RelativeIntensity\n{rows}")
+}
+
+/// Their first entry has these proteins, in a field that 0.3.0 did not read.
+fn files_with(proteins: &str) -> Vec<Vec<u8>> {
+    let texts = ["ProteinIds", "Protein_ids", "Proteins", "UniProtIds"].map(|field| {
+        [
+            table(
+                &format!("ModifiedPeptide,ProteinName,{field}"),
+                &[&format!("PEPK,ALBU,{proteins}")],
+            ),
+            format!("Name: PEPK/2\nComment: Parent=500 {field}={proteins}\nNum peaks: 1\n200 5\n"),
+            format!(
+                "BEGIN IONS\nPEPMASS=500\nCHARGE=2\nSEQ=PEPK\n{field}={proteins}\n200 5\nEND IONS\n"
+            ),
+        ]
+    });
+    let databases = [
+        dlib(&format!("UPDATE peptidetoprotein SET isDecoy = 0, ProteinAccession = '{proteins}'")),
+        blib(&format!(
+            "CREATE TABLE Proteins (id INTEGER PRIMARY KEY, accession VARCHAR(200));
+             CREATE TABLE RefSpectraProteins (RefSpectraId INTEGER, ProteinId INTEGER);
+             INSERT INTO Proteins VALUES (1, '{proteins}'); INSERT INTO RefSpectraProteins VALUES (3, 1)"
+        )),
+    ];
+    texts.into_iter().flatten().map(String::into_bytes).chain(databases).collect()
+}
+
+#[test]
+fn every_format_has_one_rule_for_decoys() {
+    for proteins in ["REV__sp|P1|A_HUMAN", "REV__P1;REV__P2", "P1_REVERSED", "Random_P1"] {
+        for file in files_with(proteins) {
+            assert_eq!(read(&file)[0], "decoy", "{proteins}");
+            assert_ne!(read_by(Readers::Of030, &file)[0], "decoy");
+        }
+    }
+    for proteins in ["P1", "REV__P1;P2", "REV_HV1H2", "HIV1_Rev", ""] {
+        for file in files_with(proteins) {
+            assert_ne!(read(&file)[0], "decoy", "{proteins}");
+            assert_eq!(read(&file), read_by(Readers::Of030, &file));
+        }
+    }
+    assert_eq!(read(table("ModifiedPeptide,ProteinName", &["PEPK,Decoy receptor 3"])), ["PEPK"]);
+}
+
+#[test]
+fn two_columns_of_proteins_that_disagree_are_both_named() {
+    let file = |cells| table("ModifiedPeptide,ProteinGroup,UniprotID", &[cells]);
+    assert_eq!(read(file("PEPK,rev_sp|P1|A_HUMAN,P1")), ["decoy"]);
+    for cells in ["PEPK,rev_P1,rev_P1;P2", "PEPK,P2,rev_P1"] {
+        let said = read(file(cells)).remove(0);
+        assert!(said.contains("ProteinGroup") && said.contains("UniprotID"), "{said}");
+        assert!(queries(file(cells))[0].is_ok());
+    }
+}
+
+#[test]
+fn the_column_with_all_the_modifications_gives_the_peptide() {
+    let file = |rows| table("ModifiedPeptide,LabeledPeptide", rows);
+    let isomers = file(&["_N[Deamidation (NQ)]ANK_,NANK", "_NAN[Deamidation (NQ)]K_,NANK"]);
+    assert_eq!(read(&isomers), ["N[Deamidated]ANK", "NAN[Deamidated]K"]);
+    assert_eq!(read_by(Readers::Of030, &isomers), ["NANK"]);
+    assert_eq!(read(file(&["_AM[+16]K_,"])), ["AM[Oxidation]K"]);
+    assert_eq!(
+        read(file(&["_AM[+16]K_,_AM[Oxidation (M)]K[Lys8]_"])),
+        ["AM[Oxidation]K[Label:13C(6)15N(2)]"]
+    );
+    for said in read(file(&["_AM[+16]K_,_AMK[Lys8]_", "_AMK_,MAK", "_AM[+16]MK_,_AMM[+16]K_"])) {
+        assert!(said.contains("ModifiedPeptide") && said.contains("LabeledPeptide"), "{said}");
+    }
+}
