@@ -43,6 +43,7 @@ mod protein_fields;
 mod proteins;
 mod reader;
 mod readers;
+mod reagents;
 mod record;
 mod reference;
 mod sdrf;

@@ -172,6 +172,8 @@ pub(crate) enum Fault {
          give them one by one"
     )]
     OtherColumns,
+    #[error("the entry has fields before its Name; put Name first in every entry")]
+    FieldsBeforeName,
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]

@@ -10,9 +10,11 @@ use context::{DepositContext, Field};
 
 use crate::FileError;
 use crate::problem::Finding;
+use crate::reagents::{reagent_of, tag_named};
 use crate::sheet::{Header, Opened, Row, Sheet, fold, saved_by_hand};
 
 const DATA_FILE: &str = "commentdatafile";
+const MODIFICATION: &str = "commentmodificationparameters";
 const SYNTHETIC: &str = "syntheticpeptide";
 /// Folded, and without `characteristics` or `comment`.
 const COLUMNS: [(Field, &str); 10] = [
@@ -33,9 +35,10 @@ const NO_VALUES: [&str; 8] =
 /// Folded. These also overrule what another column of the row says of the same field.
 const WITHHELD: [&str; 6] =
     ["anonymized", "anonymised", "withheld", "redacted", "confidential", "restrictedaccess"];
-const ENDINGS: [&str; 12] = [
-    ".gz", ".zip", ".tar", ".raw", ".d", ".wiff", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt",
-    ".blib",
+const MAX_ENDINGS: usize = 5;
+const ENDINGS: [&str; 21] = [
+    ".gz", ".zip", ".tar", ".7z", ".rar", ".bz2", ".zst", ".raw", ".d", ".wiff", ".wiff2", ".scan",
+    ".baf", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt", ".blib", ".dlib", ".elib",
 ];
 
 /// What some rows say of one field.
@@ -45,6 +48,8 @@ struct Said {
     values: BTreeMap<String, (String, BTreeSet<String>)>,
     /// Why the first row that could not be used was not.
     doubt: Option<String>,
+    /// For the label: the isobaric tags that the rows list among their modifications.
+    tags: BTreeSet<&'static str>,
 }
 
 /// A field that the rows leave blank or withhold is here too.
@@ -94,10 +99,14 @@ impl Sdrf {
         } else if columns.values().flatten().all(|(column, _)| *column != last) {
             sheet.is_whole = |_| true;
         }
+        let is_modification = |place: &usize| sheet.header.folded[*place] == MODIFICATION;
+        let modifications = Vec::from_iter((0..=last).filter(is_modification));
         let mut sdrf = Sdrf::default();
         while let Some(row) = sheet.next().map_err(faulty)? {
             let Some(run) = row.text(data_file) else { continue };
-            let of_run = sdrf.runs.entry(run_of(&run)).or_default();
+            let of_run = sdrf.runs.entry(stems_of(&run).pop().unwrap_or_default()).or_default();
+            let tag_at = |&place| tag_named(term_in(&row.text(Some(place))?).0);
+            let tags = Vec::from_iter(modifications.iter().filter_map(tag_at));
             for (&field, columns) in &columns {
                 let found = values_in(&row, field, columns);
                 // That a sample is not synthetic says nothing of its origin.
@@ -105,7 +114,9 @@ impl Sdrf {
                     continue;
                 }
                 for values in [&mut *of_run, &mut sdrf.all] {
-                    values.entry(field).or_default().add(found.clone());
+                    let said = values.entry(field).or_default();
+                    said.add(found.clone());
+                    said.tags.extend(tags.iter().filter(|_| field == Field::Label));
                 }
             }
         }
@@ -114,7 +125,7 @@ impl Sdrf {
 
     /// By the rows whose data file has this name, whatever its ending.
     pub fn context_of(&self, file_name: &str) -> Option<ListedContext> {
-        self.runs.get(&run_of(file_name)).map(context_from)
+        stems_of(file_name).iter().find_map(|stem| self.runs.get(stem)).map(context_from)
     }
 
     /// Likewise by all rows, for a library that was made of all the data files.
@@ -146,9 +157,17 @@ fn columns_of(header: &Header) -> Columns {
     columns
 }
 
-fn run_of(file: &str) -> String {
-    let name = file.rsplit(['/', '\\']).next().unwrap_or(file).to_lowercase();
-    ENDINGS.iter().fold(&name[..], |name, ending| name.strip_suffix(ending).unwrap_or(name)).into()
+/// The name in lower case, and then with one ending fewer at a time. A converter or an archiver adds
+/// its own to the others, as in `run.raw.mgf`. All before a vendor's ending is the run's name.
+fn stems_of(file: &str) -> Vec<String> {
+    let name = file.rsplit(['/', '\\']).find(|it| !it.is_empty()).unwrap_or(file).to_lowercase();
+    let mut is_bare = false;
+    let shorter = |name: &String| {
+        let ending = ENDINGS.iter().find(|it| !is_bare && name.ends_with(*it))?;
+        is_bare = [".raw", ".d", ".wiff", ".wiff2"].contains(ending);
+        name.strip_suffix(ending).map(str::to_owned)
+    };
+    std::iter::successors(Some(name), shorter).take(MAX_ENDINGS + 1).collect()
 }
 
 /// What one row says of a field, or why that cannot be used.
@@ -193,7 +212,7 @@ fn term_in(cell: &str) -> (&str, Option<&str>) {
 
 fn context_from(values: &Values) -> ListedContext {
     let (mut context, mut unset) = (DepositContext::default(), Vec::new());
-    for (&field, Said { values, doubt }) in values {
+    for (&field, Said { values, doubt, tags }) in values {
         if values.is_empty() {
             unset.push((field, doubt.clone()));
             continue;
@@ -201,35 +220,25 @@ fn context_from(values: &Values) -> ListedContext {
         let spell = |(name, accessions): &(String, BTreeSet<String>)| {
             let is_known = |text| context::name_of(field, text).is_some();
             match accessions.first().filter(|_| accessions.len() == 1 && field != Field::Origin) {
-                Some(term) if !is_known(name) && !is_known(term) => format!("{name} ({term})"),
+                Some(term) if !is_known(name) => format!("{name} ({term})"),
                 _ => name.clone(),
             }
         };
-        let reagent = reagent_of(values.keys()).filter(|_| field == Field::Label);
+        let reagent = match field {
+            Field::Label => reagent_of(values.keys(), tags),
+            _ => Ok(None),
+        };
         let joined = || Vec::from_iter(values.values().map(spell)).join(" | ");
-        match context.with([(field, &*reagent.map_or_else(joined, str::to_owned))]) {
+        let longer = reagent.and_then(|reagent| {
+            let value = reagent.map_or_else(joined, str::to_owned);
+            context.with([(field, &*value)]).map_err(|error| error.to_string())
+        });
+        match longer {
             Ok(longer) => context = longer,
-            Err(error) => unset.push((field, Some(error.to_string()))),
+            Err(reason) => unset.push((field, Some(reason))),
         }
     }
     ListedContext { context, unset }
-}
-
-/// An SDRF file names each sample's channel, and a context names the set of reagents.
-fn reagent_of<'a>(channels: impl Iterator<Item = &'a String>) -> Option<&'static str> {
-    let channels = Vec::from_iter(channels.map(|channel| fold(channel)));
-    let are_of = |family| channels.iter().all(|it| it.starts_with(family) && !it.contains("plex"));
-    let has = |marks: &[&str]| channels.iter().any(|it| marks.iter().any(|mark| it.contains(mark)));
-    Some(match () {
-        () if are_of("tmt") && has(&["pro", "132", "133", "134", "135"]) => "TMTpro",
-        () if are_of("tmt") && has(&["131c"]) => "TMT11plex",
-        () if are_of("tmt1") && has(&["n", "c"]) => "TMT10plex",
-        () if are_of("tmt1") => "TMT6plex",
-        () if are_of("itraq") && has(&["113", "118", "119", "121"]) => "iTRAQ8plex",
-        () if are_of("itraq") && has(&["11"]) => "iTRAQ4plex",
-        () if are_of("silac") => "SILAC",
-        () => return None,
-    })
 }
 
 #[cfg(test)]
@@ -309,5 +318,32 @@ mod tests {
             let error = read(&[first, &format!("{row}{between}{second}"), next]).err().unwrap();
             assert!(error.to_string().contains("other columns"));
         }
+    }
+
+    #[test]
+    fn a_row_is_found_whatever_the_endings() {
+        let rows = [
+            "characteristics[disease] / comment[data file]",
+            "1 / a.wiff.scan",
+            "2 / data/b.d/",
+            "3 / c.raw",
+            "4 / c.d.raw.7z",
+        ];
+        let sdrf = read(&rows).unwrap();
+        for (name, wanted) in
+            [("a.mgf", "1"), ("b.d.mzML", "2"), ("c.raw.mgf.gz", "3"), ("c.d.mgf", "4")]
+        {
+            assert_eq!(sdrf.context_of(name).unwrap().context.get(Field::Disease), Some(wanted));
+        }
+    }
+
+    #[test]
+    fn a_label_follows_the_modifications_and_an_unknown_name_keeps_its_term() {
+        let sdrf = read(&[
+            "comment[label] / comment[modification parameters] / comment[dissociation method] / comment[data file]",
+            "TMT127N / NT=TMTpro;AC=UNIMOD:2016 / NT=ETD and HCD;AC=MS:1002631 / a.raw",
+        ]);
+        let context = sdrf.unwrap().context_of_all().context;
+        assert_eq!(context.encoded().trim(), "ETD and HCD (MS:1002631)\tTMTpro");
     }
 }

@@ -179,6 +179,12 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
                     }
                 }
                 _ if header.is_none() => return Err(not_fasta()),
+                letters if letters.contains(&b'>') => {
+                    return Err(io::Error::other(
+                        "a header begins with > in the middle of a line, as when files are joined; \
+                         put a line break before it",
+                    ));
+                }
                 letters => residues.extend(
                     letters
                         .iter()
@@ -190,4 +196,16 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
     }
     take(&header.ok_or_else(not_fasta)?, &residues);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_inside_a_line_is_never_taken_for_residues() {
+        let joined = read_fasta(&b">a x->y\nPEPK>b\nAAK\n"[..], |_, _| ());
+        assert!(joined.unwrap_err().to_string().contains("line break"));
+        assert!(read_fasta(&b">a x->y\nPEPK\n>b\nAAK"[..], |_, _| ()).is_ok());
+    }
 }

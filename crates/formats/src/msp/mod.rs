@@ -32,13 +32,23 @@ struct Entries<'a> {
 
 impl Entries<'_> {
     fn seek_entry(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        // The last line of a block of fields that say what an entry is.
+        let mut block_end = None;
         while let Some(line) = self.lines.next()? {
             let here = |fault| Finding::between_entries(fault, Some(line.number));
+            let follows_block = block_end.is_some_and(|end| end + 1 == line.number);
             if starts_with(line.text, NAME) {
                 self.stray_reported = false;
                 let name = fields::string(line.text[NAME.len()..].trim_ascii());
                 let title = Some(name).filter(|name| !name.is_empty());
-                return Ok(Some(Record { title, ..Record::starting_at(index, line.number) }));
+                let mut record = Record { title, ..Record::starting_at(index, line.number) };
+                if follows_block && self.readers == Readers::Current {
+                    record.note(Err(Fault::FieldsBeforeName), None);
+                }
+                return Ok(Some(record));
+            }
+            if follows_block || describes_an_entry(line.text) {
+                block_end = Some(line.number);
             }
             if is_cut_name(&line) {
                 return Err(here(Fault::CutOff));
@@ -90,6 +100,18 @@ impl Entries<'_> {
         let counting = header.finish(&mut record);
         Ok(Some((record, counting)))
     }
+}
+
+/// Whether a line outside the entries gives modifications, a charge, a precursor or a decoy's mark.
+fn describes_an_entry(line: &[u8]) -> bool {
+    let Some((key, value)) = split_at(line, b':') else { return false };
+    let (mut header, mut record) = (Header::default(), Record::default());
+    let _ = header.read(&mut record, key, value);
+    record.judge_proteins();
+    header.modifications.is_some()
+        || record.decoy
+        || record.charge != Charge::Unstated
+        || record.precursor_mz.is_some()
 }
 
 fn is_cut_name(line: &Line<'_>) -> bool {

@@ -60,6 +60,8 @@ impl Notation {
                 Peptide::with_list(&residues, SiteList::Discoverer(sites))
             }
             (Self::Peaks, _) => {
+                // PEAKS rounds, so its phosphate is +79.97. A tool that cuts digits off writes +79.96.
+                let text = text.replace("(+79.96)", "(Sulfo)");
                 let mut parts = text.split("(sub ");
                 let first = parts.next().unwrap_or_default().to_owned();
                 Peptide::parse(&parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")")))

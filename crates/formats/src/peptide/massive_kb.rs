@@ -14,8 +14,14 @@ impl Peptide {
         let known = |name| unimod::by_name(name).expect("it is Unimod's name");
         let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
         let mut lacking = (mz - PROTON) * f64::from(charge) - self.known_mass;
-        for (_, label) in draft.modifications.iter_mut().filter(|it| it.1.name() == "TMT") {
+        let is_free = draft.modifications.iter().all(|it| it.0 != Site::NTerminus);
+        // As under its full name, it takes a free N-terminus sooner than a side chain but a lysine's.
+        let mut may_move = is_free && draft.residues[0] != b'K';
+        for (site, label) in draft.modifications.iter_mut().filter(|it| it.1.name() == "TMT") {
             lacking -= known(LABEL).mass - known("TMT").mass;
+            if *site == Site::Residue(0) && std::mem::take(&mut may_move) {
+                *site = Site::NTerminus;
+            }
             *label = Modification::Known(known(LABEL));
         }
         let is_taken = |site| draft.modifications.iter().any(|it| it.0 == site);

@@ -18,6 +18,7 @@ mod joined_files;
 mod libraries;
 mod merged_runs;
 mod mgf;
+mod misplaced;
 mod more_samples;
 mod mutations;
 mod mzml;
