@@ -401,6 +401,19 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1202 | [A sheet with other capitals let a revoked researcher back in](F1202-other-capitals-revive-a-researcher.md) |
 | F1203 | [A lab that came and went fired no alert](F1203-flapping-lab-fires-no-alert.md) |
 | F1204 | [A gateway did not count the bundles that it refused](F1204-refused-bundle-is-not-counted.md) |
+| O10 | [`admin log` kept a working token](O10-admin-log-keeps-a-token.md) |
+| M5 | [A lab followed a stranger's link in shared memory, and overwrote a file](M5-index-goes-into-a-strangers-folder.md) |
+| R3, X2 | [An SDRF's town was published, or its country became another](R3-sdrf-publishes-a-town.md) |
+| R4, R15 | [Joined sheets were read by their first header, and the researchers' sheet could shift by a column](R4-joined-sheets-are-read-by-their-first-header.md) |
+| R9 | [A value that the SDRF calls `anonymized` stayed public](R9-anonymized-value-stays-public.md) |
+| Q5, X12 | [ISO's names of countries matched nothing](Q5-iso-names-of-countries-match-nothing.md) |
+| R1 | [Decoys of predicted libraries were saved as targets](R1-decoys-of-predicted-libraries-are-saved.md) |
+| R2 | [Prosit's modifications were lost](R2-bare-labeled-peptide-hides-modifications.md) |
+| X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
+| K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
+| R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |
+| R7, R8, R22 | [An SDRF's label got the wrong reagent, a known term was dropped, and rows were not found](R7-sdrf-misreads-a-label-a-term-or-an-ending.md) |
+| R10, R12, R14 | [PEAKS's sulfate, MassIVE-KB's label and an MSP's early fields were misread](R10-three-modifications-are-misread.md) |
 | F1205 | [A founding that was cut short could not be repeated](F1205-killed-founding-cannot-be-repeated.md) |
 | F950 | [Whole runs shut out single spectra](F950-whole-runs-shut-out-single-spectra.md) |
 | F951 | [A congested region set everybody's wait](F951-congested-region-sets-everybodys-wait.md) |

@@ -1,0 +1,49 @@
+"""api.md: a deposit is all or nothing; formats.md: "A blib that is cut off is refused whole". SQLite (wal.html, section 4): "If a database file is
+separated from its WAL file, then transactions that were previously committed to the database might be lost". `deposit` sends only the main file, and the
+reader rewrites the header's two bytes that say so. Of a library whose writer is still open, or was killed, 100 of 150 committed entries are saved without
+a word.
+
+It holds if all 150 are saved, or if the command fails and saves nothing. In the control the writer has closed the library, which must then be saved whole."""
+import sqlite3
+import struct
+import sys
+
+from checks.harness.scene import staged
+from checks.harness.spectra import peptide_number, spectrum_of
+from checks.harness.users import listed
+from checks.harness.verdict import need
+
+
+def add(blib, rows):
+    for row in rows:
+        it = spectrum_of(peptide := peptide_number(row))
+        count = len(it["mz"])
+        blib.execute("INSERT INTO RefSpectra VALUES (?, ?, ?, ?, 2, ?)", (row, peptide, peptide, it["precursor_mz"], count))
+        blib.execute("INSERT INTO RefSpectraPeaks VALUES (?, ?, ?)", (row, struct.pack(f"<{count}d", *it["mz"]), struct.pack(f"<{count}f", *it["intensity"])))
+    blib.commit()
+
+
+def write(path):
+    """The writer stays open."""
+    blib = sqlite3.connect(path)
+    blib.executescript("""PRAGMA journal_mode = WAL; CREATE TABLE RefSpectraPeaks (RefSpectraID INTEGER, peakMZ, peakIntensity);
+        CREATE TABLE RefSpectra (id INTEGER PRIMARY KEY, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, numPeaks)""")
+    add(blib, range(1, 101))
+    blib.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    add(blib, range(101, 151))
+    return blib
+
+
+with staged("--labs", 2) as mesh:
+    def deposit(path, lab):
+        done = mesh.run("deposit", path, "--lab", f"lab-{lab:04}")
+        print(done.stdout, done.stderr)
+        return done.returncode == 0, [row["spectra"] for row in listed(mesh, lab)]
+
+    write(closed := mesh.folder / "closed.blib").close()
+    need("a closed library is saved whole", deposit(closed, 0) == (True, [150]))
+    if "control" in sys.argv:
+        sys.exit(0)
+    writer = write(path := mesh.folder / "open.blib")
+    need("SQLite reads 150 entries", sqlite3.connect(path).execute("SELECT count(*) FROM RefSpectra").fetchone() == (150,))
+    sys.exit(deposit(path, 1) not in [(True, [150]), (False, [])])
