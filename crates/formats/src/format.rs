@@ -139,12 +139,20 @@ pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
 /// Whether a line between two entries, which would pass for prose, shows that a file of another
 /// format was joined on. XML may have any number of its tags on one line.
 pub(crate) fn is_of_a_joined_file(line: &[u8]) -> bool {
-    ["</spectrum>", ":spectrum>", "</scan>"].iter().any(|tag| contains(line, tag))
-        || is_transitions_header(line) && !is_comment(line)
+    let ends_a_spectrum = |at: usize| {
+        ["</spectrum", ":spectrum", "</scan"].iter().any(|tag| line[..at].ends_with(tag.as_bytes()))
+    };
+    !is_comment(line)
+        && (memchr::memchr_iter(b'>', line).any(ends_a_spectrum)
+            || speaks_of_precursors(line) && heads_transitions(&Header::roughly(line)))
+}
+
+/// It spares most lines the parsing.
+fn speaks_of_precursors(line: &[u8]) -> bool {
+    line.windows(9).any(|word| word[0] | 0x20 == b'p' && word.eq_ignore_ascii_case(b"precursor"))
 }
 
 fn is_transitions_header(line: &[u8]) -> bool {
-    // Most lines of other files are spared the parsing.
-    line.windows(9).any(|word| word.eq_ignore_ascii_case(b"precursor"))
+    speaks_of_precursors(line)
         && b"\t,;".iter().any(|&delimiter| heads_transitions(&Header::of(line, delimiter)))
 }

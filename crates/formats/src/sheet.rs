@@ -13,6 +13,7 @@ use crate::transcoding::decode;
 /// Room for a title and remarks.
 const MAX_LINES_ABOVE_HEADER: usize = 100;
 const MAX_ROW_BYTES: usize = 8 << 20;
+const MAX_ROUGH_CELLS: usize = 1000;
 const DELIMITERS: [u8; 3] = *b"\t,;";
 const BLANKS: [&str; 7] = ["", "null", "NULL", "NA", "nan", "NaN", "#N/A"];
 
@@ -32,6 +33,13 @@ impl Header {
     pub fn of(line: &[u8], delimiter: u8) -> Self {
         let cells = builder(delimiter).from_reader(line).into_byte_records().next();
         Self::of_cells(&cells.and_then(Result::ok).unwrap_or_default())
+    }
+
+    /// Whatever its delimiter, and with no regard for quotes. That is enough to know a header by.
+    pub fn roughly(line: &[u8]) -> Self {
+        Self::of_cells(
+            &line.split(|byte| DELIMITERS.contains(byte)).take(MAX_ROUGH_CELLS).collect(),
+        )
     }
 
     fn of_cells(cells: &ByteRecord) -> Self {
@@ -186,8 +194,7 @@ impl<'a> Sheet<'a> {
         if line.names() == &self.header.folded[..self.named] {
             return Ok(true);
         }
-        let is_parted_otherwise =
-            || DELIMITERS.iter().any(|&other| (self.heads_another)(&Header::of(&record[0], other)));
+        let is_parted_otherwise = || (self.heads_another)(&Header::roughly(&record[0]));
         // That header's first name is lost in the row's last cell, so its next few must tell.
         let beyond = line.names().get(self.header.folded.len()..).unwrap_or_default();
         let titles = &self.header.folded;

@@ -47,7 +47,7 @@ impl Entries<'_> {
                 }
                 return Ok(Some(record));
             }
-            if follows_block || describes_an_entry(line.text) {
+            if follows_block || !is_comment(line.text) && describes_an_entry(line.text) {
                 block_end = Some(line.number);
             }
             if is_cut_name(&line) {

@@ -31,7 +31,7 @@ fn massive_kbs_label_on_a_first_serine_is_the_n_terminuss() {
 #[test]
 fn peaks_tells_a_sulfate_from_a_phosphate_by_its_last_digit() {
     let peptides = ["SAEDY[Sulfo]VLTGK", "SAEDY[Phospho]VLTGK"];
-    let table = "Peptide,-10lgP,Z,Scan,Source File,Accession\n\
-        SAEDY(+79.96)VLTGK,52,2,1,run.raw,P1\nSAEDY(+79.97)VLTGK,52,2,2,run.raw,P1\n";
+    let table = "Peptide,-10lgP,Mass,Z,Scan,Source File,Accession\n\
+        SAEDY(+79.96)VLTGK,52,1161.4860,2,1,run.raw,P1\nSAEDY(+79.97)VLTGK,52,1161.4955,2,2,run.raw,P1\n";
     deposit(table, &run_of(&peptides)).saves(&peptides);
 }
