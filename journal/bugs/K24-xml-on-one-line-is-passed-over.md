@@ -14,6 +14,8 @@ After `cat a.mgf b.mzML`, the commands took the MGF's spectra and said nothing o
 
 `is_of_a_joined_file` looks at the whole line, and also knows the header of a table of fragments. MGF, MSP and mzSpecLib all ask it.
 
+Its first form searched every line three times, comments too, and the test with a bomb of comments then timed out. It now skips comments, and looks only at each `>`.
+
 ## Tests
 
 `a_file_of_another_format_is_never_passed_over` in `joined_files.rs`. It is staged by `xml_on_one_line_is_passed_over.py`.

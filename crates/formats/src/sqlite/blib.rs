@@ -3,7 +3,7 @@
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::{Peaks, Schema, begin_record, least, numbers, text};
+use super::{Peaks, Plain, Schema, begin_record, least, numbers, text};
 use crate::Format;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
@@ -36,7 +36,11 @@ fn read(
     readers: Readers,
 ) -> rusqlite::Result<Record> {
     let ((mut record, notation), id) = (begin_record(row)?, row.get(5)?);
-    let peaks = peaks(database, id, text(row, 6)?.parse().ok())?;
+    let plain = match readers {
+        Readers::Current => Plain::IfNotExpandedToSize,
+        Readers::Of030 => Plain::IfNotZlib,
+    };
+    let peaks = peaks(database, id, text(row, 6)?.parse().ok(), plain)?;
     let outcome = peaks.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
     record.note(outcome, None);
     if !notation.is_empty() {
@@ -67,6 +71,7 @@ fn peaks(
     database: &Connection,
     id: i64,
     count: Option<usize>,
+    plain: Plain,
 ) -> rusqlite::Result<Result<Peaks, Fault>> {
     let mut arrays = database.prepare_cached(
         "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
@@ -81,8 +86,8 @@ fn peaks(
         }
         Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
             let single = |bytes| f32::from_le_bytes(bytes).into();
-            numbers(mz, count, true, f64::from_le_bytes)
-                .zip(numbers(intensity, count, true, single))
+            numbers(mz, count, plain, f64::from_le_bytes)
+                .zip(numbers(intensity, count, plain, single))
                 .map(Ok)
         }))
     };

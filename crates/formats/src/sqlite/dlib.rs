@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, Row};
 
-use super::{Peaks, Schema, begin_record, least, numbers, text};
+use super::{Peaks, Plain, Schema, begin_record, least, numbers, text};
 use crate::peptide::{Peptide, PeptideError, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
 use crate::proteins::Proteins;
@@ -54,7 +54,12 @@ fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
     let (mz, intensity) = (row.get_ref(6)?, row.get_ref(7)?);
     Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
         let single = |bytes| f32::from_be_bytes(bytes).into();
-        numbers(mz, count, false, f64::from_be_bytes).zip(numbers(intensity, count, false, single))
+        numbers(mz, count, Plain::Never, f64::from_be_bytes).zip(numbers(
+            intensity,
+            count,
+            Plain::Never,
+            single,
+        ))
     }))
 }
 

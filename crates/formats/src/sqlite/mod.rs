@@ -29,6 +29,9 @@ use crate::text::excerpt;
 const MAX_FILE_BYTES: u64 = 64 << 30;
 /// Room for a row with both of its arrays.
 const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
+/// Enough to load a schema of thousands of tables. One whose pages run in a circle has no end.
+const MAX_SCHEMA_STEPS: i32 = 50_000;
+const MAX_STATEMENT_BYTES: i32 = 64 << 10;
 
 /// How one kind of library lays out its entries.
 struct Schema {
@@ -91,11 +94,11 @@ impl Library {
             let reason = format!("it cannot be copied to {folder}: {error}");
             FileError::Disk { file: file.to_owned(), reason }
         };
-        let (copy, database, location) = empty_database(scratch).map_err(no_room)?;
+        let (copy, mut database, location) = empty_database(scratch).map_err(no_room)?;
         copy_whole(input, &copy).map_err(|fault| FileError::unreadable(file, fault))?;
 
         let unreadable = |error| FileError::unreadable(file, damaged(error));
-        distrust(&database).map_err(unreadable)?;
+        distrust(&mut database).map_err(unreadable)?;
         let has = |table| is_plain_table(&database, table).map_err(unreadable);
         for schema in [&blib::SCHEMA, &dlib::SCHEMA] {
             if !schema
@@ -217,17 +220,20 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File) -> Result<(), Fault> {
 }
 
 /// What SQLite advises for a database from an unknown source.
-fn distrust(database: &Connection) -> rusqlite::Result<()> {
+fn distrust(database: &mut Connection) -> rusqlite::Result<()> {
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false)?;
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES)?;
+    database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_STATEMENT_BYTES)?;
+    database.progress_handler(MAX_SCHEMA_STEPS, Some(|| true))?;
     database.execute_batch(
         "PRAGMA cell_size_check = ON; PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
          PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY;
-         PRAGMA ignore_check_constraints = ON",
-    )
+         PRAGMA ignore_check_constraints = ON; SELECT 1 FROM sqlite_schema WHERE 0",
+    )?;
+    database.progress_handler(0, None::<fn() -> bool>)
 }
 
 /// Asks SQLite's own check. A query passes over the rows that a damaged page has lost.
@@ -278,21 +284,30 @@ fn text(row: &Row<'_>, column: usize) -> rusqlite::Result<String> {
     })
 }
 
-/// With `may_be_plain`, an array that is not zlib's is taken as it is.
+/// When an array is taken as it is stored.
+#[derive(Clone, Copy, PartialEq)]
+enum Plain {
+    Never,
+    /// As 0.3.0 did, although plain numbers may begin like a stream of zlib's.
+    IfNotZlib,
+    IfNotExpandedToSize,
+}
+
 fn numbers<const WIDTH: usize>(
     array: ValueRef<'_>,
     count: usize,
-    may_be_plain: bool,
+    plain: Plain,
     read: fn([u8; WIDTH]) -> f64,
 ) -> Option<Vec<f64>> {
     let stored = array.as_bytes_or_null().ok()?.unwrap_or_default();
     let mut expanded = Vec::new();
     let decoder = flate2::bufread::ZlibDecoder::new(stored);
     let outcome = decoder.take((count * WIDTH) as u64 + 1).read_to_end(&mut expanded);
-    let bytes = if outcome.is_ok() && !stored.is_empty() {
+    let fits = expanded.len() == count * WIDTH || plain == Plain::IfNotZlib;
+    let bytes = if outcome.is_ok() && !stored.is_empty() && fits {
         &expanded
     } else {
-        may_be_plain.then_some(stored)?
+        (plain != Plain::Never).then_some(stored)?
     };
     (bytes.len() == count * WIDTH).then(|| bytes.as_chunks().0.iter().copied().map(read).collect())
 }

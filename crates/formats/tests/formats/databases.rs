@@ -56,3 +56,45 @@ fn a_database_is_refused_until_its_writer_has_finished() {
         assert!(open(&link).is_ok(), "{begin}");
     }
 }
+
+#[test]
+fn a_schema_whose_pages_all_lead_to_one_is_refused() {
+    let mut file = blib(
+        "DROP TABLE RefSpectra; DROP TABLE Modifications; VACUUM; PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = replace(sql, 'TABLE', 'TABLE IF NOT EXISTS')",
+    );
+    // Fifty cells, which are all the page's last five bytes, and a right child.
+    let inner = |child: usize, start: usize| {
+        let child = (child as u32).to_be_bytes();
+        let mut page = [&[5, 0, 0, 0, 50, 1, 251, 0][..], &child, &[1, 251].repeat(50)].concat();
+        page.resize(507 - start, 0);
+        [&page[..], &child, &[1]].concat()
+    };
+    let mut leaf = file[..512].to_vec();
+    leaf.copy_within(100..200, 0);
+    file.extend(leaf);
+    (0..6).for_each(|_| file.extend(inner(file.len() / 512, 0)));
+    let pages = file.len() / 512;
+    file[100..512].copy_from_slice(&inner(pages, 100));
+    file[28..32].copy_from_slice(&(pages as u32).to_be_bytes());
+    let refusal = read_library(&file[..], "file").err().unwrap().to_string();
+    assert!(refusal.contains("damaged") && refusal.contains("interrupted"), "{refusal}");
+}
+
+#[test]
+fn plain_numbers_that_begin_like_a_compressed_array_are_read() {
+    let mz = [
+        363.8252760584178,
+        674.9605917725771,
+        879.4759830902768,
+        1007.0699534052003,
+        1071.7580708795754,
+    ];
+    let hex =
+        String::from_iter(mz.map(f64::to_le_bytes).concat().iter().map(|it| format!("{it:02x}")));
+    let file = blib(&format!(
+        "UPDATE RefSpectra SET numPeaks = 5; UPDATE RefSpectraPeaks SET peakMZ = x'{hex}', peakIntensity = x'{}'",
+        "0000a441".repeat(5)
+    ));
+    assert_eq!(entries(file)[0].spectrum.mz, mz);
+}
