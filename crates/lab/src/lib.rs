@@ -169,8 +169,8 @@ async fn open_disk(
     let (endpoint, lab) = (endpoint.clone(), lab.to_owned());
     let opening = spawn_blocking(move || {
         let storage = Storage::open(&config, &data_dir, library, &endpoint, (id, &lab))?;
-        chores::log_scrub::check_at_start(&storage.library);
         let (facts, is_ledger_whole) = storage.ledger_file.read()?;
+        chores::log_scrub::check_at_start(&storage.library, &facts);
         let boot = Boot {
             peers: config.peers.len(),
             author: format!("{:016x}", rand::random::<u64>()),

@@ -82,7 +82,8 @@ impl PeerService {
                 link.send(Message::Compare(own, storage.names.own_key, storage.memory.capacity()))
                     .await
             }
-            Message::Offer(digest, recorded) => self.keep(link, digest, recorded).await,
+            // The sender's record may be one that a restore has undone. Only nodes of 0.3.0 heed it.
+            Message::Offer(digest, _recorded) => self.keep(link, digest).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {
                 true => link.send_file(storage, digest).await,
                 false => link.send(Message::Lacking).await,
@@ -95,23 +96,13 @@ impl PeerService {
         }
     }
 
-    async fn keep(
-        &self,
-        link: &mut PeerLink,
-        digest: Digest,
-        recorded: Option<Provenance>,
-    ) -> Result<(), LinkError> {
+    async fn keep(&self, link: &mut PeerLink, digest: Digest) -> Result<(), LinkError> {
         if !self.driver.query(|machine| machine.may_keep(&digest)) {
             return Err(LinkError::Withheld);
         }
         let storage = self.driver.storage();
         storage.watch.check()?;
-        if let Some(provenance) = recorded {
-            let require =
-                storage.blocking(move |disk| disk.library.require_reading(&digest, provenance));
-            self.while_disk_works(link, 0, require).await;
-            self.driver.note_file(digest);
-        }
+        self.while_disk_works(link, 0, self.require_recorded_reading(digest)).await;
         if let Some(provenance) =
             self.while_disk_works(link, 0, self.verify_and_sync(digest)).await?
         {
@@ -126,7 +117,17 @@ impl PeerService {
         };
         let provenance = self.while_disk_works(link, bytes, import).await?.provenance;
         self.driver.note_file(digest);
+        self.while_disk_works(link, 0, self.require_recorded_reading(digest)).await;
         link.send(Message::Kept(provenance)).await
+    }
+
+    async fn require_recorded_reading(&self, digest: Digest) {
+        let recorded = self.driver.query(|it| Some(it.record_of(&digest)?.reading.provenance));
+        if let Some(recorded) = recorded {
+            let storage = self.driver.storage();
+            storage.blocking(move |disk| disk.library.require_reading(&digest, recorded)).await;
+            self.driver.note_file(digest);
+        }
     }
 
     /// If the disk hangs, the node falls silent and its peer gives up. The work is still finished,

@@ -1,8 +1,8 @@
-//! A lab with many deposits starts without reading them again, and lists them a page at a time.
+//! A lab with many deposits starts without reading them all again, and lists them a page at a time.
 
 use directory::{DepositPage, Era, Reading, RecordedDeposit, SealedName, extend_running_hash};
 use net::DualClockInstant;
-use spectramesh_lab::machine::{Action, Boot, Event, Fact, LabMachine};
+use spectramesh_lab::machine::{Action, Agreement, Boot, Event, Fact, LabMachine};
 
 const DEPOSITS: u32 = 5000;
 
@@ -19,6 +19,8 @@ fn records() -> Vec<RecordedDeposit> {
 /// All deposits but the last are retired, so that the node needs no file for them.
 fn restarted() -> LabMachine {
     let facts = records().into_iter().map(Fact::Recorded).chain((1..DEPOSITS).map(Fact::Retired));
+    let agreed = Agreement { era: Era::numbered(1), earlier: Vec::new(), through: DEPOSITS };
+    let facts = facts.chain([Fact::Agreed(agreed)]);
     let boot = Boot { facts: facts.collect(), is_ledger_whole: true, ..Boot::default() };
     LabMachine::new(boot, DualClockInstant::now())
 }
@@ -55,10 +57,11 @@ fn records_read(machine: &mut LabMachine, directory: &[RecordedDeposit], second:
 }
 
 #[test]
-fn a_node_is_ready_without_reading_a_record_again_and_takes_the_names_later() {
+fn a_node_is_ready_after_reading_its_last_records_once_and_takes_the_names_later() {
     let mut machine = restarted();
-    assert_eq!(records_read(&mut machine, &records(), 1), 0);
+    assert_eq!(records_read(&mut machine, &records(), 1), 256);
     assert!(machine.status().is_ready);
+    assert_eq!(records_read(&mut machine, &records(), 2), 0);
 
     let named = |record| RecordedDeposit { name: SealedName(vec![7]), ..record };
     let names = [record(1, 0), record(2, 1), record(DEPOSITS + 1, 0)].map(named);
@@ -72,7 +75,10 @@ fn a_node_is_ready_without_reading_a_record_again_and_takes_the_names_later() {
 fn another_history_is_still_read_whole() {
     let (mut machine, mut directory) = (restarted(), records());
     directory[DEPOSITS as usize - 1] = record(DEPOSITS, 1);
-    assert_eq!(records_read(&mut machine, &directory, 1), directory.len());
+    assert_eq!(records_read(&mut machine, &directory, 1), 256);
+    assert!(machine.records().eq(&directory));
+    directory[0] = record(1, 1);
+    assert_eq!(records_read(&mut machine, &directory, 2), directory.len());
     assert!(machine.status().is_ready && machine.records().eq(&directory));
 }
 

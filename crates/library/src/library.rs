@@ -253,12 +253,22 @@ impl Library {
         self.log.digests()
     }
 
+    /// That of the file in the log, if its manifest can be read. It waits for the disk.
+    pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {
+        self.log.reading_of(digest)
+    }
+
     /// The same bytes may have been read twice, before an upgrade and after it. Only the reading that
     /// was recorded is the deposit, so after this a copy of the other can no longer be installed.
     pub fn require_reading(&self, digest: &Digest, recorded: Provenance) {
         if self.log.rejects_reading(digest, recorded) {
             self.unstage(digest);
         }
+    }
+
+    /// The same without waiting for the disk. Another reading is found when its file is next read.
+    pub fn expect_reading(&self, digest: Digest, recorded: Provenance) {
+        self.log.expect_reading(digest, recorded);
     }
 
     /// Makes a deposit searchable under its number. Doing so again changes nothing.
@@ -315,6 +325,12 @@ impl Library {
     /// Empties the index. Every deposit must then be installed again.
     pub fn clear_index(&self) {
         self.index.clear();
+    }
+
+    /// After this, not even a power cut brings back what was cleared.
+    pub fn finish_clearing_index(&self) -> Result<(), Error> {
+        self.index.remove_leftovers()?;
+        Ok(self.log.sync_beside(INDEX_FOLDER)?)
     }
 
     pub fn index(&self) -> &Index {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use library::Library;
 
 use crate::driver::Driver;
+use crate::machine::Fact;
 
 /// A log that takes longer than this is checked on while the lab answers. That risks no answer,
 /// for the index has checksums of its own.
@@ -19,7 +20,12 @@ const RETRY_UNREADABLE: Duration = Duration::from_secs(20);
 const REST: u32 = 9;
 
 /// Blocks.
-pub fn check_at_start(library: &Library) {
+pub fn check_at_start(library: &Library, ledger: &[Fact]) {
+    for fact in ledger {
+        if let Fact::Recorded(record) = fact {
+            library.expect_reading(record.digest, record.reading.provenance);
+        }
+    }
     let began = Instant::now();
     let mut digests = library.digests();
     digests.retain(|digest| library.is_unchecked(digest));

@@ -4,10 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use directory::{DirectoryClient, Reading};
-use library::{Digest, Error};
+use library::{Digest, Error, Library};
 
 use crate::machine::{
-    Action, DirectoryChange, Event, FileDescription, LogOrIndex, VersionedContext,
+    Action, DirectoryChange, Event, FileDescription, LogOrIndex, UnprovenDeposit, VersionedContext,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
@@ -101,7 +101,15 @@ impl Effects {
                 Event::Offered { peer, digest, kept: outcome.ok() }
             }
             Action::Fetch(peer, digest) => {
-                let outcome = peers[peer].fetch(digest).await;
+                let mut outcome = peers[peer].fetch(digest).await;
+                // A peer that has another reading lacks the deposit, and the next must be asked.
+                if let (Ok(true), Some(recorded)) = (&outcome, progress.recorded_reading(&digest)) {
+                    let checking = storage.blocking(move |disk| {
+                        disk.library.require_reading(&digest, recorded.provenance);
+                        disk.library.holds(&digest)
+                    });
+                    outcome = Ok(checking.await);
+                }
                 progress.file(digest);
                 Event::Fetched(outcome)
             }
@@ -128,6 +136,14 @@ impl Effects {
                 storage.blocking(|disk| disk.library.clear_index()).await;
                 progress.index().await;
                 Event::IndexCleared
+            }
+            Action::CheckIndex(deposits) => {
+                let digests = Vec::from_iter(deposits.iter().map(|it| it.digest));
+                let outcome =
+                    storage.blocking(move |disk| check_index(&disk.library, &deposits)).await;
+                progress.index().await;
+                digests.into_iter().for_each(|digest| progress.file(digest));
+                Event::IndexChecked(outcome.map_err(|error| error.to_string()))
             }
             Action::Erase(store, digests) => {
                 let outcome = match store {
@@ -232,4 +248,20 @@ impl Effects {
             progress.index().await;
         }
     }
+}
+
+/// Blocks.
+fn check_index(library: &Library, deposits: &[UnprovenDeposit]) -> Result<(), Error> {
+    let indexed = HashSet::<_>::from_iter(library.index().snapshot().deposits());
+    let may_be_wrong = |it: &UnprovenDeposit| {
+        indexed.contains(&(it.number, it.digest))
+            && !(it.has_file_stayed && library.reading_of(&it.digest) == Some(it.recorded))
+    };
+    if deposits.iter().any(may_be_wrong) {
+        tracing::warn!("the index may have another reading than is recorded; rebuilding");
+        library.clear_index();
+    }
+    library.finish_clearing_index()?;
+    deposits.iter().for_each(|it| library.require_reading(&it.digest, it.recorded));
+    Ok(())
 }

@@ -23,6 +23,7 @@ pub struct DirectoryRead {
     count: u32,
     published: u32,
     running_hash: [u8; 32],
+    truncations: u64,
     retired: Arc<[u32]>,
     withdrawn: BTreeSet<Digest>,
 }
@@ -34,13 +35,14 @@ pub enum DirectoryVerdict {
     Agrees { has_gaps: bool },
     /// The two differ in records that were not read. All must be, to find out where.
     OtherHistory,
-    /// The two differ, but the ledger has changed meanwhile, and may be newer than the page.
+    /// The two differ, but the ledger has changed meanwhile, and may be newer than the page. Or the
+    /// read has skipped records that may have been given anew. Either way it must be repeated.
     Overtaken,
 }
 
 impl DirectoryRead {
-    /// The running hash vouches for the records that the ledger has. They are read again only to
-    /// find where `histories_differ`.
+    /// Records that were [checked](super::checked_readings) are read again only to find where
+    /// `histories_differ`.
     pub fn begin(
         ledger: &Ledger,
         histories_differ: bool,
@@ -48,7 +50,7 @@ impl DirectoryRead {
         turn: &mut Turn,
     ) -> DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
-        let after = if histories_differ { 0 } else { count };
+        let after = if histories_differ { 0 } else { ledger.checked.through() };
         turn.act(Action::Read { after, notes_start });
         let (retired, withdrawn) = (ledger.retired().clone(), ledger.withdrawn().clone());
         DirectoryRead {
@@ -56,6 +58,7 @@ impl DirectoryRead {
             count,
             published: ledger.published(),
             running_hash,
+            truncations: ledger.truncations(),
             retired,
             withdrawn,
         }
@@ -67,6 +70,9 @@ impl DirectoryRead {
         inventory: &mut Inventory,
         turn: &mut Turn,
     ) -> DirectoryVerdict {
+        if !inventory.ledger_mut().checked.vouches_for(self.after, page) {
+            return DirectoryVerdict::Overtaken;
+        }
         let (ledger, mut records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
         let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
         let base = ledger.running_hash_at(self.after.min(page.count));
@@ -82,7 +88,9 @@ impl DirectoryRead {
         page.deposits = records.split_off(sure);
         let difference = dispute.filter(|it| it.number <= sure_count);
         if let Some(dispute) = difference {
-            if ledger.running_hash() != self.running_hash {
+            if (ledger.running_hash(), ledger.truncations())
+                != (self.running_hash, self.truncations)
+            {
                 return DirectoryVerdict::Overtaken;
             }
             give_way(dispute, inventory, turn);
@@ -144,14 +152,7 @@ pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &m
         report_loss(turn);
         give_way(dispute, inventory, turn);
     }
-    let (agreed, ledger) = (agreed_count(page), inventory.ledger());
-    // The files are the same, but perhaps not how they were read.
-    let fits = |one: &RecordedDeposit| {
-        one.number <= page.published || one.number > ledger.count() || ledger.has_record(one)
-    };
-    if !page.deposits.iter().all(fits) {
-        return false;
-    }
+    let agreed = agreed_count(page);
     for record in std::mem::take(&mut page.deposits) {
         assert!(inventory.append(record, turn), "the two have the same history");
     }

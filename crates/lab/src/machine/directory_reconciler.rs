@@ -19,7 +19,7 @@ use super::directory_read::{
     DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, earlier_eras, note_agreement,
     report_loss,
 };
-use super::dispute::undecided;
+use super::dispute::{log_readings, undecided};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
@@ -111,6 +111,13 @@ impl DirectoryReconciler {
         self.standing.is_reconciled
     }
 
+    /// Whether a copy may be taken into the log. It would replace any other reading of the file, so
+    /// its record must not be one that a restore may have undone.
+    pub fn allows_copy(&self, digest: &Digest, ledger: &Ledger) -> bool {
+        self.standing.numbered_in.is_some()
+            || ledger.number_of(digest).is_none_or(|number| number <= ledger.published())
+    }
+
     pub fn standing(&self) -> LedgerTrust {
         self.standing
     }
@@ -147,6 +154,7 @@ impl DirectoryReconciler {
     pub fn note_agreement(&self, ledger: &mut Ledger) {
         if let Some(era) = self.standing.numbered_in {
             ledger.note_agreement(era, &self.earlier_eras, ledger.count());
+            ledger.checked.note(era, ledger.published());
         }
     }
 
@@ -313,6 +321,9 @@ impl DirectoryReconciler {
                         // A peer has brought that record since, and it may be newer than the page.
                         self.stage = Stage::Idle;
                         return self.request();
+                    }
+                    if self.dispute != Some(dispute) {
+                        log_readings(dispute, inventory.ledger(), &page);
                     }
                     return self.on_dispute(dispute, page.era, turn);
                 }

@@ -6,15 +6,34 @@
 //! Eras have random names, and are ordered only where one is known to descend from another.
 
 use directory::{DepositPage, Dispute, RecordedDeposit, Side};
+use library::Digest;
 
 use super::ledger::Ledger;
 
-/// The first of these records of the directory for which the ledger has another file.
+/// The first of these records of the directory for which the ledger has another file, or another
+/// reading of the same one.
 pub fn first_dispute(ledger: &Ledger, records: &[RecordedDeposit]) -> Option<Dispute> {
-    records.iter().find_map(|&RecordedDeposit { number, digest: in_directory, .. }| {
-        let in_ledger = ledger.record(number)?.digest;
-        (in_ledger != in_directory).then_some(Dispute { number, in_directory, in_ledger })
+    records.iter().filter(|record| !ledger.has_record(record)).find_map(|record| {
+        let in_ledger = ledger.record(record.number)?.digest;
+        Some(Dispute { number: record.number, in_directory: record.digest, in_ledger })
     })
+}
+
+/// What an operator calls a side. That is its file's digest, unless both are readings of one file.
+pub fn name_of_side(dispute: Dispute, side: Side) -> Digest {
+    match (side, dispute.in_directory == dispute.in_ledger) {
+        (Side::Directory, false) => dispute.in_directory,
+        (Side::Ledger, false) => dispute.in_ledger,
+        (_, true) => blake3::keyed_hash(&dispute.in_ledger, &[side as u8]).into(),
+    }
+}
+
+/// A receipt has the digest that both readings share, so the operator needs their counts of spectra.
+pub fn log_readings(dispute: Dispute, ledger: &Ledger, page: &DepositPage) {
+    let (deposit, spectra) = (dispute.number, |it: &RecordedDeposit| it.reading.spectra());
+    let in_directory = page.deposits.iter().find(|it| it.number == deposit).map(spectra);
+    let at_lab = ledger.record(deposit).map(spectra);
+    tracing::error!(deposit, in_directory, at_lab, "the counts of spectra that are in dispute");
 }
 
 /// Nothing if only an operator can tell.

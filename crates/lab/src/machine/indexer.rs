@@ -61,6 +61,7 @@ impl Indexer {
             inventory.holds(digest)
                 && !inventory.can_search(*number, digest)
                 && !inventory.ledger().is_retired(*number)
+                && !inventory.is_unproven(digest)
                 && !self.is_installing(*number)
         };
         deposits.filter(is_wanted).collect()

@@ -10,7 +10,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 
 use super::ledger::Ledger;
-use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex};
+use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
 
@@ -22,6 +22,8 @@ pub struct Inventory {
     /// The files that the log holds whole, for all that is known.
     files: HashSet<Digest>,
     index: IndexContents,
+    /// See [`super::index_check`]. With each, whether the log has held its file all the while.
+    unproven: BTreeMap<Digest, bool>,
     /// Recorded, not retired, and not both in the log and in the index.
     unsearchable: BTreeSet<u32>,
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
@@ -47,11 +49,15 @@ impl Inventory {
             uploads: 0,
             unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
             files: files.into_iter().collect(),
+            unproven: BTreeMap::new(),
             unsearchable: BTreeSet::new(),
             lost: BTreeSet::new(),
             ledger,
             index,
         };
+        let indexed = inventory.index.deposits.iter();
+        let unrecorded = indexed.filter(|(n, file)| inventory.ledger.number_of(file) != Some(*n));
+        inventory.unproven = unrecorded.map(|(_, file)| (*file, inventory.holds(file))).collect();
         let numbers = 1..=inventory.ledger.count();
         inventory.unsearchable = numbers.filter(|&number| inventory.is_needed(number)).collect();
         inventory
@@ -74,9 +80,35 @@ impl Inventory {
         self.files.contains(digest)
     }
 
-    /// Whether this file is in the log, and in the index under this number.
+    /// Whether this file is in the log, and in the index under this number, as it was recorded.
     pub fn can_search(&self, number: u32, digest: &Digest) -> bool {
-        self.holds(digest) && self.index.digest_of(number) == Some(digest)
+        self.holds(digest)
+            && self.index.digest_of(number) == Some(digest)
+            && !self.is_unproven(digest)
+    }
+
+    pub fn is_unproven(&self, digest: &Digest) -> bool {
+        self.unproven.contains_key(digest)
+    }
+
+    /// Those that have a record.
+    pub fn unproven(&self) -> impl Iterator<Item = UnprovenDeposit> {
+        self.unproven.keys().filter_map(|digest| self.unproven_deposit(*digest))
+    }
+
+    fn unproven_deposit(&self, digest: Digest) -> Option<UnprovenDeposit> {
+        let number = self.ledger.number_of(&digest)?;
+        let recorded = self.ledger.record(number)?.reading.provenance;
+        let has_file_stayed = *self.unproven.get(&digest)?;
+        Some(UnprovenDeposit { number, digest, recorded, has_file_stayed })
+    }
+
+    /// The check counts only if neither the record nor the file has changed since it began.
+    pub fn note_proven(&mut self, checked: UnprovenDeposit, turn: &mut Turn) {
+        if self.unproven_deposit(checked.digest) == Some(checked) {
+            self.unproven.remove(&checked.digest);
+            self.review(checked.digest, turn);
+        }
     }
 
     /// In order of number.
@@ -150,7 +182,10 @@ impl Inventory {
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
         self.unsearchable.retain(|&number| number <= count);
         self.lost.retain(|&number| number <= count);
-        self.ledger.truncate(count).into_iter().for_each(|digest| self.review(digest, turn));
+        for digest in self.ledger.truncate(count) {
+            self.unproven.entry(digest).or_insert(self.files.contains(&digest));
+            self.review(digest, turn);
+        }
     }
 
     /// As [`Ledger::set_retired`]. Says whether any was new.
@@ -183,6 +218,7 @@ impl Inventory {
     pub fn note_file(&mut self, digest: Digest, is_held: bool, turn: &mut Turn) {
         if !is_held {
             self.files.remove(&digest);
+            self.unproven.entry(digest).and_modify(|has_stayed| *has_stayed = false);
         } else {
             self.files.insert(digest);
             // A copy may have been on its way when the deposit was withdrawn.

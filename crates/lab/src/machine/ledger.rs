@@ -2,7 +2,8 @@
 //!
 //! Every number here was given by the directory, whoever passed it on, and the numbers have no gap.
 //! But the directory may since have been restored from a backup and given a number again. So two
-//! lists of records are the same history only if their running hashes agree.
+//! lists of records are the same history only if their running hashes agree, and
+//! [their readings](super::checked_readings) too.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use library::Digest;
 use spectra::{History, HistoryHash};
 
 use super::agreements::{Agreement, Agreements};
+use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
 
 /// One line of the ledger file.
@@ -43,6 +45,7 @@ pub struct Ledger {
     /// The exclusive or of those digests, by which two nodes see that they have the same.
     withdrawn_sum: Digest,
     agreements: Agreements,
+    pub checked: CheckedReadings,
     contexts: Contexts,
     has_joined: bool,
     has_left: bool,
@@ -75,6 +78,7 @@ impl Ledger {
         ledger.unsaved.clear();
         let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
         ledger.agreements.truncate(ledger.count());
+        ledger.checked = CheckedReadings::at_start(ledger.agreements());
         ledger.needs_rewrite =
             !is_whole || lacks_agreed || ledger.records.len() + retired.len() < listed;
         ledger
@@ -112,9 +116,10 @@ impl Ledger {
         }
         let (digest, version) = (record.digest, record.name.context_version());
         match self.number_of(&record.digest) {
+            Some(_) if !self.has_record(&record) => return false,
             // The file has no names, so they come later.
-            Some(number) if number == record.number && record.name.0.is_empty() => {}
-            Some(number) if number == record.number => self.records[number as usize - 1].0 = record,
+            Some(_) if record.name.0.is_empty() => {}
+            Some(number) => self.records[number as usize - 1].0 = record,
             None if record.number == self.count() + 1 => {
                 let hash = extend_running_hash(&self.running_hash(), &record.digest);
                 self.numbers.insert(record.digest, record.number);
@@ -131,8 +136,10 @@ impl Ledger {
 
     /// Takes the name of a record that the ledger has, unless it was withdrawn.
     pub fn take_name(&mut self, record: RecordedDeposit) {
-        if self.number_of(&record.digest) == Some(record.number) {
-            self.append(record);
+        let number = record.number;
+        if self.number_of(&record.digest) == Some(number) && !self.append(record) {
+            // The directory has another reading, which the next read must not skip.
+            self.checked.truncate(number - 1);
         }
     }
 
@@ -145,6 +152,7 @@ impl Ledger {
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);
         self.agreements.truncate(count);
+        self.checked.truncate(count);
         self.contexts.truncate(count);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
@@ -282,8 +290,9 @@ impl Ledger {
 
     /// Whatever its name is.
     pub fn has_record(&self, record: &RecordedDeposit) -> bool {
-        let is_same =
-            |own: &RecordedDeposit| (own.digest, own.reading) == (record.digest, record.reading);
+        let is_same = |own: &RecordedDeposit| {
+            own.digest == record.digest && own.reading.provenance == record.reading.provenance
+        };
         self.record(record.number).is_some_and(is_same)
     }
 
@@ -344,7 +353,9 @@ mod tests {
         assert!(ledger.append(record(1)) && ledger.append(record(1)));
         let other_bytes = RecordedDeposit { digest: [9; 32], ..record(1) };
         let other_number = RecordedDeposit { number: 2, ..record(1) };
-        for refused in [other_bytes, other_number, record(0), record(3)] {
+        let mut other_reading = record(1);
+        other_reading.reading.provenance.entries = Some([9; 16]);
+        for refused in [other_bytes, other_reading, other_number, record(0), record(3)] {
             assert!(!ledger.append(refused));
         }
     }

@@ -3,6 +3,8 @@
 //! Withdrawals, contexts and a departure are always taken, for they name no number. All else
 //! is taken only from a peer with the same history. A peer never makes a node drop anything.
 
+use directory::RecordedDeposit;
+
 use super::inventory::Inventory;
 use super::ledger::absent_from;
 use super::sync_message::SyncMessage;
@@ -15,7 +17,7 @@ pub enum LedgerAgreement {
     Includes,
     /// The peer has more than its message could bring.
     Lacks,
-    /// The two give some number up to this one to different files.
+    /// The two give some number up to this one to different files, or readings of a file.
     Differs(u32),
 }
 
@@ -63,7 +65,11 @@ fn merge_records(
         Some(own) if own != base_hash => return differs,
         Some(_) => {}
     }
-    if !theirs.records.iter().all(|record| inventory.append(record.clone(), turn)) {
+    // The peer's name for a known record may be older than this node's.
+    let fits = |record: &RecordedDeposit| {
+        inventory.ledger().has_record(record) || inventory.append(record.clone(), turn)
+    };
+    if !theirs.records.iter().all(fits) {
         return differs;
     }
     match inventory.ledger().running_hash_at(theirs.summary.count) {

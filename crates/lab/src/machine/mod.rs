@@ -15,6 +15,7 @@
 //!   them, and only what was withdrawn is erased.
 
 mod agreements;
+mod checked_readings;
 mod context_mirror;
 mod contexts;
 mod directory_gaps;
@@ -24,6 +25,7 @@ mod dispute;
 mod eraser;
 mod grace;
 mod hints;
+mod index_check;
 mod indexer;
 mod inventory;
 mod lease;
@@ -57,6 +59,7 @@ use search::{Decisions, Lease, PolicyVersion};
 
 pub use self::agreements::Agreement;
 pub use self::contexts::VersionedContext;
+pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
@@ -209,6 +212,7 @@ impl LabMachine {
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
+            Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
             Event::IndexCleared => indexer.on_cleared(),
             Event::Erased(store, outcome) => {
                 upkeep.erasers[store as usize].on_erased(outcome, inventory, turn);
@@ -240,7 +244,10 @@ impl LabMachine {
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
-        saver.step(inventory.ledger_mut(), turn);
+        upkeep.index_check.step(inventory, indexer, turn);
+        if inventory.unproven().next().is_none() {
+            saver.step(inventory.ledger_mut(), turn);
+        }
         policy.step(turn);
     }
 
@@ -280,7 +287,8 @@ impl LabMachine {
     /// Whether the node keeps a file that a peer offers.
     pub fn may_keep(&self, digest: &Digest) -> bool {
         let inventory = &self.services.inventory;
-        let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED;
+        let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED
+            && self.services.reconciler.allows_copy(digest, inventory.ledger());
         !inventory.ledger().is_withdrawn(digest) && (has_room || inventory.holds(digest))
     }
 

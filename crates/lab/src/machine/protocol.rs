@@ -143,6 +143,7 @@ pub enum Event {
     PolicySaved(Result<(), String>),
     Installed(Vec<(u32, Digest)>, Result<(), String>),
     IndexCleared,
+    IndexChecked(Result<(), String>),
     Erased(LogOrIndex, Result<(), String>),
 }
 
@@ -196,6 +197,9 @@ pub enum Action {
     Install(Vec<(u32, Digest)>),
     /// Ends in [`Event::IndexCleared`].
     ClearIndex,
+    /// Empties the index durably if it has one of these and the log does not prove its reading. From
+    /// then on the log counts only the recorded readings. Ends in [`Event::IndexChecked`].
+    CheckIndex(Vec<UnprovenDeposit>),
     /// Ends in [`Event::Erased`].
     Erase(LogOrIndex, Vec<Digest>),
 }
@@ -225,6 +229,16 @@ pub struct FileDescription {
     pub deposit: NewDeposit,
     /// Files that came later have a higher one.
     pub order: u32,
+}
+
+/// A record of a file that the index may have taken in before.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnprovenDeposit {
+    pub number: u32,
+    pub digest: Digest,
+    pub recorded: Provenance,
+    /// The log has held the file all the while, so that is the copy which was indexed.
+    pub has_file_stayed: bool,
 }
 
 /// The two places that hold a deposit's spectra.

@@ -59,7 +59,9 @@ impl Refill {
                 // What cannot be had may have been retired since.
                 reconciler.request();
             }
-            let (files, mut peers) = (lacking(inventory).collect(), peers.by_promise());
+            let files =
+                lacking(inventory).filter(|it| reconciler.allows_copy(it, inventory.ledger()));
+            let (files, mut peers) = (files.collect(), peers.by_promise());
             peers.sort_by_key(|&peer| Some(peer) == self.last_to_fail);
             self.go_on(Pass { files, peers, lacking: 0, failure: None }, inventory, turn);
         }

@@ -1,7 +1,9 @@
 //! Why the machine did not do what it was asked.
 
-use directory::{DirectoryError, Dispute};
+use directory::{DirectoryError, Dispute, Side};
 use library::hex;
+
+use super::dispute::name_of_side;
 
 pub(super) const MAX_POLICY_ENTRIES: usize = 3000;
 /// With the removed entries that a peer may not know of. All must fit one frame between the nodes.
@@ -56,12 +58,7 @@ pub enum Refusal {
         "the node cannot check its list against the directory; try again, or another node: {0}"
     )]
     NotChecked(DirectoryError),
-    #[error(
-        "the lab is damaged: after a restore, the directory says that deposit {number} is the file \
-         {}, and the lab says that it is {}. Look up the digest on that deposit's receipt, and run \
-         `spectramesh lab settle {number} --keep DIGEST`",
-        hex(&.0.in_directory), hex(&.0.in_ledger), number = .0.number
-    )]
+    #[error("the lab is damaged: after a restore, {}", how_to_settle(*.0))]
     Disputed(Dispute),
     #[error("nothing was settled, since that is not what is in dispute; {}", Refusal::Disputed(*.0))]
     NotThatDispute(Dispute),
@@ -116,4 +113,22 @@ pub enum Refusal {
          at the policy, and repeat this change if you still want it"
     )]
     PolicyOvertaken,
+}
+
+fn how_to_settle(dispute: Dispute) -> String {
+    let [theirs, own] = [Side::Directory, Side::Ledger].map(|it| hex(&name_of_side(dispute, it)));
+    let number = dispute.number;
+    if dispute.in_directory != dispute.in_ledger {
+        return format!(
+            "the directory says that deposit {number} is the file {theirs}, and the lab says that \
+             it is {own}. Look up the digest on that deposit's receipt, and run `spectramesh lab \
+             settle {number} --keep DIGEST`"
+        );
+    }
+    format!(
+        "the directory and the lab have two readings of the same files as deposit {number}. This \
+         node's log has their counts of spectra, to compare with the receipt. Run `spectramesh lab \
+         settle {number} --keep {theirs}` for the directory's, or `--keep {own}` for the lab's. \
+         Then deposit the files again with --replace, which changes nothing if you chose well"
+    )
 }

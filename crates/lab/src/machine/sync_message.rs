@@ -8,6 +8,7 @@ use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use super::agreements::Agreement;
+use super::checked_readings::surely_published;
 use super::contexts::exchange::{ContextPage, ContextProgress};
 use super::ledger::Ledger;
 
@@ -51,6 +52,7 @@ pub struct SyncMessage {
     pub holds_unsettled: bool,
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),
+    /// They begin with those that the receiver has, and must [compare](super::checked_readings).
     pub records: Vec<RecordedDeposit>,
     pub agreements: Vec<Agreement>,
     /// All of them, or nothing if the receiver seems to have the same.
@@ -78,7 +80,7 @@ impl SyncMessage {
             contexts: ledger.contexts().held().progress().clone(),
         };
         let theirs = theirs.unwrap_or(&summary);
-        let base = theirs.count.min(ledger.count());
+        let base = surely_published(theirs.count, theirs.published).min(ledger.count());
         SyncMessage {
             standing,
             is_hurried: false,

@@ -9,6 +9,7 @@ use search::{CatchUpHint, EraId};
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::{HintedRetirements, NoticedRetirements};
+use super::index_check::IndexCheck;
 use super::inventory::Inventory;
 use super::protocol::LogOrIndex;
 use super::refill::{Refill, lacking};
@@ -24,6 +25,7 @@ const SMALL_INDEX: u64 = 50_000;
 pub struct Upkeep {
     pub settler: Settler,
     pub refill: Refill,
+    pub index_check: IndexCheck,
     /// By [`LogOrIndex`].
     pub erasers: [Eraser; 2],
     grace: GracePeriods,
@@ -48,6 +50,7 @@ impl Upkeep {
         Upkeep {
             settler: Settler::default(),
             refill: Refill::default(),
+            index_check: IndexCheck::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
             grace: GracePeriods::default(),
             noticed,

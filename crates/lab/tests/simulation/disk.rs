@@ -19,6 +19,8 @@ pub struct StoredFile {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub files: BTreeMap<Digest, StoredFile>,
+    /// Other readings than were recorded. They count no more until the node starts again.
+    pub rejected: BTreeMap<Digest, StoredFile>,
     /// Never synced.
     pub index: BTreeMap<u32, Digest>,
     /// What each number was last indexed from. The real index does not know this.
@@ -37,8 +39,9 @@ pub struct PolicyFile {
 }
 
 impl Disk {
-    /// A file that is there stays, whatever its reading.
+    /// A file that counts stays, whatever its reading.
     pub fn write_file(&mut self, digest: Digest, provenance: Provenance) {
+        self.rejected.remove(&digest);
         let order = self.files.len() as u32 + 1;
         self.files.entry(digest).or_insert(StoredFile { order, is_synced: false, provenance });
     }
@@ -47,10 +50,18 @@ impl Disk {
         self.files.get(digest).map(|file| file.provenance)
     }
 
-    /// The real log keeps a file of another reading, but no longer counts it.
     pub fn require_reading(&mut self, digest: &Digest, recorded: Option<Provenance>) {
-        if recorded.is_some() && self.reading_of(digest) != recorded {
-            self.files.remove(digest);
+        let Some(recorded) = recorded else { return };
+        let Some(file) = self.files.remove(digest).or(self.rejected.remove(digest)) else { return };
+        let place = if file.provenance == recorded { &mut self.files } else { &mut self.rejected };
+        place.insert(*digest, file);
+    }
+
+    pub fn check_at_start(&mut self) {
+        for fact in self.ledger.clone() {
+            if let Fact::Recorded(record) = fact {
+                self.require_reading(&record.digest, Some(record.reading.provenance));
+            }
         }
     }
 

@@ -172,6 +172,7 @@ impl World {
                 deposits.iter().for_each(|(_, digest)| self.note_file(id, *digest));
                 self.note_index(id, Event::Installed(deposits, outcome));
             }
+            Action::CheckIndex(deposits) => self.check_index(id, &deposits),
             Action::ClearIndex => {
                 disk.index.clear();
                 self.note_index(id, Event::IndexCleared);
@@ -183,6 +184,7 @@ impl World {
                 match store {
                     LogOrIndex::Log => {
                         disk.files.retain(|digest, _| !digests.contains(digest));
+                        disk.rejected.retain(|digest, _| !digests.contains(digest));
                         digests.into_iter().for_each(|digest| self.note_file(id, digest));
                         self.on_disk(id, move |world| world.send(id, Event::Erased(store, Ok(()))));
                     }
@@ -242,6 +244,7 @@ impl World {
             let disk = &mut world.nodes[id].disk;
             let is_stored =
                 disk.sync_file(&digest).and(disk.reading_of(&digest)) == Some(provenance);
+            world.require_recorded_reading(id, digest);
             world.note_file(id, digest);
             then(world, is_stored);
         });
@@ -274,10 +277,9 @@ impl World {
     fn offer(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
         let node = &self.nodes[id];
         let (other, sent) = (node.peers[peer], node.disk.reading_of(&digest));
-        let recorded = node.running.as_ref().unwrap().recorded_reading(&digest);
         let serve = move |world: &mut World, caller| match (&world.nodes[other].running, sent) {
             (Some(running), Some(sent)) if running.machine.may_keep(&digest) => {
-                world.nodes[other].disk.require_reading(&digest, recorded);
+                world.require_recorded_reading(other, digest);
                 world.store_file(other, (digest, sent), move |world, _| {
                     world.reply(caller, world.nodes[other].disk.reading_of(&digest))
                 });
@@ -304,9 +306,10 @@ impl World {
                 Some(None) => world.send(id, Event::Fetched(Ok(false))),
                 Some(Some(sent)) => {
                     world.store_file(id, (digest, sent), move |world, is_stored| {
+                        let is_held = world.nodes[id].disk.files.contains_key(&digest);
                         world.send(
                             id,
-                            Event::Fetched(is_stored.then_some(true).ok_or(DISK_FULL.into())),
+                            Event::Fetched(is_stored.then_some(is_held).ok_or(DISK_FULL.into())),
                         );
                     })
                 }

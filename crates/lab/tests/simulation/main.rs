@@ -150,7 +150,6 @@ fn they_do_so_too_if_deposits_have_contexts() {
 }
 
 #[test]
-#[ignore = "it shows N5, which is open"]
 fn they_do_so_too_if_a_run_has_several_readings() {
     let total = run_all(|seed| {
         let with_tails = |world: &mut World, length| {

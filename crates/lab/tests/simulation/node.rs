@@ -115,6 +115,7 @@ impl World {
         node.run += 1;
         node.spectra = *[10, LARGE_INDEX].choose(&mut self.random).unwrap();
         node.disk.synced_ledger = node.disk.ledger.clone();
+        node.disk.check_at_start();
         let (decisions, snapshot) =
             (node.policy_file.written.clone(), node.disk.index_contents(node.spectra));
         let policy = decisions.policy(Permission::Trusted);
@@ -149,6 +150,7 @@ impl World {
         let node = &mut self.nodes[id];
         (node.running, node.run, node.crash_before) = (None, node.run + 1, None);
         (node.refuses, node.paused_until) = (!loses_power, self.now);
+        node.disk.files.append(&mut node.disk.rejected);
         if loses_power {
             node.disk.lose_power(&mut self.random);
             let PolicyFile { written, synced } = &mut node.policy_file;

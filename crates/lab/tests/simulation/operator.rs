@@ -1,7 +1,7 @@
 //! An operator who settles a disputed number by the curators' receipts.
 
-use directory::Dispute;
-use spectramesh_lab::machine::{Health, Request};
+use directory::{Dispute, Side};
+use spectramesh_lab::machine::{Health, Request, name_of_side};
 
 use crate::world::{World, trace};
 
@@ -9,7 +9,7 @@ impl World {
     pub fn settle_disputes(&mut self, lab: usize) {
         for node in self.labs[lab].clone() {
             let status = &self.nodes[node].running.as_ref().unwrap().status;
-            let Some(Dispute { number, in_directory, in_ledger }) = status.dispute else {
+            let Some(dispute @ Dispute { number, in_directory, in_ledger }) = status.dispute else {
                 continue;
             };
             assert!(status.health == Health::Damaged && status.through == 0, "a dispute is hidden");
@@ -34,8 +34,12 @@ impl World {
                 });
                 kept.max()
             };
-            let is_directorys = receipts_kept(in_directory) > receipts_kept(in_ledger);
-            let keep = if is_directorys { in_directory } else { in_ledger };
+            let is_directorys = match in_directory == in_ledger {
+                true => self.does_directory_keep_more(node),
+                false => receipts_kept(in_directory) > receipts_kept(in_ledger),
+            };
+            let keep =
+                name_of_side(dispute, if is_directorys { Side::Directory } else { Side::Ledger });
             trace!(self, "operator: deposit {number} is {}", crate::files::name(&keep));
             self.count(match promises.has_lost_a_disk {
                 true => "settlements after a lost disk",

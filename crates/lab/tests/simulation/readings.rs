@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
+use directory::RecordedDeposit;
 use library::Digest;
 use rand::prelude::*;
 use spectra::Provenance;
+use spectramesh_lab::machine::{Event, UnprovenDeposit};
 
 use crate::disk::Disk;
 use crate::files;
@@ -59,6 +61,28 @@ impl World {
         }
     }
 
+    pub fn require_recorded_reading(&mut self, id: NodeId, digest: Digest) {
+        let node = &mut self.nodes[id];
+        let recorded = node.running.as_ref().and_then(|it| it.recorded_reading(&digest));
+        let held = node.disk.reading_of(&digest);
+        node.disk.require_reading(&digest, recorded);
+        if node.disk.reading_of(&digest) != held {
+            self.note_file(id, digest);
+        }
+    }
+
+    pub fn check_index(&mut self, id: NodeId, deposits: &[UnprovenDeposit]) {
+        let disk = &mut self.nodes[id].disk;
+        let mut indexed =
+            deposits.iter().filter(|it| disk.index.get(&it.number) == Some(&it.digest));
+        if indexed.any(|it| !it.has_file_stayed || disk.reading_of(&it.digest) != Some(it.recorded))
+        {
+            disk.index.clear();
+        }
+        self.note_index(id, Event::IndexChecked(Ok(())));
+        deposits.iter().for_each(|it| self.require_recorded_reading(id, it.digest));
+    }
+
     /// For a receipt that answers an upload of this reading.
     pub fn note_reading(&mut self, lab: usize, deposit: (u32, Digest), provenance: Provenance) {
         if provenance.converted.is_some() {
@@ -85,6 +109,20 @@ impl World {
         self.readings.receipts.iter().filter(move |it| {
             it.lab == lab && (has_all_disks || it.restores == Some(self.directory.restores))
         })
+    }
+
+    /// Whether the directory's records fit more receipts than the node's do, readings and all.
+    pub fn does_directory_keep_more(&self, node: NodeId) -> bool {
+        let (lab, running) = (self.nodes[node].lab, self.nodes[node].running.as_ref().unwrap());
+        let has_receipt = |record: &&RecordedDeposit| {
+            let (deposit, provenance) = ((record.number, record.digest), record.reading.provenance);
+            let mut all = self.readings.receipts.iter();
+            self.promises[lab].receipts.iter().any(|it| (it.0, it.1) == deposit)
+                && all.any(|it| (it.lab, it.deposit, it.provenance) == (lab, deposit, provenance))
+        };
+        let recorded = self.directory.page(lab).unwrap_or_default().deposits;
+        recorded.iter().filter(has_receipt).count()
+            > running.machine.records().filter(has_receipt).count()
     }
 
     /// The node has just searched these deposits, for a gateway that knows the present era.

@@ -81,7 +81,7 @@ pub struct Log {
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
     names: Mutex<HashMap<Digest, String>>,
-    /// The provenance that a file must have, where one with another was found.
+    /// The provenance that a file must have, where it may have another.
     required: Mutex<HashMap<Digest, Provenance>>,
     /// Held while a file gets its name, so that two copies of one deposit do not race.
     naming: Mutex<()>,
@@ -262,17 +262,28 @@ impl Log {
     }
 
     /// Only the manifest is read. Any other fault shows when the whole file is.
+    pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {
+        let source = File::open(self.path(digest)).ok()?;
+        Some(file::read_manifest(source, digest).ok()?.provenance)
+    }
+
     pub fn has_other_reading(&self, digest: &Digest, than: Provenance) -> bool {
-        let found = File::open(self.path(digest)).map(|it| file::read_manifest(it, digest));
-        matches!(found, Ok(Ok(manifest)) if manifest.provenance != than)
+        self.reading_of(digest).is_some_and(|found| found != than)
+    }
+
+    pub fn expect_reading(&self, digest: Digest, required: Provenance) {
+        self.required.lock().unwrap().insert(digest, required);
     }
 
     /// Says whether the file is another reading, and so counts as damaged until a copy replaces it.
     pub fn rejects_reading(&self, digest: &Digest, required: Provenance) -> bool {
-        if !self.has_other_reading(digest, required) {
+        // After a restore, the record may be another than the one that was required before.
+        let has_changed =
+            self.required.lock().unwrap().get(digest).is_some_and(|it| *it != required);
+        if !has_changed && !self.has_other_reading(digest, required) {
             return false;
         }
-        self.required.lock().unwrap().insert(*digest, required);
+        self.expect_reading(*digest, required);
         self.verify(digest).is_err()
     }
 

@@ -19,7 +19,7 @@ use spectra::Provenance;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
-use crate::machine::ledger_copies::Needed;
+use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::protocol::{Action, PeerId};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -48,6 +48,8 @@ enum Stage {
         ticket: Ticket,
         deadline: Instant,
     },
+    /// A peer gives up another reading only for the record in its own ledger.
+    Telling(LedgerCopies),
     Publishing(Ticket, Instant),
     Confirming(u32, Confirmation),
 }
@@ -122,9 +124,14 @@ impl Commit {
         let digest = self.deposit.digest;
         refuse_removed(&digest, services.inventory.ledger())?;
         loop {
-            let Services { inventory, peers, reconciler, publisher, indexer, .. } = services;
+            let Services { inventory, saver, peers, reconciler, publisher, indexer, .. } = services;
             let known =
                 inventory.ledger().number_of(&digest).filter(|_| reconciler.is_reconciled());
+            let is_another =
+                |number| !inventory.ledger().has_record(&record(&self.deposit, number));
+            if self.wants_receipt && known.is_some_and(is_another) {
+                return Err(Refusal::OtherRules);
+            }
             self.stage = match (&mut self.stage, known) {
                 (Stage::New, _) if peers.count() == 0 => Stage::Copied,
                 (Stage::New, _) => {
@@ -153,7 +160,14 @@ impl Commit {
                 }
                 (_, Some(_)) if self.other_reading == OtherReading::ToBeReplaced => {
                     self.other_reading = OtherReading::CountsNoMore;
-                    Stage::New
+                    let ledger = inventory.ledger();
+                    Stage::Telling(LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn))
+                }
+                (Stage::Telling(copies), _) => {
+                    match copies.outcome(inventory.ledger(), saver, peers, turn).transpose()? {
+                        Some(()) => Stage::New,
+                        None => return Ok(None),
+                    }
                 }
                 (Stage::Copied | Stage::AwaitingEra(_) | Stage::Recording(_), Some(number)) => {
                     indexer.install_now((number, digest), inventory, turn);

@@ -1,5 +1,6 @@
 //! Answering a peer that compares. The answer waits until what the peer brought has been saved.
 
+use crate::machine::checked_readings::surely_published;
 use crate::machine::ledger::Ledger;
 use crate::machine::merging::{LedgerAgreement, merge};
 use crate::machine::rounds::Ticket;
@@ -24,6 +25,14 @@ pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -
     merged.agreement
 }
 
+/// Whether a question was made for a node that knew more to be published than this one does. Its word
+/// may then be of other readings than the ledger has. The answer to this node's own question tells.
+fn may_hide_a_reading(question: &SyncMessage, services: &Services) -> bool {
+    let (ledger, era) = (services.inventory.ledger(), services.standing().numbered_in);
+    let is_of_this_era = era.is_some() && era == question.standing.numbered_in;
+    !is_of_this_era && question.base.0 > surely_published(ledger.count(), ledger.published())
+}
+
 pub struct Comparison {
     theirs: Summary,
     /// Made at once, for the ledger may later have more than the awaited write saves.
@@ -33,8 +42,13 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    pub fn begin(theirs: SyncMessage, services: &mut Services, turn: &mut Turn) -> Comparison {
+    pub fn begin(mut theirs: SyncMessage, services: &mut Services, turn: &mut Turn) -> Comparison {
+        let published = theirs.summary.published;
+        if may_hide_a_reading(&theirs, services) {
+            (theirs.summary.published, theirs.agreements) = (0, Vec::new());
+        }
         take_in(&theirs, services, turn);
+        theirs.summary.published = published;
         let (ledger, SyncMessage { summary: theirs, is_hurried, .. }) =
             (services.inventory.ledger(), theirs);
         let mut answer = SyncMessage::of(ledger, services.standing(), Some(&theirs));
