@@ -318,3 +318,28 @@ async fn an_interrupted_replacement_is_finished_by_sending_the_files_again() {
     assert_eq!(send(&curator, 1, &file(1), "&replace=1").await, Ok(2));
     assert_eq!(live(&curator).await, [2]);
 }
+
+#[tokio::test]
+async fn a_number_withdraws_no_other_run() {
+    let ((mut lab, curator), folder) = (upgraded_lab(&[1, 2]).await, runs(&[2, 3]));
+    for ending in ["mgf", "tsv"] {
+        let path = |seed: u32| folder.path().join(format!("{seed}.{ending}"));
+        fs::rename(path(3), path(1)).unwrap();
+    }
+    says(&deposit(&curator, &folder, 1, "--replace=1").await, "nothing was replaced or deposited");
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1, 2]);
+    says(&deposit(&curator, &folder, 2, "--replace=1").await, "nothing was replaced or deposited");
+    says(&deposit(&curator, &folder, 2, "--replace=2").await, "replaces deposit 2,");
+    assert_eq!(live(&curator).await, [1, 3]);
+}
+
+#[tokio::test]
+async fn a_run_with_other_sources_replaces_the_deposit_that_has_its_spectra() {
+    let lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let receipt = curator.save("name=run.mgf&replace=known", file(1)).await;
+    says(&receipt.warnings.concat(), "nothing was replaced");
+    assert_eq!(send(&curator, 1, &read_otherwise(1).1, "&replace=known").await, Ok(2));
+    assert_eq!(live(&curator).await, [2]);
+}

@@ -4,98 +4,87 @@
 //! of a run has other sources. The lab looks for the run's spectra in the deposits that it holds,
 //! and asks the curator about the rest. All of this blocks.
 
-use std::collections::BTreeSet;
-
-use api::{DepositName, Question, Replace};
+use api::{DepositName, Question};
 use library::Digest;
 
 use super::error::DepositError;
 use super::known_files::name_of;
 use super::parse::DepositRequest;
-use super::samples::{Samples, repeated_by};
-use crate::machine::{ListedDeposit, ToCompare};
+use super::samples::{Samples, repeated_by, repeats_any};
+use crate::machine::{Candidate, Comparison, ListedDeposit, ToCompare};
 use crate::storage::Storage;
 
 const MAX_NUMBERS_SHOWN: usize = 20;
 
+pub fn compare(
+    request: &DepositRequest,
+    ToCompare { recorded, unrecorded, unnumbered }: ToCompare,
+    has_unheard_node: bool,
+    (disk, samples): (&Storage, &Samples),
+) -> Result<Comparison, DepositError> {
+    let (mut sampled, mut candidates) = (Vec::new(), Vec::new());
+    for (place, deposit) in recorded.into_iter().enumerate() {
+        let record = &deposit.record;
+        let name = disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
+        let has_same_name = name.is_some_and(|name| name == request.name);
+        sampled.extend(samples.of(disk, &deposit).map(|sample| (place, sample)));
+        candidates.push(Candidate { deposit, shares_spectra: None, has_same_name });
+    }
+    let same = repeated_by(request, &sampled)?;
+    for (place, _) in sampled {
+        candidates[place].shares_spectra = Some(same.contains(&place));
+    }
+    let repeats_unnumbered = repeats_any(request, &unnumbered, disk)?;
+    Ok(Comparison { candidates, unrecorded, has_unheard_node, repeats_unnumbered })
+}
+
+/// See [`Doubt::Similar`](crate::machine::Doubt::Similar).
+pub fn ask(
+    comparison: &Comparison,
+    same: &[u32],
+    possible: Option<&[u32]>,
+    is_known: bool,
+) -> DepositError {
+    let listed = |numbers: &[u32]| {
+        let all = comparison.candidates.iter();
+        all.filter(|it| numbers.binary_search(&it.number()).is_ok()).map(|it| &it.deposit).collect()
+    };
+    let doubts = Doubts {
+        same: listed(same),
+        possible: listed(possible.unwrap_or_default()),
+        is_known,
+        unrecorded: if possible.is_some() { &comparison.unrecorded } else { &[] },
+        has_unheard_node: possible.is_some() && comparison.has_unheard_node,
+    };
+    DepositError::Asks(doubts.in_words(), doubts.question())
+}
+
 /// The deposits that an upload may be.
-pub struct Doubts<'a> {
+struct Doubts<'a> {
     /// They have some of its spectra.
     same: Vec<&'a ListedDeposit>,
     /// The lab no longer has their spectra, or they have its name.
     possible: Vec<&'a ListedDeposit>,
-    /// The one that is the same, if there is no other, it has the upload's name and it is not retired.
-    /// One of another name may be a larger library, which only its number may withdraw.
-    known: Option<&'a ListedDeposit>,
+    is_known: bool,
     unrecorded: &'a [Digest],
-    /// A node that has not answered since the upgrade may hold one.
     has_unheard_node: bool,
 }
 
-impl<'a> Doubts<'a> {
-    pub fn about(
-        request: &DepositRequest,
-        earlier: &'a ToCompare,
-        has_unheard_node: bool,
-        (disk, samples): (&Storage, &Samples),
-    ) -> Result<Doubts<'a>, DepositError> {
-        let (mut sampled, mut possible) = (Vec::new(), BTreeSet::new());
-        let mut namesakes = BTreeSet::new();
-        for (place, deposit) in earlier.recorded.iter().enumerate() {
-            let (sample, record) = (samples.of(disk, deposit), &deposit.record);
-            let name = disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
-            namesakes.extend(name.filter(|name| *name == request.name).map(|_| place));
-            possible.extend((sample.is_none() || namesakes.contains(&place)).then_some(place));
-            sampled.extend(sample.map(|sample| (place, sample)));
-        }
-        let same = BTreeSet::from_iter(repeated_by(request, &sampled)?);
-        let deposit_at = |place: &usize| &earlier.recorded[*place];
-        let only = same.first().filter(|place| same.len() == 1 && namesakes.contains(place));
-        Ok(Doubts {
-            known: only.map(deposit_at).filter(|deposit| !deposit.is_retired),
-            possible: possible.difference(&same).map(deposit_at).collect(),
-            same: same.iter().map(deposit_at).collect(),
-            unrecorded: &earlier.unrecorded,
-            has_unheard_node,
-        })
-    }
-
-    /// Gives the deposit that is to be replaced, if the curator's answer leaves no doubt.
-    pub fn settle(mut self, request: &DepositRequest) -> Result<Option<Digest>, DepositError> {
-        let answer = &request.answer;
-        self.same.retain(|deposit| !answer.beside.contains(&deposit.record.number));
-        let replaced = match answer.replace {
-            Some(Replace::Deposit(number)) => {
-                let mut all = self.same.iter().chain(&self.possible);
-                let named = all.find(|deposit| deposit.record.number == number);
-                Some(&named.ok_or(DepositError::NotOfTheseFiles(number))?.record)
-            }
-            Some(Replace::Known) => {
-                self.known.filter(|_| !self.same.is_empty()).map(|it| &it.record)
-            }
-            None => None,
-        };
-        self.same.retain(|deposit| Some(&deposit.record) != replaced);
+impl Doubts<'_> {
+    fn question(&self) -> Question {
         let names =
             |all: &[&ListedDeposit]| Vec::from_iter(all.iter().map(|it| name_of(&it.record)));
-        let mut question = Question { same: names(&self.same), ..Question::default() };
-        // Files that are one deposit are none of the others.
-        if !answer.new && replaced.is_none() {
-            let unrecorded = self.unrecorded.iter().map(|digest| library::hex(digest));
-            let unnumbered = unrecorded.chain(self.has_unheard_node.then(String::new));
-            question.possible = names(&self.possible);
-            question.possible.extend(unnumbered.map(|digest| DepositName { deposit: 0, digest }));
-        }
-        match question == Question::default() {
-            true => Ok(replaced.map(|record| record.digest)),
-            false => Err(DepositError::Asks(self.in_words(), question)),
-        }
+        let unrecorded = self.unrecorded.iter().map(|digest| library::hex(digest));
+        let unnumbered = unrecorded.chain(self.has_unheard_node.then(String::new));
+        let mut possible = names(&self.possible);
+        possible.extend(unnumbered.map(|digest| DepositName { deposit: 0, digest }));
+        Question { same: names(&self.same), possible, must_replace: false }
     }
 
     fn in_words(&self) -> String {
         if let Some(first) = self.same.first() {
             let number = first.record.number;
-            let replace = match self.known.is_some() {
+            let replace = match self.is_known {
                 true => "--replace".to_owned(),
                 false => format!("--replace={number}"),
             };

@@ -36,8 +36,9 @@ pub enum DepositError {
     )]
     Unrestorable { number: u32, reason: String },
     #[error(
-        "deposit {0} is not the one that these files made, so nothing was replaced or deposited; \
-         `spectramesh lab deposits` lists the numbers, and `spectramesh withdraw` takes one back"
+        "nothing shows that deposit {0} was made of these files, so nothing was replaced or \
+         deposited. Look its number up in `spectramesh lab deposits`. If you are sure of it, take it \
+         back with `spectramesh withdraw`, and deposit the files without --replace"
     )]
     NotOfTheseFiles(u32),
     #[error(

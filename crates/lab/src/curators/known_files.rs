@@ -1,15 +1,15 @@
 //! Files that the lab has had before. They are confirmed, restored or replaced, but a number never
 //! changes its entries. All of this blocks.
 
-use api::{DepositName, Question, Replace};
+use api::{DepositName, Question};
 use directory::RecordedDeposit;
 use formats::Readers;
 use library::{Digest, Manifest};
-use spectra::{Provenance, shorten};
+use spectra::Provenance;
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
-use crate::machine::{Recognised, Refusal};
+use crate::machine::{Evidence, Recognised};
 use crate::storage::Storage;
 
 /// A deposit that is durable on this disk.
@@ -41,68 +41,76 @@ impl Staged {
         )?;
         Ok(Staged { digest, manifest, report })
     }
-}
 
-/// The file is read even if its deposit is here, so that a client which lost the first receipt
-/// learns from the second what was left out.
-pub fn stage(
-    disk: &Storage,
-    request: &DepositRequest,
-    found: &Recognised,
-) -> Result<Staged, DepositError> {
-    let (digest, record) = (found.digest, found.record.as_ref());
-    let replacement = || Staged::anew(disk, request, found.next, Some(&digest));
-    if let Some(refusal) = &found.removal {
-        let number = record.filter(|it| may_be_read_otherwise(it, request)).map(|it| it.number);
-        return match (refusal, number) {
-            (Refusal::Left, _) | (_, None) => Err(refusal.clone().into()),
-            (_, Some(number)) if request.answer.replace == Some(Replace::Deposit(number)) => {
-                replacement()
-            }
-            (_, Some(number)) => Err(DepositError::Removed(number)),
-        };
-    }
-    let held = held(disk, &digest, record)?;
-    let survey = match parse::survey(request, |_| ()) {
-        Err(DepositError::Unreadable(reason)) => Err(reason),
-        survey => Ok(survey?),
-    };
-    let is_same = |survey: &&Survey| match (&held, record) {
-        (Some(manifest), _) => manifest.provenance.entries == Some(survey.entries),
-        (None, record) => record.is_some_and(|record| is_proved_same(disk, record, survey)),
-    };
-    let is_same = survey.as_ref().ok().filter(is_same).is_some();
-    let Some(record) = record else {
-        // An upload without a record is finished as it was read. Only then can it be replaced.
-        let Some(manifest) = held else { return Staged::anew(disk, request, digest, None) };
-        return Ok(confirmed(digest, manifest, survey, is_same));
-    };
-    let number = record.number;
-    let restored = |readers| {
+    /// The recorded deposit, from an upload that has its entries.
+    fn again(
+        disk: &Storage,
+        request: &DepositRequest,
+        record: &RecordedDeposit,
+        readers: Readers,
+    ) -> Result<Staged, DepositError> {
         // Files that were taken once are taken again, so nobody need recall --skip-invalid.
-        let deposit = (digest, record.reading.provenance);
+        let deposit = (record.digest, record.reading.provenance);
         let builder = disk.library.index().builder();
         let (manifest, report) =
             parse::stage(&disk.library, builder, request, deposit, true, readers, || Ok(()))?;
-        Ok(Staged { digest, manifest, report })
-    };
-    match held {
-        _ if !is_same && request.answer.replace.is_some() => replacement(),
-        // Only other flags can make one revision read the same files in two ways.
-        Some(_) if !is_same && !is_earlier(record, request) && request.conversion.is_some() => {
-            Err(ask(
-                record,
-                "which was read with other flags. To withdraw it and deposit them as they are read now",
-            ))
+        Ok(Staged { digest: record.digest, manifest, report })
+    }
+}
+
+/// An upload beside the deposit that the lab has of the same files.
+pub struct KnownFiles {
+    held: Option<Manifest>,
+    /// Or why this release cannot read them.
+    survey: Result<Survey, String>,
+    is_same: bool,
+    /// The deposit's file is missing, and the readers of 0.3.0 give its entries.
+    was_read_by_030: bool,
+}
+
+impl KnownFiles {
+    /// The file is read even if its deposit is here, so that a client which lost the first receipt
+    /// learns from the second what was left out.
+    pub fn read(
+        disk: &Storage,
+        request: &DepositRequest,
+        found: &Recognised,
+    ) -> Result<KnownFiles, DepositError> {
+        let record = found.record.as_ref();
+        let held = held(disk, &found.digest, record)?;
+        let survey = match parse::survey(request, |_| ()) {
+            Err(DepositError::Unreadable(reason)) => Err(reason),
+            survey => Ok(survey?),
+        };
+        let is_same = survey.as_ref().is_ok_and(|survey| match &held {
+            Some(manifest) => manifest.provenance.entries == Some(survey.entries),
+            None => record.is_some_and(|record| is_proved_same(disk, record, survey)),
+        });
+        let missing = record.filter(|_| held.is_none() && !is_same);
+        let was_read_by_030 = missing.map_or(Ok(false), |it| was_read_by_030(disk, it, request))?;
+        Ok(KnownFiles { held, survey, is_same, was_read_by_030 })
+    }
+
+    pub fn evidence(&self) -> Evidence<'static> {
+        Evidence::Known { is_held: self.held.is_some(), has_same_entries: self.is_same }
+    }
+
+    pub fn confirm(self, digest: Digest) -> Staged {
+        let manifest = self.held.expect("only a deposit that is held is confirmed");
+        confirmed(digest, manifest, self.survey, self.is_same)
+    }
+
+    pub fn restore(self, disk: &Storage, request: &DepositRequest, record: &RecordedDeposit) -> Result<Staged, DepositError> {
+        if self.is_same {
+            return Staged::again(disk, request, record, Readers::Current);
         }
-        Some(manifest) => Ok(confirmed(digest, manifest, survey, is_same)),
-        None if is_same => restored(Readers::Current),
-        None if was_read_by_030(disk, record, request)? => {
-            restored(Readers::Of030).map(|it: Staged| confirmed(digest, it.manifest, survey, false))
-        }
-        None if !found.is_lost => Err(Refusal::Refilling.into()),
-        None => Err(match survey {
-            Err(reason) => DepositError::Unrestorable { number, reason },
+        let manifest = Staged::again(disk, request, record, Readers::Of030)?.manifest;
+        Ok(confirmed(record.digest, manifest, self.survey, false))
+    }
+
+    pub fn ask_about_loss(self, record: &RecordedDeposit) -> DepositError {
+        match self.survey {
+            Err(reason) => DepositError::Unrestorable { number: record.number, reason },
             Ok(_) => ask(
                 record,
                 "which is lost. This release cannot be sure to read them as they were read then, \
@@ -110,8 +118,15 @@ pub fn stage(
                  deposit's file from a backup of log/. Or, to withdraw it and deposit them under \
                  a new number",
             ),
-        }),
+        }
     }
+}
+
+pub fn ask_about_flags(record: &RecordedDeposit) -> DepositError {
+    ask(
+        record,
+        "which was read with other flags. To withdraw it and deposit them as they are read now",
+    )
 }
 
 /// The manifest of the copy that is whole and durable here, with a digest of its entries even if
@@ -184,15 +199,6 @@ fn was_read_by_030(
         Err(DepositError::Unreadable(_)) => Ok(false),
         survey => Ok(is_proved_same(disk, record, &survey?)),
     }
-}
-
-fn is_earlier(record: &RecordedDeposit, request: &DepositRequest) -> bool {
-    record.reading.provenance.revision < request.provenance(None).revision
-}
-
-fn may_be_read_otherwise(record: &RecordedDeposit, request: &DepositRequest) -> bool {
-    let converted = record.reading.provenance.converted;
-    is_earlier(record, request) || converted.is_some_and(|it| it != shorten(&request.upload.digest))
 }
 
 pub fn name_of(record: &RecordedDeposit) -> DepositName {

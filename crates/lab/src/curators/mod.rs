@@ -16,6 +16,7 @@ mod samples;
 mod saving;
 mod searches;
 mod settlement;
+mod staging;
 mod upload;
 mod upload_places;
 

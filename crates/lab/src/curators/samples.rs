@@ -47,17 +47,13 @@ impl Samples {
     }
 }
 
-/// No question can name a file that has no number yet, so its copy must come again.
-pub fn refuse_copy_of_unnumbered(
+pub fn repeats_any(
     request: &DepositRequest,
     files: &[Digest],
     disk: &Storage,
-) -> Result<(), DepositError> {
+) -> Result<bool, DepositError> {
     let samples = files.iter().filter_map(|digest| Sample::of(disk, digest));
-    match repeated_by(request, &Vec::from_iter(samples.enumerate()))?.is_empty() {
-        true => Ok(()),
-        false => Err(DepositError::AfterAnother),
-    }
+    Ok(!repeated_by(request, &Vec::from_iter(samples.enumerate()))?.is_empty())
 }
 
 /// The places of the samples whose spectra the upload has, or the files that it was made from.

@@ -6,24 +6,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{DepositReceipt, Replace};
+use api::DepositReceipt;
 use library::{Damage, Digest};
-use spectra::{ShortDigest, shorten};
+use spectra::ShortDigest;
 use tokio::time::timeout;
 
 use super::arrivals::Arrival;
 use super::context::CuratorApi;
-use super::doubts::Doubts;
+use super::doubts;
 use super::error::DepositError;
-use super::known_files::{self, Staged};
+use super::known_files::Staged;
 use super::parse::{DepositRequest, ParseReport};
-use super::samples::refuse_copy_of_unnumbered;
-use crate::machine::{Recognised, Refusal, Request, Response};
+use super::staging::{self, Staging};
+use crate::machine::{Refusal, Request, Response};
 
 /// For so long a converted run waits for a node that has just started to hear from its peers.
 const WAIT_FOR_PEERS: Duration = Duration::from_secs(3);
 /// For so long a file that must be new waits for the uploads before it. A client waits 15 s.
 const WAIT_FOR_UPLOADS: Duration = Duration::from_secs(10);
+/// An upload is judged again after each earlier one of the same files that it has had to finish.
+const MAX_JUDGEMENTS: usize = 3;
 
 /// Says too whether this node had not known the deposit by its number.
 pub async fn save(
@@ -83,6 +85,26 @@ async fn stage(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
 ) -> Result<(Staged, Option<Digest>), DepositError> {
+    let request = Arc::new(request);
+    for _ in 0..MAX_JUDGEMENTS {
+        let earlier = match try_to_stage(api, request.clone()).await? {
+            (Staging::Done(staged), known) => return Ok((staged, known)),
+            (Staging::After(earlier), _) => earlier,
+        };
+        request.parser.lock().take();
+        match api.driver.request(Request::Deposit(earlier)).await {
+            // These say what has become of the earlier upload, and nothing of this one.
+            Ok(_) | Err(Refusal::OtherRules | Refusal::Withdrawn | Refusal::Retired(_)) => {}
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+    Err(DepositError::AfterAnother)
+}
+
+async fn try_to_stage(
+    api: &Arc<CuratorApi>,
+    request: Arc<DepositRequest>,
+) -> Result<(Staging, Option<Digest>), DepositError> {
     let (driver, sources) = (&api.driver, request.conversion.map(|it| it.sources));
     let recognise = || driver.query(|machine| machine.recognise(request.upload.digest, sources));
     let mut found = recognise();
@@ -94,57 +116,29 @@ async fn stage(
     }
     // A run is compared with the old deposits' names, which also carry the digests of their entries.
     let is_old = found.record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
-    let is_unknown_run = (sources.is_some() || request.only_new) && !found.is_known;
+    // Another table or flag gives other sources, so only the spectra show what is to be replaced.
+    let compares_all = request.only_new || request.answer.replace.is_some();
+    let is_unknown_run = (sources.is_some() || compares_all) && !found.is_known;
     if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest)
         || is_unknown_run
     {
         api.await_names().await?;
         found = recognise();
     }
-    check_replaced(api, &request, &found)?;
-    let earlier =
-        is_unknown_run.then(|| driver.query(|machine| machine.to_compare(request.only_new)));
+    let earlier = is_unknown_run.then(|| driver.query(|machine| machine.to_compare(compares_all)));
 
     let known = found.record.as_ref().map(|record| record.digest);
     let touched = [found.digest, found.next];
     let (turn, own) = (api.parsers.clone().acquire_owned().await, api.clone());
     *request.parser.lock() = turn.ok();
-    let staging = driver.storage().blocking(move |disk| match earlier {
-        _ if found.is_known || found.removal.is_some() => {
-            known_files::stage(disk, &request, &found)
-        }
-        Some(earlier) => {
-            refuse_copy_of_unnumbered(&request, &earlier.unnumbered, disk)?;
-            let doubts = Doubts::about(&request, &earlier, has_unheard_node, (disk, &own.samples));
-            let replaced = doubts?.settle(&request)?;
-            Staged::anew(disk, &request, found.digest, replaced.as_ref())
-        }
-        None => Staged::anew(disk, &request, found.digest, None),
+    let staging = driver.storage().blocking(move |disk| {
+        let compare = |it| doubts::compare(&request, it, has_unheard_node, (disk, &own.samples));
+        let comparison = earlier.map(compare).transpose()?.unwrap_or_default();
+        staging::stage(disk, &request, &found, &comparison)
     });
     let staged = staging.await;
     touched.into_iter().for_each(|digest| driver.note_file(digest));
     Ok((staged?, known))
-}
-
-/// A mistyped number must withdraw nothing. A converted run that is unknown is checked by [`Doubts`].
-fn check_replaced(
-    api: &CuratorApi,
-    request: &DepositRequest,
-    found: &Recognised,
-) -> Result<(), DepositError> {
-    let Some(Replace::Deposit(number)) = request.answer.replace else { return Ok(()) };
-    let named = api.driver.query(|machine| {
-        Some(shorten(&machine.records_after(number.checked_sub(1)?).next()?.digest))
-    });
-    let fits = match &found.record {
-        Some(record) => {
-            record.number == number
-                || named.is_some() && record.reading.provenance.replaces == named
-        }
-        // An interrupted replacement may not have its record yet.
-        None => found.is_known || request.conversion.is_some(),
-    };
-    if fits { Ok(()) } else { Err(DepositError::NotOfTheseFiles(number)) }
 }
 
 /// Gives its number. It has none if a restore has made the lab forget it.

@@ -49,6 +49,7 @@ mod status;
 mod sync_message;
 mod turn;
 mod upkeep;
+mod verdict;
 
 use std::time::Instant;
 
@@ -76,6 +77,7 @@ pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
 pub use self::sync_message::SyncMessage;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
+pub use self::verdict::{Candidate, Comparison, Doubt, Evidence, Objection, Verdict, judge_upload};
 
 /// What a node finds when it starts.
 #[derive(Default)]

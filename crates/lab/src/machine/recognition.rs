@@ -21,8 +21,12 @@ fn successor(digest: &Digest) -> Digest {
 pub struct Recognised {
     /// The deposit that these files are, or that they become if they are unknown.
     pub digest: Digest,
+    /// The digest of what was sent.
+    pub bytes: spectra::ShortDigest,
     pub is_known: bool,
     pub record: Option<RecordedDeposit>,
+    /// The number of the deposit that the record replaces.
+    pub replaced: Option<u32>,
     /// Why that deposit cannot be saved.
     pub removal: Option<Refusal>,
     /// No node of the lab has its file.
@@ -66,7 +70,11 @@ impl LabMachine {
         let record = self.record_of(&digest).cloned();
         Recognised {
             digest,
+            bytes: shorten(&bytes),
             is_known: known.is_some(),
+            replaced: record.as_ref().and_then(|it| {
+                Some(self.record_by_short_digest(it.reading.provenance.replaces?)?.number)
+            }),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             record,

@@ -1,0 +1,89 @@
+use directory::{Reading, SealedName};
+
+use super::*;
+
+const CONVERTED: Provenance =
+    Provenance { converted: Some([7; 16]), ..Provenance::of(spectra::Revision::CURRENT) };
+
+fn record(number: u32) -> RecordedDeposit {
+    let (digest, name) = ([number as u8; 32], SealedName::default());
+    RecordedDeposit { number, digest, name, reading: Reading::new(1, CONVERTED) }
+}
+
+fn verdict(
+    replace: Option<Replace>,
+    record: Option<RecordedDeposit>,
+    evidence: Evidence<'_>,
+) -> Verdict {
+    let found = Recognised {
+        digest: [1; 32],
+        bytes: [8; 16],
+        is_known: matches!(evidence, Evidence::Known { .. }),
+        record,
+        replaced: None,
+        removal: None,
+        is_lost: false,
+        next: [9; 32],
+    };
+    judge_upload(&Answer { replace, ..Answer::default() }, CONVERTED, &found, evidence)
+}
+
+/// Deposits 1, 2, .. each share spectra or not, unless they are lost, and have the name or not.
+fn among(deposits: &[(Option<bool>, bool)], replace: Replace) -> Verdict {
+    let candidate = |(number, &(shares_spectra, has_same_name)): (u32, &(Option<bool>, bool))| {
+        let (record, is_lost) = (record(number), shares_spectra.is_none());
+        let deposit = ListedDeposit {
+            record,
+            is_retired: false,
+            is_withdrawn: false,
+            is_lost,
+            context: None,
+        };
+        Candidate { deposit, shares_spectra, has_same_name }
+    };
+    let candidates = (1..).zip(deposits).map(candidate).collect();
+    verdict(
+        Some(replace),
+        None,
+        Evidence::Unknown(&Comparison { candidates, ..Comparison::default() }),
+    )
+}
+
+#[test]
+fn an_earlier_upload_with_other_entries_is_never_confirmed() {
+    let held = |has_same_entries| Evidence::Known { is_held: true, has_same_entries };
+    for replace in [None, Some(Replace::Known)] {
+        assert_eq!(verdict(replace, None, held(false)), Verdict::FinishFirst);
+        assert_eq!(verdict(replace, None, held(true)), Verdict::Same);
+    }
+    assert_eq!(verdict(None, Some(record(1)), held(false)), Verdict::Ask(Doubt::OtherFlags));
+    let replacing = verdict(Some(Replace::Known), Some(record(1)), held(false));
+    assert_eq!(replacing, Verdict::Replaces([1; 32]));
+}
+
+#[test]
+fn a_number_replaces_a_held_deposit_by_its_spectra_and_a_lost_one_by_its_name() {
+    for first in [(Some(true), false), (None, true)] {
+        assert_eq!(among(&[first, (None, false)], Replace::Deposit(1)), Verdict::Replaces([1; 32]));
+    }
+    for deposits in [
+        &[(Some(false), true)][..],
+        &[(None, false), (None, true)],
+        &[(None, true), (None, true)],
+        &[(None, true), (Some(true), false)],
+        &[],
+    ] {
+        let refused = Verdict::Refuse(Objection::NotOfTheseFiles(1));
+        assert_eq!(among(deposits, Replace::Deposit(1)), refused, "{deposits:?}");
+    }
+}
+
+#[test]
+fn without_a_number_only_the_one_deposit_with_both_the_spectra_and_the_name_is_replaced() {
+    let (both, neither) = ((Some(true), true), (Some(false), false));
+    assert_eq!(among(&[neither, both], Replace::Known), Verdict::Replaces([2; 32]));
+    assert_eq!(among(&[neither], Replace::Known), Verdict::New);
+    for deposits in [&[both, both][..], &[(Some(true), false)], &[(Some(false), true)]] {
+        assert!(matches!(among(deposits, Replace::Known), Verdict::Ask(_)), "{deposits:?}");
+    }
+}
