@@ -40,6 +40,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [two-histories.md](two-histories.md) | Whose record keeps a number that was given twice, and when an operator must say |
+| [one-reading-for-a-number.md](one-reading-for-a-number.md) | How nodes tell two readings of a run apart, although these have one digest |
 | [pin-hash.md](pin-hash.md) | A hash in every pin, and a simulation that runs the code of real gateways |
 | [read-beside-search.md](read-beside-search.md) | The directory is read while the labs search, and one rule says what replies prove |
 | [guessed-thresholds.md](guessed-thresholds.md) | Far labs start from guessed thresholds, which are verified and repaired |

@@ -431,6 +431,10 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1000 | [A withdrawn deposit's context stays on a node's disk](F1000-withdrawn-context-stays-on-a-disk.md) |
 | F1120 | [A lab that misses its repair takes other labs out of the answer](F1120-lab-that-misses-its-repair-takes-others.md) |
 | F1121 | [Batches wait for a second verdict on a stalled lab](F1121-stalled-lab-needs-two-verdicts.md) |
+| N5 | [After a restore, two readings of a run share a number](N5-two-readings-share-a-number.md) |
+| K13 | [`--replace=N` withdraws another run for good](K13-replace-withdraws-another-run.md) |
+| S7 | [`--replace` with a corrected flag replaces nothing, and doubles the run](S7-replace-replaces-nothing.md) |
+| S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |

@@ -91,7 +91,7 @@ impl KnownFiles {
         Ok(KnownFiles { held, survey, is_same, was_read_by_030 })
     }
 
-    pub fn evidence(&self) -> Evidence<'static> {
+    pub fn evidence(&self) -> Evidence<'_> {
         Evidence::Known { is_held: self.held.is_some(), has_same_entries: self.is_same }
     }
 

@@ -2,10 +2,10 @@
 
 use directory::NewDeposit;
 
+use super::doubts;
 use super::error::DepositError;
 use super::known_files::{self, KnownFiles, Staged};
 use super::parse::DepositRequest;
-use super::doubts;
 use crate::machine::{Comparison, Doubt, Evidence, Objection, Recognised, Verdict, judge_upload};
 use crate::storage::Storage;
 

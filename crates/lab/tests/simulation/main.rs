@@ -158,6 +158,7 @@ fn they_do_so_too_if_a_run_has_several_readings() {
         };
         run_with(seed, if seed % 4 == 0 { with_tails } else { World::plan_readings }).tally
     });
+    expect_few_settlements(&total);
     let receipts = total.get("receipts for one of several readings");
     assert!(seeds() != USUAL_SEEDS || receipts > Some(&1000));
 }

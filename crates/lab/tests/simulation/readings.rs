@@ -18,6 +18,7 @@ const RUNS: u8 = 6;
 
 #[derive(Default)]
 pub struct ReadingModel {
+    pub is_planned: bool,
     receipts: Vec<Receipt>,
 }
 
@@ -35,6 +36,7 @@ pub fn reading(nth: u8) -> Provenance {
 
 impl World {
     pub fn plan_readings(&mut self, length: Duration) {
+        self.readings.is_planned = true;
         for _ in 0..self.random.random_range(2..8) {
             let time = length.saturating_sub(ms(1000)).mul_f64(self.random.random());
             let lab = self.random.random_range(0..self.labs.len());
