@@ -92,7 +92,11 @@ impl KnownFiles {
     }
 
     pub fn evidence(&self) -> Evidence<'_> {
-        Evidence::Known { is_held: self.held.is_some(), has_same_entries: self.is_same }
+        Evidence::Known {
+            is_held: self.held.is_some(),
+            has_same_entries: self.is_same,
+            had_same_entries: self.was_read_by_030,
+        }
     }
 
     pub fn confirm(self, digest: Digest) -> Staged {
@@ -100,7 +104,12 @@ impl KnownFiles {
         confirmed(digest, manifest, self.survey, self.is_same)
     }
 
-    pub fn restore(self, disk: &Storage, request: &DepositRequest, record: &RecordedDeposit) -> Result<Staged, DepositError> {
+    pub fn restore(
+        self,
+        disk: &Storage,
+        request: &DepositRequest,
+        record: &RecordedDeposit,
+    ) -> Result<Staged, DepositError> {
         if self.is_same {
             return Staged::again(disk, request, record, Readers::Current);
         }

@@ -21,6 +21,8 @@ pub enum Evidence<'a> {
         /// The log has that deposit's file.
         is_held: bool,
         has_same_entries: bool,
+        /// The readers of an earlier release would give the entries of its missing file.
+        had_same_entries: bool,
     },
     Unknown(&'a Comparison),
 }
@@ -109,8 +111,10 @@ pub fn judge_upload(
             Some(record) => Verdict::Refuse(Objection::Removed(record.number)),
         };
     }
-    let (is_held, is_same) = match evidence {
-        Evidence::Known { is_held, has_same_entries } => (is_held, has_same_entries),
+    let (is_held, is_same, was_same) = match evidence {
+        Evidence::Known { is_held, has_same_entries, had_same_entries } => {
+            (is_held, has_same_entries, had_same_entries)
+        }
         Evidence::Unknown(comparison) => {
             return judge_unknown(answer, comparison).unwrap_or_else(Verdict::Refuse);
         }
@@ -125,6 +129,7 @@ pub fn judge_upload(
         _ if answer.replace.is_some() => Verdict::Replaces(found.digest),
         (_, true, false) if is_earlier || provenance.converted.is_none() => Verdict::Same,
         (_, true, false) => Verdict::Ask(Doubt::OtherFlags),
+        _ if was_same => Verdict::Restores,
         _ if found.is_lost => Verdict::Ask(Doubt::LostAndReadOtherwise),
         _ => Verdict::Refuse(Objection::Refusal(Refusal::Refilling)),
     }

@@ -51,7 +51,11 @@ fn among(deposits: &[(Option<bool>, bool)], replace: Replace) -> Verdict {
 
 #[test]
 fn an_earlier_upload_with_other_entries_is_never_confirmed() {
-    let held = |has_same_entries| Evidence::Known { is_held: true, has_same_entries };
+    let held = |has_same_entries| Evidence::Known {
+        is_held: true,
+        has_same_entries,
+        had_same_entries: false,
+    };
     for replace in [None, Some(Replace::Known)] {
         assert_eq!(verdict(replace, None, held(false)), Verdict::FinishFirst);
         assert_eq!(verdict(replace, None, held(true)), Verdict::Same);
