@@ -528,7 +528,7 @@ These were found by comparing with ce1d702e, and checked by reading. One more, i
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `disagreements` in `checks/runner/catalogue.py` | It reads `docs/known-issues.md` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
+| `disagreements` in `checks/runner/catalogue.py` | It reads `known-issues.md` of `docs/` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
 | `checks/runner/job.py` and `python/tests/conftest.py` | They set `no_proxy` | As strict. No assertion changed |
 | `checks/promises/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
 | `Gateway` in `crates/search/tests/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |

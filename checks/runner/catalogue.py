@@ -19,6 +19,7 @@ class Probe:
     bugs: tuple[str, ...]
     is_expected_to_fail: bool
     is_timed: bool
+    is_slow: bool
     earlier_commits: tuple[str, ...]
 
     @property
@@ -30,8 +31,16 @@ class Probe:
         return [sys.executable, "-B", "-m", ".".join(self.path.relative_to(ROOT).with_suffix("").parts)]
 
     @property
-    def is_in_ci(self) -> bool:
+    def shares_cores(self) -> bool:
         return not self.is_timed and not self.earlier_commits
+
+    @property
+    def is_in_ci(self) -> bool:
+        return self.shares_cores and not self.is_slow
+
+    @property
+    def has_control(self) -> bool:
+        return bool(re.search(r'"control" (not )?in sys\.argv', self.path.read_text()))
 
     @property
     def needs_real_data(self) -> bool:
@@ -45,42 +54,30 @@ class Catalogue:
     def __init__(self, text: str) -> None:
         self.bugs: dict[str, Any] = tomllib.loads(text)
         self.timed: dict[str, str] = self.bugs.pop("timed")
+        self.slow: dict[str, str] = self.bugs.pop("slow", {})
         self.earlier: dict[str, list[str]] = self.bugs.pop("earlier")
         self.open = {bug for bug, entry in self.bugs.items() if entry.get("open")}
 
     def probes(self) -> list[Probe]:
         shown: dict[str, list[str]] = {name: [] for name in self.earlier}
         for bug, entry in self.bugs.items():
-            for name in entry["probes"] + entry.get("mended", []):
+            for name in entry.get("probes", []) + entry.get("mended", []):
                 shown.setdefault(name, []).append(bug)
-        failing = {name for bug in self.open for name in self.bugs[bug]["probes"]}
-        return [Probe(name, tuple(bugs), name in failing, name in self.timed, tuple(self.earlier.get(name, ()))) for name, bugs in shown.items()]
+        failing = {name for bug in self.open for name in self.bugs[bug].get("probes", [])}
+        return [
+            Probe(name, tuple(bugs), name in failing, name in self.timed, name in self.slow, tuple(self.earlier.get(name, ())))
+            for name, bugs in shown.items()
+        ]
 
     def disagreements(self) -> Iterator[str]:
-        """Where bugs.toml, the probes' files, the known issues and the journal contradict each other."""
-        listed = set(re.findall(r"journal/bugs/([A-Z]\d+)-", (ROOT / "docs/known-issues.md").read_text()))
-        yield from (f"{bug} is open, and not in docs/known-issues.md" for bug in sorted(self.open - listed))
-        yield from (f"{bug} is in docs/known-issues.md, and not open" for bug in sorted(listed - self.open - (unfixed_in_journal() - self.bugs.keys())))
-        for bug, entry in self.bugs.items():
-            yield from (f"{key} stands inside the table of {bug}" for key in entry.keys() - {"open", "probes", "mended"})
-            if bug in self.open and not entry["probes"]:
-                yield f"{bug} is open, and has no probe"
-            if bug not in self.open | {"older"} and not any(ROOT.glob(f"journal/bugs/{bug}-*.md")):
-                yield f"{bug} is fixed, and has no page in journal/bugs"
-
+        """Where bugs.toml and the probes' files contradict each other."""
         named = {probe.name for probe in self.probes()}
         sources = {name: path.read_text() for name, path in FILES.items()}
         yield from (f"two files are called {path.name}" for path in PROBES.rglob("*.py") if FILES[path.stem] != path)
         imported = {name for source in sources.values() for name in re.findall(r"(?m)^\s*from [\w.]*\.(\w+) import", source)}
         yield from (f"{name}.py does not exist" for name in sorted(named - sources.keys()))
         yield from (f"{name}.py is never run: bugs.toml does not name it, and no probe imports it" for name in sorted(sources.keys() - named - imported))
-        yield from (f"{name} stands under [timed], and is no bug's probe" for name in sorted(self.timed.keys() - named))
+        yield from (f"{name} stands under [timed] or [slow], and is no bug's probe" for name in sorted((self.timed | self.slow).keys() - named))
         for name in sorted((named & sources.keys()) - self.earlier.keys()):
             if "SPECTRAMESH_OLD" in sources[name]:
                 yield f"{name}.py needs an earlier binary, and [earlier] names no commit for it"
-
-
-def unfixed_in_journal() -> set[str]:
-    """Some of these have no probe."""
-    index = (ROOT / "journal/bugs/README.md").read_text()
-    return set(re.findall(r"(?m)^\| ([A-Z]\d+) \|", index[:index.index("\n## Fixed")]))

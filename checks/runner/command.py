@@ -9,9 +9,10 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
-from . import costs, earlier
+from . import costs, earlier, known_issues
 from .catalogue import PROBES, ROOT, Catalogue, Probe
 from .imports import broken_imports
 from .job import Job, Launcher, Outcome, can_run_apart
@@ -28,9 +29,10 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="checks/run", description="Runs probes, and the promise check beside them. See probes/README.md.")
     parser.add_argument("words", nargs="*", metavar="PART_OR_ID_OR_NAME")
     which = parser.add_mutually_exclusive_group()
-    which.add_argument("--ci", action="store_true", help="only the probes that rest neither on timing nor on an earlier binary")
+    which.add_argument("--ci", action="store_true", help="only the probes that are not slow, and rest neither on timing nor on an earlier binary")
     which.add_argument("--rest", action="store_true", help="only the probes that --ci leaves out")
     parser.add_argument("--open", action="store_true", help="only the probes of open bugs")
+    parser.add_argument("--controls", action="store_true", help="run the controls too, which must pass; --ci and --rest leave none out")
     parser.add_argument("--promises", choices=["short", "whole"], help="run the promise check too; the whole one takes new seeds")
     parser.add_argument("--alone", action="store_true", help="give every probe four cores of its own, as those that rest on timing always get")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
@@ -42,23 +44,29 @@ def choose(probes: list[Probe], options: argparse.Namespace) -> list[Probe]:
     words = set(options.words)
     if unknown := words.difference(*(probe.goes_by() for probe in probes)):
         sys.exit(f"No probe goes by {', '.join(sorted(unknown))}.")
-    return [
-        probe for probe in probes
-        if (not words or probe.goes_by() & words)
-        and (probe.is_expected_to_fail or not options.open)
-        and not (options.rest if probe.is_in_ci else options.ci)
-    ]
+    return [probe for probe in probes if (not words or probe.goes_by() & words) and (probe.is_expected_to_fail or not options.open)]
 
 
-def probe_jobs(probes: list[Probe], is_each_alone: bool) -> Iterator[Job]:
+def runs_of(probes: list[Probe], options: argparse.Namespace) -> list[tuple[Probe, bool]]:
+    """Each probe that is to run, and whether as its control."""
+    staged = [(probe, False) for probe in probes if not (options.rest if probe.is_in_ci else options.ci)]
+    return staged + [(probe, True) for probe in probes if options.controls and probe.has_control]
+
+
+def control_of(job: Job) -> Job:
+    return replace(job, name=f"{job.name}+control", command=[*job.command, "control"], is_expected_to_fail=False)
+
+
+def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterator[Job]:
     known = costs.read()
-    binaries = earlier.binaries({commit for probe in probes for commit in probe.earlier_commits}, TARGET / "earlier")
-    for probe in probes:
+    binaries = earlier.binaries({commit for probe, _ in chosen for commit in probe.earlier_commits}, TARGET / "earlier")
+    for probe, is_control in chosen:
         cost = known.get(probe.name, costs.Cost())
-        places = PLACES_PER_SET if is_each_alone or not probe.is_in_ci else cost.places
+        places = PLACES_PER_SET if is_each_alone or not probe.shares_cores else cost.places
         runs = {f"{probe.name}@{commit}": {"SPECTRAMESH_OLD": str(binaries.get(commit, ""))} for commit in probe.earlier_commits}
         for name, environment in (runs or {probe.name: {}}).items():
-            yield Job(name, ",".join(probe.bugs), probe.command, cost.seconds, places, PROBE_LIMIT_S, probe.is_expected_to_fail, environment)
+            job = Job(name, ",".join(probe.bugs), probe.command, cost.seconds, places, PROBE_LIMIT_S, probe.is_expected_to_fail, environment)
+            yield control_of(job) if is_control else job
 
 
 def check_job(name: str, flags: list[str]) -> Job:
@@ -90,14 +98,14 @@ def report(outcomes: list[Outcome], seconds: float) -> None:
 def main() -> int | str:
     options, catalogue = parse(), Catalogue((PROBES / "bugs.toml").read_text())
     if options.check:
-        return "\n".join([*catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0
+        return "\n".join([*known_issues.disagreements(catalogue.bugs, ROOT), *catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     probes = choose(catalogue.probes(), options)
     # Like the tests on real data, these are left out aloud, unless they were asked for by name.
     without_data = [probe for probe in probes if probe.needs_real_data and not options.words and not os.environ.get("SPECTRAMESH_DATA")]
     # Without a network each, probes that share cores could also take each other's ports.
     is_each_alone = options.alone or not can_run_apart()
-    jobs = [*check_jobs(options.promises), *probe_jobs([probe for probe in probes if probe not in without_data], is_each_alone)]
+    jobs = [*check_jobs(options.promises), *probe_jobs(runs_of([probe for probe in probes if probe not in without_data], options), is_each_alone)]
 
     outcomes, began = [], time.monotonic()
     for outcome in run_all(jobs, Cores(sorted(os.sched_getaffinity(0))), Launcher(LOGS)):

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each bug: how it showed, its cause, the fix, its tests and what it cost. The bugs from A1 to E15 were reproduced at 8bd944f, and those with an F were found while
-they were being fixed. The ids have gaps. [The known issues](../../docs/known-issues.md) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
+they were being fixed. The ids have gaps. [The known issues](../../README.md#known-issues) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
 
 ## Open
 
@@ -20,7 +20,7 @@ they were being fixed. The ids have gaps. [The known issues](../../docs/known-is
 | F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
-| F655 to F657 | [Three losses of coverage that were seen in long runs, and not staged](../last-checks.md#seen-once-and-not-staged) |
+| F655, F656, F657 | [Three losses of coverage that were seen in long runs, and not staged](F655-healthy-labs-are-missing-in-long-runs.md) |
 
 ## Shown to have no fix
 
