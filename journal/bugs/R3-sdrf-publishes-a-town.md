@@ -24,3 +24,5 @@ Those in `context/src/place.rs`, and four cases. It is staged by `run_cases.py` 
 ## Cost
 
 An unclear place needs `--country`.
+
+Of 314 published SDRF files, each read with `--whole-sdrf`, 313 give the same outcome as in 0.3.0. The other gains the term that R8 dropped.

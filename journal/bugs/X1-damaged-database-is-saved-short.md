@@ -23,4 +23,4 @@ The reader runs `PRAGMA quick_check` on the whole file first. A check of single 
 
 ## Cost
 
-One more pass over the file.
+One more pass over the file. With the reading of accessions, `inspect` of a real dlib of 16 MB took 0.48 and 0.58 s of CPU in place of 0.30 and 0.47 s, in a debug build on a busy machine.
