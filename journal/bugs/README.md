@@ -412,6 +412,7 @@ they were being fixed. The ids have gaps. [The known issues](../../README.md#kno
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X7 | [A database of 40 KB stopped all of a node's deposits, or filled its disk](X7-looping-database-stops-all-deposits.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
+| L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |
 | R7, R8, R22 | [An SDRF's label got the wrong reagent, a known term was dropped, and rows were not found](R7-sdrf-misreads-a-label-a-term-or-an-ending.md) |

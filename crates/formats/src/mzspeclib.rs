@@ -55,6 +55,7 @@ impl Attributes {
         let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
         let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
+        let (is_current, earlier_mark) = (readers == Readers::Current, self.decoy);
         match accession {
             b"MS:1003061" => self.name = text(),
             b"MS:1003063" => self.usi = text(),
@@ -77,10 +78,13 @@ impl Attributes {
                 self.decoy = Some(true)
             }
             _ if is_decoy_term(accession) => {
-                self.decoy = Some(value.is_empty() || fields::is_yes(value))
+                let names_a_kind = is_current && is_decoy_term(value);
+                self.decoy = Some(value.is_empty() || fields::is_yes(value) || names_a_kind)
             }
             _ => {}
         }
+        // A decoy may have a second origin, such as "predicted spectrum".
+        self.decoy = self.decoy.max(earlier_mark.filter(|_| is_current));
         Ok(())
     }
 

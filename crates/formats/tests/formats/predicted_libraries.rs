@@ -93,3 +93,18 @@ fn the_column_with_all_the_modifications_gives_the_peptide() {
         assert!(said.contains("ModifiedPeptide") && said.contains("LabeledPeptide"), "{said}");
     }
 }
+
+#[test]
+fn an_mzspeclibs_decoy_may_name_its_kind_or_a_second_origin() {
+    for mark in [
+        "MS:1003192|decoy spectrum=MS:1003195|unnatural peptidoform decoy spectrum",
+        "MS:1003072|origin=MS:1003192|decoy spectrum\nMS:1003072|origin=MS:1003074|predicted spectrum",
+    ] {
+        let file = format!(
+            "<mzSpecLib>\n<Spectrum=1>\nMS:1000744|selected ion m/z=500\n{mark}\n<Analyte=1>\n\
+             MS:1003270|proforma=PEPK/2\n<Peaks>\n200\t5\n\n"
+        );
+        assert_eq!(read(&file), ["decoy"]);
+        assert_eq!(read_by(Readers::Of030, &file), ["PEPK"]);
+    }
+}
