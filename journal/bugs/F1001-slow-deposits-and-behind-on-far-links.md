@@ -31,3 +31,7 @@ Those that remain are at four labs, whose withdrawals took over 10 s too. The fi
 **`behind` was traced, and is not mended.** In both runs one lab of one node was `behind` for 3 to 4 s, from 8 or 9 s after the restore. It had confirmed itself in the new era, while the gateways still pinned it in the old one.
 It had the pin's deposits and more retirements, and refused at once. So its list of retirements no longer began with the pin's: it takes their order from the restored directory, and a pin names them by their order.
 It would have to keep its old order and index until every gateway has the new era. We did not touch that in the code that erases deposits.
+
+## Tests
+
+`checks/probes/coverage/far_labs_are_missing_after_a_restore.py` is expected to fail, and its control to pass.

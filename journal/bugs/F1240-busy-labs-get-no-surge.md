@@ -36,3 +36,11 @@ So is `a_load_that_began_during_a_fault_is_let_in_by_labs_with_nothing_to_spare`
 
 [The promise check](../promise-check.md#on-c64056a8) then had spells of 429 after faults, at a quarter of the mesh's limit, on seeds 122112 and 122113. They may be this bug, which would then need less load than we thought.
 [The last check](../last-check-0.3.md#the-promise-check) had such spells on two of four seeds. In one, refusals went on for over 30 s after the fault.
+
+## On real processes, and a trial cure
+
+`checks/probes/overload/busy_labs_are_refused_after_a_fault.py` is expected to fail, and its control to pass. It passes with 0.2.0, whose last refusal comes after 3.5 s.
+
+A gateway begins to limit at one delay, and then holds a stricter one. So a load that is borne before a fault is refused after it.
+A trial quota limited the work in flight, grew in every calm, and held to one mark. With it, the probe's last refusal came after 3.0 s, and the tests of F205 and F1033 passed.
+It is not merged: a light crowd on thin links then got partial answers in place of some refusals, and the promise check has not run on it.

@@ -3,3 +3,7 @@
 This is what [F1332](F1332-slow-lab-is-stalled-at-the-handover.md) left. It is open, and no hit is wrong.
 
 With 120 batches a second on a link of 0.5 Mbit/s, the batches of 0.6 s called the lab `stalled`, before any cut. By reading, no leaf knows yet that it is slow, and one frame takes longer than the silence that a lab is allowed.
+
+## Tests
+
+`checks/probes/coverage/sudden_load_makes_a_thin_link_stalled.py` is expected to fail, and its control to pass.

@@ -24,3 +24,7 @@ The check demands every healthy lab in every batch, and we have left that rule a
 ## What a researcher can do
 
 `search` and `identify` ask such a lab again. Another program can give a longer `deadline_ms`.
+
+## Tests
+
+`checks/probes/coverage/far_lab_misses_a_repair.py` is expected to fail, and its control to pass.

@@ -1,4 +1,12 @@
-# F655, F656, F657: healthy labs were missing in long runs
+# F655, F657: Healthy labs were missing in long runs
 
 They were found by the audit, the promise check and a run with 2,000 thin labs. They are open. Each cost only coverage, and the answers said so.
-[The last checks](../last-checks.md#seen-once-and-not-staged) have the seeds and the figures. Nobody has traced them, so they have no test of their own.
+[The last checks](../last-checks.md#seen-once-and-not-staged) have the seeds and the figures. F656 has since been traced, as [N6](N6-node-on-a-thin-link-costs-its-lab.md).
+
+## Leads
+
+For F655, an independent tester of clients' records saw far labs missing 4 to 8 s after a restored directory was started. The gateways first read it after 5.1 s, so the time goes in the directory's own recovery.
+
+## Tests
+
+`checks/probes/coverage/far_labs_are_missing_after_a_restore.py` is expected to fail, and its control to pass. F657 has no test, since it showed in one run of three with 2,000 labs, and has not been traced.

@@ -1,12 +1,66 @@
 # The bugs
 
 One page for each bug: how it showed, its cause, the fix, its tests and what it cost. The bugs from A1 to E15 were reproduced at 8bd944f, and those with an F were found while
-they were being fixed. The ids have gaps. [The known issues](../../README.md#known-issues) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
+they were being fixed. Those with a later letter were found in 0.3.0 (124c1e1f). The ids have gaps, and code is named by its path under `crates/`, less `src/`.
+Most causes of open bugs come from reading, so confirm each before you mend it. [The known issues](../../README.md#known-issues) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
 
 ## Open
 
 | Id | What happened |
 |---|---|
+| K1 | [After a restore, a bare number withdraws another deposit for good](K1-bare-number-removes-another-deposit.md) |
+| K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
+| S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
+| O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |
+| H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
+| G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
+| S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
+| U1, U2, K7, K8 | [`lab watch` revives a withdrawn run, or sends a declined one](U1-watch-revives-a-withdrawn-run.md) |
+| S2, S5, S8, H2 | [A confirmed correction of a context is undone](S2-confirmed-correction-is-undone.md) |
+| S3, N2, S9, H6 | [`--replace` loses the context, or brings back an earlier one](S3-replacement-takes-the-wrong-context.md) |
+| S4, O2, P12 | [After a new key, a lost disk loses contexts or names](S4-new-key-loses-contexts-and-names.md) |
+| S11 | [Files that got a receipt by their conversion are not replaced, and come back](S11-second-sources-are-not-recorded.md) |
+| K4, K5, K6, K10 | [A copy of a run is saved as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
+| K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
+| O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
+| Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skips deposits in silence](Q1-after-skips-renumbered-deposits.md) |
+| Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
+| H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
+| K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
+| K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
+| P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
+| H5 | [`remove-from-group` says "Removed" for a group that does not exist](H5-misspelt-group-is-called-removed.md) |
+| K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
+| K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
+| K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
+| X8, X11 | [A small upload takes a lab past its memory, or fills its disk](X8-small-upload-exhausts-a-lab.md) |
+| K42, X10 | [Searches take a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
+| X5, M2 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
+| X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
+| O1 | [A revoked replica or leaf that still listens keeps its heir out](O1-revoked-node-keeps-its-heir-out.md) |
+| G4, O13, H3 | [A long reply of the directory is given up for ever](G4-long-reply-of-the-directory-never-arrives.md) |
+| G5 | [A replica whose disk hangs passes for well](G5-hung-replica-passes-for-well.md) |
+| K44 | [One restart stops a directory that has a replica down](K44-one-restart-stops-the-directory.md) |
+| P4, P10, O3 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
+| P7 | [Draining a regional exits with 0, and takes every lab from a gateway](P7-drain-cuts-a-gateway-off.md) |
+| K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
+| K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
+| N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
+| H4 | [Labs whose nodes bear one name share one limit at a leaf](H4-labs-with-one-node-name-share-a-limit.md) |
+| Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
+| K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
+| O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
+| U15 | [`lab watch` neither deposits nor names a file beside an unreadable one](U15-watch-passes-over-a-file.md) |
+| K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
+| O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
+| O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
+| N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
+| M10 | [The guide's `/mnt/index` is read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
+| M4 | [The job `release` fails for every tag](M4-release-job-stops-at-unzip.md) |
+| T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
+| K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
+| K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
+| K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
@@ -20,7 +74,7 @@ they were being fixed. The ids have gaps. [The known issues](../../README.md#kno
 | F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
-| F655, F656, F657 | [Three losses of coverage that were seen in long runs, and not staged](F655-healthy-labs-are-missing-in-long-runs.md) |
+| F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 
 ## Shown to have no fix
 

@@ -1,0 +1,14 @@
+"""Copies of the disks of a scene's nodes."""
+import shutil
+
+
+def back_up(mesh, nodes):
+    for node in nodes:
+        shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+
+
+def go_back(mesh, nodes):
+    """The nodes must be stopped."""
+    for node in nodes:
+        shutil.rmtree(node["data_dir"])
+        shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])

@@ -1,0 +1,15 @@
+# K49: The target's full load is not carried
+
+It was found by [our run at full size](../../docs/evaluation/full-size.md). It is open.
+
+## How it shows
+
+At 400 batches a second over 40 billion spectra, 28 to 31% of the batches were good, where the goal is 99%. The run was not repeated on 0.3.0.
+
+## Suspected cause
+
+The labs run out of CPU, and every batch needs every machine. 0.3.0 is 1.31 times as fast as 0.2.0, where twice is needed.
+
+## Tests
+
+There is none, since it takes 2,048 cores to show, with `bench scale`.

@@ -1,0 +1,16 @@
+# K52, K53: Healthy labs are dropped after a repair, or while other nodes fail
+
+They were found by reading, as what earlier fixes left. They are open.
+
+## How it shows
+
+- K52: a lab that has answered is dropped if it misses [its repair](../whole-repairs.md). Any lab is lost if its aggregator dies late in a batch.
+- K53: an answer has `stale_members` just after a replica stops. A lab is `behind` as the directory returns ([F116](F116-behind-as-the-directory-returns.md)) or after a retirement that is not published ([F781](F781-hint-lets-an-unpublished-retirement-through.md)), and `outdated` in a double fault. A second try asks only one node of a lab.
+
+## Suspected cause
+
+The gateway cannot show such a lab's hits to be exact in the time that is left, so it lists the lab as missing.
+
+## Tests
+
+There is none, since each needs a fault at one moment of a batch, and we have not staged them.

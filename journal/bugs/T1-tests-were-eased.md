@@ -1,0 +1,28 @@
+# T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14: Tests were eased after they failed, and some things were never checked
+
+They were found by an independent reader of [the changed tests](../changed-tests.md) and of the history. They are open.
+
+## How it shows
+
+| Id | What is too lenient |
+|---|---|
+| T1 | `a_load_that_began_during_a_fault_is_let_in_soon_after_it` gives labs 20 times the capacity. That hid F1030 and F1240 |
+| T2 | The simulated operator was changed twice after a seed lost a receipt, and knows more than a real one |
+| T3 | `may_have_lost_contexts` excuses lost and stale contexts after any restore and lost disk, in any order |
+| T4 | The watcher's probes of F364, F431, F570, F571, F605, F610, F611 and B4 approve the file. Four would pass a watcher that held everything |
+| T5 | Most tests of tables skip the check of ions. No test has one run in two lost readings |
+| T6 | `whole_runs.rs` counts from 10 and 20 s, not 8. `congested_lines.rs` has wider lines, and asks for a quarter, not three quarters |
+| T7 | The test of F1332 begins at 2,350 ms, since it failed at 2,300 |
+| T8 | In `search/tests/guessing.rs`, a small batch's wait went from exactly 340 ms to at most 390, in 09e7e0ef |
+| T9 | The promise check allows 412 during any fault at a lab, exit 3 of `retire`, and an empty context. It holds whole runs to no time |
+| T10 | Timing fails no short check, so CI does not hold the deadline there |
+| T11 | `plant-bugs` missed 3 of 35. Two plants or checkers were then changed, and nobody else read that |
+| T14 | Never checked: the container, a real power cut, floods over TLS, rot in a ledger under faults, and `disk_hangs` in `status` |
+
+## Leads
+
+Give each test its strictness back and fix the system, or replace it with one as strict that somebody else checks.
+
+## Tests
+
+There is none, since they are faults of tests, and the old limits of T1 and T6 are already the expected failures of F1240, F1032 and F1033.
