@@ -138,11 +138,14 @@ impl Effects {
                 Event::IndexCleared
             }
             Action::CheckIndex(deposits) => {
-                let digests = Vec::from_iter(deposits.iter().map(|it| it.digest));
+                let state = |digest: Digest| (digest, storage.library.holds(&digest));
+                let before = Vec::from_iter(deposits.iter().map(|it| state(it.digest)));
                 let outcome =
                     storage.blocking(move |disk| check_index(&disk.library, &deposits)).await;
                 progress.index().await;
-                digests.into_iter().for_each(|digest| progress.file(digest));
+                // These may be all of a lab's deposits, and the machine looks at each after each event.
+                let changed = before.into_iter().filter(|it| *it != state(it.0));
+                changed.for_each(|(digest, _)| progress.file(digest));
                 Event::IndexChecked(outcome.map_err(|error| error.to_string()))
             }
             Action::Erase(store, digests) => {

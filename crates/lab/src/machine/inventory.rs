@@ -24,6 +24,8 @@ pub struct Inventory {
     index: IndexContents,
     /// See [`super::index_check`]. With each, whether the log has held its file all the while.
     unproven: BTreeMap<Digest, bool>,
+    /// Those of the unproven that have a record.
+    to_prove: BTreeSet<Digest>,
     /// Recorded, not retired, and not both in the log and in the index.
     unsearchable: BTreeSet<u32>,
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
@@ -50,6 +52,7 @@ impl Inventory {
             unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
             files: files.into_iter().collect(),
             unproven: BTreeMap::new(),
+            to_prove: BTreeSet::new(),
             unsearchable: BTreeSet::new(),
             lost: BTreeSet::new(),
             ledger,
@@ -58,6 +61,8 @@ impl Inventory {
         let indexed = inventory.index.deposits.iter();
         let unrecorded = indexed.filter(|(n, file)| inventory.ledger.number_of(file) != Some(*n));
         inventory.unproven = unrecorded.map(|(_, file)| (*file, inventory.holds(file))).collect();
+        let has_record = |file: &Digest| inventory.ledger.number_of(file).is_some();
+        inventory.to_prove = inventory.unproven.keys().copied().filter(has_record).collect();
         let numbers = 1..=inventory.ledger.count();
         inventory.unsearchable = numbers.filter(|&number| inventory.is_needed(number)).collect();
         inventory
@@ -93,7 +98,7 @@ impl Inventory {
 
     /// Those that have a record.
     pub fn unproven(&self) -> impl Iterator<Item = UnprovenDeposit> {
-        self.unproven.keys().filter_map(|digest| self.unproven_deposit(*digest))
+        self.to_prove.iter().filter_map(|digest| self.unproven_deposit(*digest))
     }
 
     fn unproven_deposit(&self, digest: Digest) -> Option<UnprovenDeposit> {
@@ -271,6 +276,11 @@ impl Inventory {
     /// Puts one deposit on the lists where it belongs, and takes it off the others.
     fn review(&mut self, digest: Digest, turn: &mut Turn) {
         let (number, is_held) = (self.ledger.number_of(&digest), self.holds(&digest));
+        if number.is_some() && self.is_unproven(&digest) {
+            self.to_prove.insert(digest);
+        } else {
+            self.to_prove.remove(&digest);
+        }
         // If it is still uncommitted, it may have been sent and staged again.
         self.put_aside.remove(&digest);
         if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
