@@ -75,6 +75,32 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
+| K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
+| K18 | [A near-isomer of a library's peptide is identified as that peptide](K18-near-isomers-are-identified.md) |
+| L6, L10 | [A library's flags and Crux's ranks are ignored, so unwanted matches are deposited](L6-unwanted-matches-are-deposited.md) |
+| K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
+| R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
+| K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
+| K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
+| Q6 | [Two values match if both end in the same ratio in brackets](Q6-ratio-in-brackets-matches-other-values.md) |
+| M1, R6 | [`results.ssl` names the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
+| M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
+| K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
+| R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
+| I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
+| L2 | [`identify`, repeated as it advises, loses the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
+| U4, W6, L3 | [A run keeps the matches of a deposit that was withdrawn or corrected meanwhile](U4-run-keeps-stale-matches.md) |
+| L4, U5, U6 | [`--after` skips deposits that were never searched](L4-after-skips-deposits.md) |
+| U8, U18, L8 | [`follow` prints a match that is ruled out, prints one twice, or succeeds when it is stopped](U8-follow-misleads.md) |
+| L9 | [Python's `variants` searches an excluded lab](L9-python-searches-an-excluded-lab.md) |
+| U9, U10, U17 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
+| W4, U16, U19 | [A look-up says that nobody holds a protein, hides a missing lab, or ignores its background](W4-look-up-misleads.md) |
+| W3, M8 | [A title or a lab's label becomes a formula in a spreadsheet](W3-text-becomes-a-formula.md) |
+| U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
+| L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
+| U3, U12, U14 | [Clients stay at a gateway that is cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
+| U11, U13, U20 | [Python hangs after a fork or in a pool, or ends a run for one charge](U11-python-hangs-or-ends-a-run.md) |
+| W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 
 ## Shown to have no fix
 

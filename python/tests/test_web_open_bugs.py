@@ -1,0 +1,267 @@
+"""The page's open bugs. Each test is expected to fail inside `verdict`, and a failure anywhere else is a real one.
+
+When you fix a bug, take the mark off its test. journal/bugs has a page for each id.
+"""
+
+import contextlib
+import re
+
+import pytest
+import test_web_runs
+from conftest import PATIENT, PEPTIDES, eventually, mgf_entry, running, spectrum_of
+from playwright.sync_api import expect
+from test_web_runs import after_batches, choose, interrupted, rows_of, run_of, saved
+
+page = test_web_runs.page
+PLAIN, MODIFIED = PEPTIDES
+PHONE = {"width": 390, "height": 720}
+#: For what the page must do without the network.
+AT_ONCE = 1000
+
+
+class BugShows(Exception):
+    pass
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=BugShows, reason=name)
+
+
+@contextlib.contextmanager
+def verdict():
+    try:
+        yield
+    except AssertionError as error:
+        raise BugShows(error) from error
+
+
+def search(page, file):
+    page.set_input_files("#file", file)
+    expect(page.locator("#download-matches")).to_be_visible()
+
+
+def paste(page, peptide, line="{}\t{}\n"):
+    spectrum = spectrum_of(peptide, "pasted")
+    page.locator("#paste").evaluate("panel => panel.open = true")
+    page.fill("#paste [name=precursor]", str(spectrum["precursor_mz"]))
+    page.fill("#paste [name=peaks]", "".join(map(line.format, spectrum["mz"], spectrum["intensity"])))
+
+
+def saved_verdicts(page):
+    with page.expect_download() as table:
+        page.click("#download-matches")
+    return rows_of(table.value.path())
+
+
+def outcome(page):
+    """All that the page says, once the first search has ended in a result or an error."""
+    expect(page.locator("#error:visible, #download-matches:visible").first).to_be_visible()
+    return page.inner_text("main")
+
+
+@open_bug("W3")
+@pytest.mark.parametrize("writer", ["the page", "the commands"])
+def test_a_title_is_no_formula_in_a_table(page, mesh, tmp_path, writer):
+    (run := tmp_path / "run.mgf").write_text("".join(mgf_entry(spectrum_of(PLAIN, sign), TITLE=f"{sign}SUM(1+1)") for sign in "=+-@"))
+    if writer == "the page":
+        search(page, run)
+        tables = [saved(page)[1], saved_verdicts(page)]
+    else:
+        mesh.run("search", run, "-o", tmp_path / "hits.tsv", "--deadline-ms", PATIENT)
+        mesh.run("identify", run, "-o", tmp_path / "out", "--deadline-ms", PATIENT)
+        tables = [rows_of(tmp_path / "hits.tsv"), rows_of(tmp_path / "out/psms.tsv")]
+    assert [len({row["id"] for row in rows}) for rows in tables] == [4, 4]
+    with verdict():
+        assert not {row["id"] for rows in tables for row in rows if row["id"][0] in "=+-@"}
+
+
+@open_bug("W4")
+def test_a_protein_without_its_header_is_not_said_to_be_at_no_lab(page):
+    def look_up(text):
+        page.fill("#lookup-form [name=typed]", text)
+        page.get_by_role("button", name="Look up").click()
+        expect(page.locator("#found")).not_to_contain_text("Asking every lab")
+        return page.inner_text("#found")
+
+    protein = f"MK{PLAIN}" + "GDEAQSWGILR" * 33
+    page.click("#find summary")
+    assert "lab-0000" in look_up(f">P1\n{protein}")
+    said = look_up(protein)
+    with verdict():
+        assert "lab-0000" in said or "FASTA" in said, said[-200:]
+
+
+@open_bug("W5")
+def test_a_file_that_is_dropped_on_the_look_ups_field_leaves_the_search_alone(page, queries):
+    search(page, queries)
+    page.click("#find summary")
+    make = "text => { const drag = new DataTransfer(); drag.items.add(new File([text], 'virus.fasta')); return drag; }"
+    page.dispatch_event("#lookup-form [name=fasta]", "drop", {"dataTransfer": page.evaluate_handle(make, f">P1\n{PLAIN}\n")})
+    with verdict():
+        assert page.is_visible("#result")
+
+
+@open_bug("W6")
+def test_a_resumed_run_has_no_hit_of_a_deposit_that_was_withdrawn_meanwhile(browser, queries, tmp_path):
+    (library := tmp_path / "library.mgf").write_text(mgf_entry(spectrum_of(PLAIN, "library"), SEQ=PLAIN))
+    with running(tmp_path / "mesh", "--labs", "1", "--spectra-per-lab", "0") as mesh, browser.new_page() as page:
+        mesh.await_deposit(queries, "lab-0000", number := mesh.json("deposit", library, "--lab", "lab-0000")["deposit"])
+        page.goto(f"{mesh.url}/#token={mesh.token}")
+        page.set_default_timeout(120_000)
+        choose(page, deadline_ms=PATIENT)
+        interrupted(page, run := run_of(tmp_path, 350))
+        mesh.run("withdraw", number, "--yes", "--lab", "lab-0000")
+        eventually(lambda: mesh.json("search", queries, "--deadline-ms", PATIENT)["coverage"].get("retired"), "the withdrawal holds")
+        search(page, run)
+        rows = saved(page)[1]
+    assert len({row["id"] for row in rows}) == 350
+    with verdict():
+        assert sum(row["deposit"] == str(number) for row in rows) == 0
+
+
+@open_bug("W7")
+def test_a_wrong_setting_that_keeps_a_filter_from_being_used_is_shown(page, queries):
+    search(page, queries)
+    choose(page, k=0)
+    page.fill("[name=where]", "organism=mouse")
+    page.press("[name=where]", "Enter")
+    with verdict():
+        expect(page.locator("#options [name=k]")).to_be_visible(timeout=AT_ONCE)
+
+
+@open_bug("W7")
+@pytest.mark.parametrize("typed", ["organism=human, mouse", 'organism="human"', "organism=human tissue=kidney", "organism=humna"])
+def test_a_filter_that_matches_nothing_is_not_blamed_on_the_tolerance(page, queries, typed):
+    page.fill("[name=where]", typed)
+    page.set_input_files("#file", queries)
+    said = outcome(page)
+    with verdict():
+        assert "wider tolerance" not in said
+
+
+@open_bug("W7")
+def test_a_filter_without_its_field_is_shown_the_right_form(page, queries):
+    page.fill("[name=where]", "human")
+    page.set_input_files("#file", queries)
+    expect(page.locator("#error")).to_contain_text("human")
+    with verdict():
+        assert re.search(r"\w=\w", page.inner_text("#error"))
+
+
+@open_bug("W8")
+@pytest.mark.parametrize("part", ["#verdict", "#error"])
+def test_a_phone_scrolls_to_the_outcome_of_pasted_peaks(page, part):
+    page.set_viewport_size(PHONE)
+    if part == "#error":
+        page.fill("#token", "wrong")
+    paste(page, PLAIN)
+    page.click("#paste button")
+    expect(page.locator(part)).to_be_visible()
+    with verdict():
+        expect(page.locator(part)).to_be_in_viewport(timeout=AT_ONCE)
+
+
+@open_bug("W9")
+@pytest.mark.parametrize("has_searched", [True, False])
+def test_search_again_searches_the_peaks_that_the_form_shows(page, has_searched):
+    if has_searched:
+        paste(page, PLAIN)
+        page.click("#paste button")
+        assert PLAIN in outcome(page)
+    paste(page, MODIFIED)
+    page.click("#settings summary")
+    page.click("#options button")
+    with verdict():
+        expect(page.locator("#hits")).to_contain_text(MODIFIED, timeout=3 * AT_ONCE)
+
+
+@open_bug("W9")
+def test_a_faulty_pasted_line_is_not_given_another_number(page):
+    paste(page, PLAIN)
+    page.fill("#paste [name=peaks]", "175.119 tall\n218.150 5400")
+    page.click("#paste button")
+    expect(page.locator("#error")).to_contain_text("tall")
+    with verdict():
+        assert set(re.findall(r"line (\d+)", page.inner_text("#error"))) <= {"1"}
+
+
+@open_bug("W9")
+@pytest.mark.parametrize(("line", "misleading"), [("{} {} ", "wider tolerance"), ("{:.3f},{:.0f}\n", "decimal points")], ids=["one line", "commas"])
+def test_peaks_in_another_form_get_no_misleading_advice(page, line, misleading):
+    paste(page, PLAIN, line)
+    page.click("#paste button")
+    said = outcome(page)
+    with verdict():
+        assert misleading not in said
+
+
+@open_bug("W9")
+def test_the_table_of_verdicts_names_a_missing_lab(page, mesh, queries):
+    with mesh.guarded("lab-0003", "block"):
+        search(page, queries)
+    rows = saved_verdicts(page)
+    assert rows and all(row["missing_lab_count"] != "0" for row in rows)
+    with verdict():
+        assert "lab-0003" in str(rows)
+
+
+@open_bug("W9")
+def test_a_search_that_was_refused_is_not_called_interrupted(page, queries):
+    page.fill("#token", "wrong")
+    page.set_input_files("#file", queries)
+    expect(page.locator("#error")).to_contain_text("token")
+    page.reload()
+    with verdict():
+        assert "interrupted" not in page.text_content("#notice")
+
+
+@open_bug("W9")
+def test_a_fasta_file_is_sent_to_the_look_up_whatever_its_name(page, tmp_path):
+    def error_for(name):
+        (tmp_path / name).write_text(f">P1\n{PLAIN}\n")
+        page.set_input_files("#file", tmp_path / name)
+        expect(page.locator("#error")).to_contain_text(name)
+        return page.inner_text("#error")
+
+    assert "Look up" in error_for("proteins.fasta")
+    said = error_for("proteins.txt")
+    with verdict():
+        assert "Look up" in said
+
+
+@open_bug("W9")
+def test_a_cut_of_the_network_is_told_in_plain_words(page, queries):
+    after_batches(page, 0, lambda request: request.abort())
+    page.set_input_files("#file", queries)
+    expect(page.locator("#error")).to_be_visible()
+    with verdict():
+        assert "TypeError" not in page.inner_text("#error")
+
+
+@open_bug("W9")
+@pytest.mark.parametrize("button", ["#stop", "#go-on"])
+def test_the_focus_stays_on_a_control_when_its_button_goes(page, queries, button):
+    after_batches(page, 0, lambda request: None)
+    page.set_input_files("#file", queries)
+    if button == "#go-on":
+        page.click("#stop")
+    page.click(button)
+    expect(page.locator(button)).to_be_hidden()
+    with verdict():
+        expect(page.locator("body :focus")).to_be_visible(timeout=AT_ONCE)
+
+
+@open_bug("W9")
+def test_a_phone_does_not_break_a_contact_within_a_word(page):
+    def with_contact(request):
+        request.fulfill(json=request.fetch().json() | {"contacts": {"lab-0000": "curator@lab-0000.example.org"}})
+
+    page.set_viewport_size(PHONE)
+    page.route("**/v1/peptides?*", with_contact)
+    page.click("#find summary")
+    page.fill("#lookup-form [name=typed]", PLAIN)
+    page.get_by_role("button", name="Look up").click()
+    count_lines = "cell => { const text = new Range(); text.selectNodeContents(cell); return text.getClientRects().length; }"
+    lines = page.locator("#found td", has_text="curator@").evaluate(count_lines)
+    with verdict():
+        assert lines == 1
