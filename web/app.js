@@ -1,6 +1,6 @@
 // The page's controls: getting spectra in, starting and stopping their search, and saving it.
 
-import { learnTerms, whereOf } from "./context.js";
+import { filterNote, learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
@@ -107,30 +107,43 @@ function chosenOptions() {
   };
 }
 
-async function start(source, signal) {
-  run = new Run(source, chosenOptions());
+/** Puts a run with no results on show, for the token and the settings that the page shows. */
+function prepare(source) {
+  run = new Run(source, chosenOptions(), typedToken());
   list.show(run.results);
-  byId("result").hidden = true;
+  byId("result").hidden = byId("variants").hidden = true;
   byId("spectra-card").hidden = false;
   byId("run-name").textContent = source.name;
+  showRun();
+}
+
+const isAsChosen = () => run.isFor(chosenOptions(), typedToken());
+
+function start(source, signal) {
+  prepare(source);
+  return goOn(signal);
+}
+
+function checkSettings() {
   const wrong = byId("options").querySelector("input:invalid");
   if (wrong) {
     byId("settings").open = true;
-    showRun();
     byId("go-on").hidden = true;
     throw new Error(`Correct the setting “${wrong.parentElement.textContent.trim()}”, and search again. ${wrong.title || wrong.validationMessage}`);
   }
-  await goOn(signal);
 }
 
 async function goOn(signal) {
+  checkSettings();
+  checkedToken();
+  if (!isAsChosen()) prepare(run.source);
   const mine = run;
   let drawn = -Infinity;
   mine.isWorking = true;
   byId("variants").hidden = true;
   showRun();
   try {
-    await mine.goOn(token(), signal, () => {
+    await mine.goOn(chosenOptions().deadline_ms, signal, () => {
       if (performance.now() - drawn < REDRAW_MS) return;
       showRun();
       drawn = performance.now();
@@ -156,7 +169,7 @@ function showRun() {
   byId("progress").classList.toggle("warning", isStopped || !coverage.isComplete || source.leftOut > 0);
   byId("stop").hidden = !isWorking;
   byId("go-on").hidden = isWorking || (isFinished && coverage.isComplete);
-  byId("go-on").textContent = isFinished ? "Ask the missing labs again" : "Go on";
+  showSettings();
   byId("download-table").hidden = isWorking;
   byId("download-matches").hidden = isWorking || !isFinished || !results[0].assessment;
   byId("download-table").title = `The table of: ${commandOf(run, "search")}`;
@@ -170,24 +183,54 @@ function showRun() {
   showCoverage(run, list.chosen);
 }
 
+function showSettings() {
+  const { precursor_ppm, precursor_da, fragment_ppm, fragment_da, isotope_errors, where } = run.options;
+  const within = (ppm, da) => (ppm === undefined ? `${da} m/z` : `${ppm} ppm`);
+  say("run-settings", `Precursors within ${within(precursor_ppm, precursor_da)}, fragments within ${within(fragment_ppm, fragment_da)}, ` +
+    `isotope errors ${isotope_errors.join(", ")}. ${filterNote(where)}`);
+  byId("other-settings").hidden = isAsChosen();
+  byId("go-on").textContent = !isAsChosen() ? "Start afresh" : run.isFinished ? "Ask the missing labs again" : "Go on";
+}
+
+function findVariants(fasta, signal) {
+  if (!isAsChosen()) throw new Error("The form has other settings than this search. Search again first.");
+  checkSettings();
+  return showVariants(byId("variants"), run, fasta, { options: chosenOptions(), token: run.token, signal });
+}
+
 async function openExample(signal) {
   const notes = (await about).generated_example ? ["This example was generated, not measured."] : [];
   const file = new File([await (await fetch("web/example.mgf", { signal })).blob()], "example.mgf");
   await open(file, signal, notes);
 }
 
-function token() {
-  const typed = byId("token").value.trim();
+const typedToken = () => byId("token").value.trim();
+
+function checkedToken() {
+  const typed = typedToken();
   if (/^[!-~]+$/.test(typed)) return typed;
   const advice = typed ? "The token has a space, a curly quote or another letter that no token has. Copy it again." :
     "Enter your token at the top right, and the search will start.";
   throw Object.assign(new Error(advice), { status: 401 });
 }
 
+/** Nothing that one token has found stays on show, or can be asked about, under another. */
+function noteToken() {
+  if (typedToken() === (sessionStorage.getItem("token") ?? "")) return;
+  sessionStorage.setItem("token", typedToken());
+  if (unfinishedRun() && !run) say("notice", "");
+  forgetSavedRun();
+  closeLookup();
+  if (!run) return;
+  latest.abort();
+  if (run.results.length > 0) say("error", "The token has changed, so the results of the earlier one were cleared.");
+  prepare(run.source);
+}
+
 /** A new token restarts nothing but a search that was waiting for one. */
 function useToken() {
-  sessionStorage.setItem("token", byId("token").value);
-  if (lacksToken && run) attend(goOn);
+  noteToken();
+  if (lacksToken && run && typedToken()) attend(goOn);
 }
 
 /** A link may carry the token after `#`, which browsers send to nobody. It leaves the address bar at once. */
@@ -213,6 +256,7 @@ function searchAgain() {
   attend((signal) => start(run.source, signal));
 }
 
+const closeLookup = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: chosenOptions().where }));
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
 if (unfinishedRun()) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);
@@ -224,7 +268,10 @@ window.onhashchange = takeLinkedToken;
 byId("token").onchange = useToken;
 byId("token").oninput = (event) => {
   if (event.inputType === "insertFromPaste") useToken();
+  else noteToken();
 };
+byId("options").addEventListener("input", () => run && showSettings());
+byId("use-settings").onclick = searchAgain;
 byId("options").onsubmit = (event) => {
   event.preventDefault();
   searchAgain();
@@ -234,11 +281,10 @@ byId("with-isotopes").onclick = () => {
   byId("options").dispatchEvent(new Event("input"));
   searchAgain();
 };
-offerLookups(byId("lookup-form"), byId("found"), () => ({ token: token(), deadline_ms: chosenOptions().deadline_ms, where: chosenOptions().where }));
 byId("find-variants").onclick = () => byId("variants-fasta").click();
 byId("variants-fasta").onchange = ({ target }) => {
   const [fasta] = target.files;
-  if (fasta) attend((signal) => showVariants(byId("variants"), run, fasta, { token: token(), signal }));
+  if (fasta) attend((signal) => findVariants(fasta, signal));
   target.value = "";
 };
 byId("go-on").onclick = () => attend(goOn);

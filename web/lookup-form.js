@@ -14,6 +14,7 @@ import { describeProteins } from "./protein-map.js";
  * @param {HTMLFormElement} form
  * @param {HTMLElement} card Where the answer goes.
  * @param {() => Caller} caller It fails if there is no token.
+ * @returns {() => void} Ends the look-up, and takes its answer away.
  */
 export function offerLookups(form, card, caller) {
   let latest = new AbortController();
@@ -38,6 +39,7 @@ export function offerLookups(form, card, caller) {
     }
     if (!signal.aborted) title.scrollIntoView({ block: "nearest" });
   };
+  return () => close.click();
 }
 
 /**

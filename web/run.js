@@ -1,4 +1,5 @@
 // The search of a whole file, in batches. It can stop at any batch, and go on from there.
+// All of its answers belong to one token and one set of settings.
 
 import { qValuesOf } from "./gateway.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
@@ -24,20 +25,33 @@ export class Run {
   /**
    * @param {Source} source
    * @param {Options} options
+   * @param {string} token
    */
-  constructor(source, options) {
+  constructor(source, options, token) {
     this.source = source;
     this.options = options;
+    this.token = token;
+  }
+
+  /**
+   * Whether answers for these may join its own.
+   * @param {Options} options
+   * @param {string} token
+   */
+  isFor(options, token) {
+    return identityOf(this) === identityOf({ source: this.source, options, token });
   }
 
   /**
    * Searches what is left. If nothing is, it asks again for the batches that lack a lab.
-   * @param {string} token
+   * @param {number} deadline_ms
    * @param {AbortSignal} signal
    * @param {() => void} onProgress
    */
-  async goOn(token, signal, onProgress) {
-    const [how, wasFinished] = [{ options: this.options, token, signal, onProgress }, this.isFinished];
+  async goOn(deadline_ms, signal, onProgress) {
+    this.options = { ...this.options, deadline_ms };
+    const { options, token } = this;
+    const [how, wasFinished] = [{ options, token, signal, onProgress }, this.isFinished];
     this.isFinished = false;
     for (const result of this.results) result.qValues = undefined;
     await (wasFinished ? this.#askAgain(how) : this.#searchRest(how));
@@ -53,8 +67,8 @@ export class Run {
 
   /** @param {How} how */
   async #searchRest(how) {
-    const { name, digest, spectra } = this.source;
-    const saved = new SavedRun(name, JSON.stringify([digest, how.options, how.token]));
+    const { name, spectra } = this.source;
+    const saved = new SavedRun(name, identityOf(this));
     for (;;) {
       const answer = await saved.answerFrom(this.results.length);
       how.signal.throwIfAborted();
@@ -85,7 +99,7 @@ export class Run {
       if (endOf(part) < endOf(earlier)) return;
       if (parts.every((each) => labsOf(each.answer) >= labsOf(earlier.answer))) {
         this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
-        for (const each of parts) this.#keep(each, how.token);
+        for (const each of parts) this.#keep(each);
         this.coverage = new RunCoverage();
         for (const each of this.batches) this.coverage.add(each.answer, each.answer.results.length);
       }
@@ -99,10 +113,10 @@ export class Run {
    * @param {Answer} answer
    * @param {How} how
    */
-  #append(answer, { token, onProgress }) {
+  #append(answer, { onProgress }) {
     const batch = { first: this.results.length, answer };
     this.batches.push(batch);
-    this.#keep(batch, token);
+    this.#keep(batch);
     this.coverage.add(answer, answer.results.length);
     onProgress();
   }
@@ -110,16 +124,21 @@ export class Run {
   /**
    * A result that is searched again stays the same object, so the list keeps its choice.
    * @param {Batch} batch
-   * @param {string} token
    */
-  #keep({ first, answer }, token) {
+  #keep({ first, answer }) {
     for (const [i, { hits }] of answer.results.entries()) {
       const [spectrum, assessment] = [this.source.spectra[first + i], answer.assessments?.[i]];
-      const result = { spectrum, hits, assessment, answer, options: this.options, token };
+      const result = { spectrum, hits, assessment, answer, options: this.options, token: this.token };
       this.results[first + i] = Object.assign(this.results[first + i] ?? {}, result);
     }
   }
 }
+
+/**
+ * All that the hits depend on. The deadline decides only which labs are missing, and each answer names those.
+ * @param {Pick<Run, "source" | "options" | "token">} run
+ */
+const identityOf = ({ source, options, token }) => JSON.stringify([source.digest, { ...options, deadline_ms: undefined }, token]);
 
 /** @param {Batch} batch */
 const endOf = ({ first, answer }) => first + answer.results.length;

@@ -10,7 +10,7 @@ import { fileNameOf } from "./tables.js";
 import { isConfident } from "./verdict.js";
 
 /** @import { Run } from "./run.js" */
-/** @import { Job } from "./searching.js" */
+/** @import { How, Job } from "./searching.js" */
 /** @import { Answer, Hit } from "./types.js" */
 /** @typedef {{id: string, hit: Hit, delta_mass: number, site: number, sites: [number, number], explanations: string[], confident: boolean}} Variant */
 /** @typedef {{variants: Variant[], table: ArrayBuffer, tried: number, coverage: RunCoverage}} Found */
@@ -22,9 +22,9 @@ const MOST_ROWS = 500;
  * @param {HTMLElement} card
  * @param {Run} run A finished one, with verdicts.
  * @param {File} fasta
- * @param {{token: string, signal: AbortSignal}} how
+ * @param {How} how
  */
-export async function showVariants(card, run, fasta, { token, signal }) {
+export async function showVariants(card, run, fasta, { options, token, signal }) {
   const [closed, close] = [new AbortController(), html("button", { class: "link" }, "Close")];
   const outcome = html("div", { role: "status" }, `Reading ${fasta.name}…`);
   close.onclick = () => {
@@ -35,7 +35,7 @@ export async function showVariants(card, run, fasta, { token, signal }) {
   card.hidden = false;
   card.scrollIntoView({ block: "nearest" });
   try {
-    const found = await search(run, fasta, { token, signal: AbortSignal.any([signal, closed.signal]) }, outcome);
+    const found = await search(run, fasta, { options, token, signal: AbortSignal.any([signal, closed.signal]) }, outcome);
     outcome.replaceChildren(...describe(found, run));
   } catch (error) {
     const why = error instanceof Error ? error.message : String(error);
@@ -46,7 +46,7 @@ export async function showVariants(card, run, fasta, { token, signal }) {
 /**
  * @param {Run} run
  * @param {File} fasta
- * @param {{token: string, signal: AbortSignal}} how
+ * @param {How} how
  * @param {HTMLElement} progress
  */
 async function search(run, fasta, how, progress) {
@@ -67,7 +67,7 @@ async function search(run, fasta, how, progress) {
     await searchAll(batchesOf(spectra), (share) => progress.replaceChildren(`Trying ${counted(spectra.length, "spectrum", "spectra")}: ${Math.floor(100 * share)}%…`));
     await ask({ report_variants: run.source.name });
   };
-  await withRunClients({ ...how, options: run.options }, [{ listeners: { answer, variants }, work }]);
+  await withRunClients(how, [{ listeners: { answer, variants }, work }]);
   if (whyNone) throw new Error(`No lab answered. ${whyNone}`);
   return found;
 }
