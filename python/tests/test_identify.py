@@ -234,3 +234,20 @@ def test_the_package_finds_the_same_variants_as_the_command(study, tmp_path):
     assert sum(it.confident and f"{it.peptide[5]}6->W" in it.explanations for it in found) >= 18
     columns = ["id", "peptide", "site", "confident", "index"]
     assert found.to_pandas().sort_values("id")[columns].to_dict("list") == table[columns].to_dict("list")
+
+
+def test_variants_take_only_the_tolerances_of_an_earlier_search(study):
+    mesh, folder, psms = study
+    chance, client = random.Random(2), spectramesh.Client.from_mesh(mesh.folder)
+    run = [measured(it[:5] + "W" + it[6:], chance) | {"charge": 2} for it in psms[psms.identified].peptide[:20]]
+    found = client.variants(run, folder / "proteins.fasta", as_of=client.search(run, min_score=0.99, deadline_ms=PATIENT))
+    assert sum(it.confident for it in found) >= 18
+    with pytest.raises(spectramesh.MeshError, match="within 0.05 Da"):
+        client.variants(run, folder / "proteins.fasta", as_of=client.search(run, fragment_da=0.5, deadline_ms=PATIENT))
+
+
+def test_variants_leave_out_a_lab_that_an_iterator_names(mesh, tmp_path):
+    (fasta := tmp_path / "known.fasta").write_text(">P\nLVNELTEFAK\n")
+    client, run = spectramesh.Client.from_mesh(mesh.folder), [measured("LVNEVTEFAK", random.Random(2)) | {"charge": 2}]
+    assert [it.hit.lab for it in client.variants(run, fasta, deadline_ms=PATIENT)] == ["lab-0000"]
+    assert "lab-0000" not in client.variants(run, fasta, exclude_labs=iter(["lab-0000"]), deadline_ms=PATIENT).coverage.covered

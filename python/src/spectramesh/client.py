@@ -154,11 +154,17 @@ class Client:
 
         `fasta` has the known proteins, and stays on this computer. The options are those of `identify`.
         """
-        of_guesses = {name: options.get(name) for name in ("fragment_da", "fragment_ppm", "isotope_errors")}
+        # Both searches need them, and an iterator can be read only once.
+        options |= {name: list(value) for name, value in options.items() if isinstance(value, Iterator)}
+        options["where"] = lists_of(options.get("where"))
+        tolerances = ("precursor_ppm", "precursor_da", "fragment_da", "fragment_ppm", "isotope_errors")
+        of_guesses = _with_earlier_options({name: options.get(name) for name in tolerances}, options.get("as_of"))
         shifts = _native.Shifts(_text_of(fasta), json.dumps({"spectra": [], **of_guesses}, default=list))
         spectra = list(spectra) if isinstance(spectra, Iterator) else spectra
         found = self.identify(spectra, fdr=fdr, **options)
         options = {"deadline_ms": 5000, **options, "isotope_errors": [0], "skip_invalid": False}
+        # A candidate is judged against the usual ten peptides, whatever the search of `as_of` had.
+        options |= {"k": 10, "distinct": "peptide", "min_score": 0}
         return Variants._of(spectra, found, shifts, lambda guesses: self.search(guesses, **options))
 
     def lookup(self, peptide: str, *, where: Where | None = None, deadline_ms: int = 1000) -> Lookup:
