@@ -113,13 +113,19 @@ fn names_of(header: &str) -> (&str, &str) {
     (&accession[..accession.floor_char_boundary(MAX_ACCESSION_BYTES)], description.trim())
 }
 
+fn follows_a_site(chain: &[u8], at: usize) -> bool {
+    matches!(chain[at - 1], b'K' | b'R')
+}
+
+/// Whether a tryptic peptide can start or end after the first `at` residues of `chain`.
+pub(crate) fn is_tryptic_end(chain: &[u8], at: usize) -> bool {
+    at == 0 || at == chain.len() || follows_a_site(chain, at) || at == 1 && chain[0] == b'M'
+}
+
 /// In order. Trypsin seldom cuts before P, and a first M is often removed. So a peptide may end
 /// at such a site, and to pass one is no missed cleavage.
 pub(crate) fn spans_of(residues: &[u8], is_semi_tryptic: bool) -> Vec<Range<usize>> {
-    let follows_a_site = |at: usize| matches!(residues[at - 1], b'K' | b'R');
-    let is_an_end = |at: usize| {
-        at == 0 || at == residues.len() || follows_a_site(at) || at == 1 && residues[0] == b'M'
-    };
+    let is_an_end = |at: usize| is_tryptic_end(residues, at);
     let mut spans = Vec::new();
     for start in (0..residues.len()).filter(|&start| is_semi_tryptic || is_an_end(start)) {
         let mut missed = 0;
@@ -131,7 +137,8 @@ pub(crate) fn spans_of(residues: &[u8], is_semi_tryptic: bool) -> Vec<Range<usiz
             if has_ends && LENGTHS.contains(&(end - start)) {
                 spans.push(start..end);
             }
-            missed += usize::from(follows_a_site(end) && residues.get(end) != Some(&b'P'));
+            missed +=
+                usize::from(follows_a_site(residues, end) && residues.get(end) != Some(&b'P'));
             if missed > MISSED_CLEAVAGES {
                 break;
             }

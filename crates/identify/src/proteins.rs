@@ -6,6 +6,11 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
+use crate::digest::is_tryptic_end;
+
+/// A proteome has many shorter sequences by chance, above all with I and L alike.
+const UNMISTAKABLE_LENGTH: usize = 9;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Protein {
     /// The first word of its header.
@@ -15,7 +20,7 @@ pub struct Protein {
     pub coverage: f64,
 }
 
-/// Where a peptide first occurs in a protein.
+/// Where a peptide occurs in a protein.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Occurrence {
     /// A place in [`Proteins::proteins`].
@@ -25,12 +30,16 @@ pub struct Occurrence {
     /// The residues on either side, or `-` at a terminus.
     pub before: char,
     pub after: char,
+    /// Trypsin can cut it from this protein, or it is too long to be there by chance. Any other
+    /// piece may belong to a protein, but is no reason to report one.
+    pub is_evidence: bool,
 }
 
 /// Proteins that the accepted peptides cannot tell apart.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ProteinGroup {
-    /// Places in [`Proteins::proteins`].
+    /// Places in [`Proteins::proteins`]. The first holds `sequences`. The others hold as many, and
+    /// differ at most in those that other groups explain.
     pub proteins: Vec<usize>,
     /// Proteins with only some of the group's peptides, for which there is no evidence of their own.
     pub subsets: Vec<usize>,
@@ -65,40 +74,41 @@ impl Proteins {
         places.map(|each| self.proteins[each.protein].accession.as_str()).collect()
     }
 
-    /// Finds each of `sequences` anywhere in a protein, whatever the enzyme. Only those that map to
-    /// `true` are accepted, and so count towards groups and coverage.
+    /// Only the `sequences` that map to `true` are accepted, and so count towards groups and coverage.
+    /// A piece that is [no evidence](Occurrence::is_evidence) is found only in a protein for which
+    /// an accepted one is. No piece spans a stop.
     pub fn infer(fasta: impl BufRead, sequences: &BTreeMap<String, bool>) -> io::Result<Proteins> {
         let listed: Vec<_> = sequences.iter().collect();
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
         let mut found = Proteins::default();
         read_fasta(fasta, |header, residues| {
-            let residues = Vec::from_iter(residues.iter().copied().filter(|&it| it != STOP));
             let protein = found.proteins.len();
-            let as_leucine = |&residue| if residue == b'I' { b'L' } else { residue };
-            let plain: Vec<u8> = residues.iter().map(as_leucine).collect();
-            let residue_at = |at: usize| residues.get(at).map_or('-', |&residue| residue.into());
-            let (mut covered, mut holds_any) = (vec![false; residues.len()], false);
-            for place in finder.find_overlapping_iter(&plain) {
-                let (sequence, &is_accepted) = listed[place.pattern()];
-                holds_any = true;
+            let mut pieces = pieces_of(protein, residues, &finder);
+            if !pieces.iter().any(|(number, piece)| piece.is_evidence && *listed[*number].1) {
+                pieces.retain(|it| it.1.is_evidence);
+            }
+            // Of several places in one protein, the first that is evidence stands for all.
+            pieces.sort_by_key(|it| !it.1.is_evidence);
+            let (mut covered, holds_any) = (vec![false; residues.len()], !pieces.is_empty());
+            for (number, piece) in pieces {
+                let (sequence, &is_accepted) = listed[number];
                 if is_accepted {
-                    covered[place.range()].fill(true);
+                    covered[piece.start - 1..][..sequence.len()].fill(true);
                 }
                 let known = found.occurrences.entry(sequence.clone()).or_default();
                 if known.last().is_none_or(|last| last.protein != protein) {
-                    let before = place.start().checked_sub(1).map_or('-', residue_at);
-                    let (start, after) = (place.start() + 1, residue_at(place.end()));
-                    known.push(Occurrence { protein, start, before, after });
+                    known.push(piece);
                 }
             }
             if holds_any {
+                let length = residues.iter().filter(|&&it| it != STOP).count();
                 let (accession, description) =
                     header.split_once(char::is_whitespace).unwrap_or((header, ""));
                 let covered = covered.iter().filter(|is_covered| **is_covered).count();
                 found.proteins.push(Protein {
                     accession: accession.to_owned(),
                     description: description.trim().to_owned(),
-                    coverage: covered as f64 / residues.len() as f64,
+                    coverage: covered as f64 / length as f64,
                 });
             }
         })?;
@@ -108,37 +118,73 @@ impl Proteins {
 
     fn group(&self, sequences: &BTreeMap<String, bool>) -> Vec<ProteinGroup> {
         let mut held = vec![BTreeSet::new(); self.proteins.len()];
+        let mut evidence = held.clone();
         for (sequence, occurrences) in self.occurrences.iter().filter(|each| sequences[each.0]) {
             for occurrence in occurrences {
                 held[occurrence.protein].insert(sequence.as_str());
+                evidence[occurrence.protein].extend(occurrence.is_evidence.then_some(&**sequence));
             }
         }
-        let (chosen, groups_holding) = fewest_explaining(&held);
+        let (chosen, groups_holding) = fewest_explaining(&held, &evidence);
         let group_of = |leader: usize| {
             let own = &held[leader];
+            let unique =
+                BTreeSet::from_iter(own.iter().copied().filter(|it| groups_holding[it] == 1));
+            let grounds = &unique & &evidence[leader];
             let occurrences = own.iter().flat_map(|sequence| &self.occurrences[*sequence]);
             let related: BTreeSet<usize> = occurrences.map(|each| each.protein).collect();
-            let (proteins, subsets) = (related.into_iter())
-                .filter(|&other| held[other].is_subset(own))
-                .partition(|&other| held[other] == *own);
-            let unique_sequences = own.iter().filter(|each| groups_holding[**each] == 1).count();
+            let (mut proteins, subsets): (Vec<_>, _) = (related.into_iter())
+                .filter(|&it| held[it].is_subset(own) || !held[it].is_disjoint(&unique))
+                .partition(|&it| held[it].len() >= own.len() && grounds.is_subset(&evidence[it]));
+            proteins.sort_by_key(|&it| held[it] != *own);
             let sequences = own.iter().map(|&sequence| sequence.to_owned()).collect();
-            ProteinGroup { proteins, subsets, sequences, unique_sequences }
+            ProteinGroup { proteins, subsets, sequences, unique_sequences: unique.len() }
         };
-        chosen.into_iter().map(group_of).collect()
+        let mut groups = Vec::from_iter(chosen.into_iter().map(group_of));
+        let members = BTreeSet::from_iter(groups.iter().flat_map(|it| it.proteins.clone()));
+        groups.iter_mut().for_each(|group| group.subsets.retain(|it| !members.contains(it)));
+        groups
     }
 }
 
-/// A greedy set cover: the chosen proteins, and how many of them hold each sequence.
-fn fewest_explaining<'a>(held: &[BTreeSet<&'a str>]) -> (Vec<usize>, BTreeMap<&'a str, usize>) {
+/// Each place at which `residues` have one of the `finder`'s sequences, with that one's number.
+fn pieces_of(protein: usize, residues: &[u8], finder: &AhoCorasick) -> Vec<(usize, Occurrence)> {
+    let (mut pieces, mut offset) = (Vec::new(), 0);
+    for chain in residues.split(|&it| it == STOP) {
+        let plain = Vec::from_iter(chain.iter().map(|&it| if it == b'I' { b'L' } else { it }));
+        let residue_at = |at: usize| chain.get(at).map_or('-', |&residue| residue.into());
+        for place in finder.find_overlapping_iter(&plain) {
+            let is_tryptic =
+                [place.start(), place.end()].iter().all(|&at| is_tryptic_end(chain, at));
+            let piece = Occurrence {
+                protein,
+                start: offset + place.start() + 1,
+                before: place.start().checked_sub(1).map_or('-', residue_at),
+                after: residue_at(place.end()),
+                is_evidence: is_tryptic || place.len() >= UNMISTAKABLE_LENGTH,
+            };
+            pieces.push((place.pattern().as_usize(), piece));
+        }
+        offset += chain.len() + 1;
+    }
+    pieces
+}
+
+/// A greedy set cover: the chosen proteins, and how many of them hold each sequence. A protein is
+/// chosen only for its `evidence`, and then explains all that it has in `held`.
+fn fewest_explaining<'a>(
+    held: &[BTreeSet<&'a str>],
+    evidence: &[BTreeSet<&'a str>],
+) -> (Vec<usize>, BTreeMap<&'a str, usize>) {
     let (mut chosen, mut holders) = (Vec::new(), BTreeMap::new());
     // A protein's gain only falls, so it is counted again only when it comes to the top.
-    let mut queue: BinaryHeap<_> =
-        held.iter().enumerate().map(|(at, own)| (own.len(), own.len(), Reverse(at))).collect();
-    while let Some((claimed @ 1.., size, Reverse(protein))) = queue.pop() {
-        let gain = held[protein].iter().filter(|each| !holders.contains_key(*each)).count();
+    // The sequences break a tie, so that the order of the file does not.
+    let entry = |at: usize| (evidence[at].len(), (held[at].len(), Reverse(&held[at])), Reverse(at));
+    let mut queue = BinaryHeap::from_iter((0..held.len()).map(entry));
+    while let Some((claimed @ 1.., rank, Reverse(protein))) = queue.pop() {
+        let gain = evidence[protein].iter().filter(|each| !holders.contains_key(*each)).count();
         if gain < claimed {
-            queue.push((gain, size, Reverse(protein)));
+            queue.push((gain, rank, Reverse(protein)));
             continue;
         }
         chosen.push(protein);
@@ -146,7 +192,7 @@ fn fewest_explaining<'a>(held: &[BTreeSet<&'a str>]) -> (Vec<usize>, BTreeMap<&'
     }
     // Later choices may together explain all that an earlier one did.
     chosen.retain(|&protein| {
-        let is_needed = held[protein].iter().any(|sequence| holders[sequence] == 1);
+        let is_needed = evidence[protein].iter().any(|sequence| holders[sequence] == 1);
         if !is_needed {
             held[protein].iter().for_each(|&sequence| *holders.entry(sequence).or_insert(1) -= 1);
         }

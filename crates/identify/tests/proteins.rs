@@ -1,0 +1,60 @@
+//! Which proteins some accepted peptides are a reason to report.
+
+use spectramesh_identify::Proteins;
+
+fn infer(fasta: &str, accepted: &str) -> Proteins {
+    let sequences = accepted.split(' ').map(|it| (it.to_owned(), true)).collect();
+    Proteins::infer(fasta.as_bytes(), &sequences).unwrap()
+}
+
+/// Each group's proteins, and its subsets in brackets.
+fn groups(fasta: &str, accepted: &str) -> Vec<String> {
+    let found = infer(fasta, accepted);
+    let names = |places: &[usize]| {
+        let mut names = Vec::from_iter(places.iter().map(|&at| &*found.proteins[at].accession));
+        names.sort_unstable();
+        names.join("+")
+    };
+    found
+        .groups
+        .iter()
+        .map(|it| format!("{}[{}]", names(&it.proteins), names(&it.subsets)))
+        .collect()
+}
+
+#[test]
+fn a_short_piece_that_trypsin_cannot_cut_claims_no_protein() {
+    let fasta = ">uncut\nGTPISELLREQ\n>cut\nGTKLSELLREQ\n>first\nMLSELLRG\n>long\nGASLYNTVATLG\n";
+    assert_eq!(groups(fasta, "LSELLR SLYNTVATL"), ["cut+first[]", "long[]"]);
+    assert_eq!(infer(fasta, "LSELLR").accessions_of("LSELLR"), ["cut", "first"]);
+}
+
+#[test]
+fn nor_does_it_claim_a_protein_that_shares_another_peptide() {
+    let fasta = ">pathogen\nAAAAAKGPLSELLR\n>host\nAAAAAKCCCCCK\n";
+    assert_eq!(groups(fasta, "AAAAAK CCCCCK LSELLR"), ["host[pathogen]"]);
+}
+
+#[test]
+fn a_protein_that_is_there_still_explains_such_a_piece() {
+    let fasta = ">pathogen\nGKLSELLR\n>host\nAAAAAKGPLSELLR\n";
+    assert_eq!(groups(fasta, "AAAAAK LSELLR"), ["host[pathogen]"]);
+}
+
+#[test]
+fn a_stop_ends_a_chain_and_counts_as_a_place() {
+    let found = infer(">cut\nKVICS*AEPK\n>whole\nGG*AA*VICSAEPK*G\n", "VLCSAEPK");
+    assert_eq!(found.accessions_of("VICSAEPK"), ["whole"]);
+    let place = &found.occurrences_of("VICSAEPK")[0];
+    assert_eq!((place.start, place.before, place.after), (7, '-', '-'));
+}
+
+#[test]
+fn strains_that_differ_only_in_the_hosts_peptides_are_one_group_in_any_order() {
+    let mut entries =
+        [">host\nAAKCCKDDKFFK\n", ">a\nAAKDDKEEK\n", ">b\nAAKCCKEEK\n", ">c\nFFKEEK\n"];
+    for _ in 0..2 {
+        assert_eq!(groups(&entries.concat(), "AAK CCK DDK EEK FFK"), ["host[c]", "a+b[c]"]);
+        entries.reverse();
+    }
+}
