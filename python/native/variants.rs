@@ -53,12 +53,13 @@ impl Shifts {
         let results: Vec<SpectrumResult> = from_json(results)?;
         let mut rest = &results[..];
         let found = self.trials.iter().filter_map(|(id, trial)| {
-            let it = trial.judge(rest.split_off(..trial.shifts.len())?)?;
+            let it = trial.judge(rest.split_off(..trial.searches)?)?;
             Some(json!({
                 "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
                 "explanations": it.explanations, "confident": it.is_confident,
                 "first_site": it.sites.0, "last_site": it.sites.1, "shifted_ions": it.shifted_ions,
                 "margin": it.margin, "isotope_error": it.isotope_error, "fasta_peptide": it.unshifted,
+                "held_peptide": it.held_peptide,
                 "shifts_tried": trial.shifts, "hit": (it.hit.lab, it.hit.deposit, it.hit.index, it.hit.score),
             }))
         });

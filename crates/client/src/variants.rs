@@ -29,7 +29,7 @@ pub struct VariantSearch {
     results: Vec<SpectrumResult>,
     /// In the order of the run.
     pub found: Vec<Variant>,
-    /// It counts each shift that was tried as a spectrum.
+    /// It counts each spectrum that a trial had searched.
     pub summary: RunSummary,
 }
 
@@ -56,9 +56,9 @@ impl VariantSearch {
         self.summary.add(&answer);
         self.results.extend(answer.results);
         while let Some((file, id, trial)) =
-            self.open.pop_front_if(|(.., trial)| trial.shifts.len() <= self.results.len())
+            self.open.pop_front_if(|(.., trial)| trial.searches <= self.results.len())
         {
-            let candidate = trial.judge(self.results.drain(..trial.shifts.len()).as_slice());
+            let candidate = trial.judge(self.results.drain(..trial.searches).as_slice());
             let shifts_tried = trial.shifts;
             self.found.extend(candidate.map(|candidate| Variant {
                 file,
@@ -135,6 +135,9 @@ impl VariantSearch {
             ("deposit", &|it| it.candidate.hit.deposit.to_string()),
             ("index", &|it| it.candidate.hit.index.to_string()),
             ("shifts_tried", &|it| format!("[{}]", listed(&it.shifts_tried))),
+            ("held_peptide", &|it| {
+                labs_cell(it.candidate.held_peptide.as_deref().unwrap_or_default())
+            }),
         ];
         table(out, ["", ""], columns, self.best_first())
     }

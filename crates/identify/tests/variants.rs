@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use api::{Hit, QuerySpectrum, SearchRequest, Verdict};
+use api::{Hit, QuerySpectrum, SearchRequest, SpectrumResult, Verdict};
 use formats::Composition;
-use spectramesh_identify::{assess, decoy_of, search_options};
+use spectramesh_identify::{Candidate, Parents, ShiftTrial, assess, decoy_of, search_options};
 
 const PROTON: f64 = 1.007_276;
 const WATER: f64 = 18.010_565;
@@ -26,8 +26,8 @@ fn spectrum_of(peptide: &str, isotope: u8) -> QuerySpectrum {
     QuerySpectrum { id: String::new(), precursor_mz, charge: Some(2), mz, intensity }
 }
 
-fn verdict(query: &QuerySpectrum, held: &str) -> Verdict {
-    let hit = Hit {
+fn hit_of(held: &str) -> Hit {
+    Hit {
         score: 0.9,
         peptide: held.to_owned(),
         charge: 2,
@@ -37,9 +37,12 @@ fn verdict(query: &QuerySpectrum, held: &str) -> Verdict {
         deposit: 1,
         index: 0,
         usi: None,
-    };
+    }
+}
+
+fn verdict(query: &QuerySpectrum, held: &str) -> Verdict {
     let options = search_options(&mut SearchRequest::default()).unwrap();
-    let found = assess((query, &[hit]), Some((query, &[])), &options);
+    let found = assess((query, &[hit_of(held)]), Some((query, &[])), &options);
     assert_eq!(found.winner.is_none(), found.verdict == Verdict::Variant);
     found.verdict
 }
@@ -97,4 +100,55 @@ fn the_variants_of_a_long_peptide_take_little_longer_than_those_of_a_short_one()
     };
     let (short, long) = (least_time(1), least_time(5));
     assert!(long < 15 * short, "{long:?} against {short:?}");
+}
+
+const PARENT: &str = "DLYANTVLSGGTTMYPGIADR";
+
+fn candidate(query: &QuerySpectrum, others: &str) -> Candidate {
+    candidate_among(&[hit_of(PARENT)], query, others)
+}
+
+/// The FASTA file has [`PARENT`], and `others` as well.
+fn candidate_among(held: &[Hit], query: &QuerySpectrum, others: &str) -> Candidate {
+    let parents = Parents::read(format!(">P\n{PARENT}{others}\n").as_bytes()).unwrap();
+    let options = search_options(&mut SearchRequest::default()).unwrap();
+    let (trial, spectra) = ShiftTrial::new(query, &parents, &options).unwrap();
+    let search = |sent: &QuerySpectrum| {
+        let hits = held.iter().filter(|it| (it.precursor_mz - sent.precursor_mz).abs() < 0.01);
+        SpectrumResult { id: String::new(), hits: hits.cloned().collect() }
+    };
+    trial.judge(&Vec::from_iter(spectra.iter().map(search))).unwrap()
+}
+
+#[test]
+fn a_shift_that_most_ions_lack_is_not_confident() {
+    let real = spectrum_of("ELYANTVLSGGTTMYPGIADR", 0);
+    assert!(candidate(&real, "").is_confident);
+
+    // The wild type with a wrong precursor, and one stray peak.
+    let mut wild = QuerySpectrum { precursor_mz: real.precursor_mz, ..spectrum_of(PARENT, 0) };
+    wild.mz.push(real.mz[2]);
+    wild.intensity.push(100.0);
+    let found = candidate(&wild, "");
+    assert!(
+        found.shifted_ions >= 1 && !found.explanations.is_empty() && !found.is_confident,
+        "{found:?}"
+    );
+}
+
+#[test]
+fn a_peptide_of_the_fasta_file_is_no_confident_variant() {
+    let known = "DLYANTVLSGGSTMYPGIADR";
+    assert!(candidate(&spectrum_of(known, 0), "").is_confident);
+    let found = candidate(&spectrum_of(known, 0), known);
+    assert_eq!((found.unshifted.as_deref(), found.is_confident), (Some(known), false));
+}
+
+#[test]
+fn nor_is_a_peptide_that_a_lab_holds_at_another_charge() {
+    let host = "DLYANTVLSGGSTMYPGIADR";
+    let at_three = (spectrum_of(host, 0).precursor_mz * 2.0 + PROTON) / 3.0;
+    let held = [hit_of(PARENT), Hit { charge: 3, precursor_mz: at_three, ..hit_of(host) }];
+    let found = candidate_among(&held, &spectrum_of(host, 0), "");
+    assert_eq!((found.held_peptide.as_deref(), found.is_confident), (Some(host), false));
 }

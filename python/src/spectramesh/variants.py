@@ -39,6 +39,7 @@ class Variant:
     fasta_peptide: str | None
     shifts_tried: Sequence[float]
     hit: Hit
+    held_peptide: str | None = None
 
 
 @dataclass(frozen=True)

@@ -153,6 +153,14 @@ fn are_one_base_apart(old: u8, new: u8) -> bool {
 }
 
 impl Change {
+    pub fn keeps_sequence(&self) -> bool {
+        matches!(self.kind, Kind::Gains(_) | Kind::Unmodified)
+    }
+
+    pub fn adds_last_residue(&self, site: usize) -> bool {
+        matches!(self.kind, Kind::GetsNeighbour(_)) && site > 0
+    }
+
     /// Such as `A5->V` or `Oxidation on M3`.
     pub fn describe(&self, peptide: &Composition, site: usize) -> String {
         let residue = format!("{}{}", &peptide.sequence[site..=site], site + 1);

@@ -3,7 +3,7 @@
 use api::QuerySpectrum;
 
 use super::MAX_SHIFT;
-use super::explanation::{Residue, UNEXPLAINED, explanations};
+use super::explanation::{Change, Residue, UNEXPLAINED, explanations};
 use super::fragments::{Fragments, strongest_peaks};
 use crate::evidence::ISOTOPE_STEP;
 use crate::ions::{PROTON, WATER};
@@ -16,9 +16,7 @@ const SATELLITES: [f64; 5] = [0.0, ISOTOPE_STEP, 2.0 * ISOTOPE_STEP, -AMMONIA, -
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Fit {
-    /// What the bonds earn.
-    pub of_ions: f64,
-    /// That, less what the change and an isotope error cost.
+    /// What the bonds earn, less what the change and an isotope error cost.
     pub evidence: f64,
     /// Exactly 0 if the masses agree.
     pub shift: f64,
@@ -62,7 +60,6 @@ impl Fit {
             let shifted =
                 moved.iter().enumerate().filter_map(|(at, it)| it[usize::from(at < site)]);
             (shift.abs() <= MAX_SHIFT).then(|| Fit {
-                of_ions: earned[site],
                 evidence: evidence + if isotope_error == 0 { 0.0 } else { ISOTOPE_ERROR },
                 shift,
                 isotope_error,
@@ -72,6 +69,29 @@ impl Fit {
             })
         });
         fits.max_by(|a, b| a.evidence.total_cmp(&b.evidence))
+    }
+
+    /// The spectrum unchanged, with its monoisotopic precursor at its own charge and the next ones.
+    pub fn at_nearby_charges(
+        &self,
+        query: &QuerySpectrum,
+        fragments: &Fragments,
+    ) -> Vec<QuerySpectrum> {
+        let mass = fragments.mass - f64::from(self.isotope_error) * ISOTOPE_STEP;
+        // Few labs hold a peptide only at charge 1.
+        let lowest = fragments.charge - u8::from(fragments.charge > 2);
+        let at_charge = |charge: u8| {
+            let (mz, intensity) = strongest_peaks(query).into_iter().unzip();
+            let precursor_mz = mass / f64::from(charge) + PROTON;
+            QuerySpectrum {
+                id: String::new(),
+                precursor_mz,
+                charge: Some(charge.into()),
+                mz,
+                intensity,
+            }
+        };
+        (lowest..=fragments.charge.saturating_add(1)).map(at_charge).collect()
     }
 
     /// The spectrum as `peptide` itself would have given it: the shifted ions are moved back.
@@ -101,6 +121,22 @@ impl Fit {
         let precursor_mz = mass / f64::from(fragments.charge) + PROTON;
         QuerySpectrum { id: String::new(), precursor_mz, charge: query.charge, mz, intensity }
     }
+}
+
+/// Each change that has the fit's shift at one of its sites, with that site. The likeliest is first.
+pub(super) fn changes_of(
+    fit: &Fit,
+    peptide: &[Residue],
+    fragments: &Fragments,
+) -> Vec<(usize, Change)> {
+    let mut changes = Vec::from_iter((fit.sites.0..=fit.sites.1).flat_map(|site| {
+        let found = explanations(peptide, site, fit.shift, fragments.mass_tolerance);
+        found.map(move |change| (site, change))
+    }));
+    changes.sort_by(|a, b| {
+        a.1.cost.total_cmp(&b.1.cost).then((b.0 == fit.site).cmp(&(a.0 == fit.site)))
+    });
+    changes
 }
 
 /// The mass before each bond, and the whole peptide's.

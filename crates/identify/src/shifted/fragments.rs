@@ -25,6 +25,8 @@ pub(super) struct Fragments {
     /// Each mass with a weight from 0 to 1, the lightest first. A peak without an isotope peak
     /// counts as singly charged.
     pub weighted: Vec<(f64, f64)>,
+    /// The strongest peaks as they were measured, by rising m/z.
+    peaks: Vec<(f64, f64)>,
     tolerance: FragmentTolerance,
 }
 
@@ -82,6 +84,7 @@ impl Fragments {
             charge,
             isotope_errors: options.isotope_errors.to_vec(),
             weighted,
+            peaks,
             tolerance: options.fragment,
         })
     }
@@ -89,6 +92,14 @@ impl Fragments {
     /// In Da, for a singly charged fragment.
     pub fn tolerance_at(&self, mass: f64) -> f64 {
         f64::from(self.tolerance.reach(position_of(mass))) / 1000.0
+    }
+
+    /// The distance and the intensity of the nearest peak, if it is within the tolerance.
+    pub fn peak_near(&self, mz: f64) -> Option<(f64, f64)> {
+        let next = self.peaks.partition_point(|it| it.0 < mz);
+        let around = self.peaks[next.saturating_sub(1)..].iter().take(2);
+        let nearest = around.map(|it| ((it.0 - mz).abs(), it.1)).min_by(|a, b| a.0.total_cmp(&b.0));
+        nearest.filter(|it| it.0 <= self.tolerance_at(mz))
     }
 
     /// The weight of the strongest fragment of this mass, if there is one.

@@ -8,14 +8,17 @@ mod explanation;
 mod fit;
 mod fragments;
 mod parents;
+mod refutation;
 
 use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
+use formats::Composition;
 use spectra::SearchOptions;
 
-use self::explanation::{Residue, explanations};
-use self::fit::Fit;
+use self::explanation::Residue;
+use self::fit::{Fit, changes_of};
 use self::fragments::Fragments;
 pub use self::parents::Parents;
+use self::refutation::is_refuted;
 use crate::evidence::to_millionths;
 use crate::{ions, peptide_key};
 
@@ -53,6 +56,8 @@ pub struct Candidate {
     pub margin: f64,
     /// A peptide of the FASTA file that explains the ions as well with no shift.
     pub unshifted: Option<String>,
+    /// A lab's peptide that does so, perhaps at another charge.
+    pub held_peptide: Option<String>,
     pub is_confident: bool,
 }
 
@@ -72,8 +77,10 @@ pub struct ShiftTrial {
     fragments: Fragments,
     /// The parents that fit it best, with their sequences. The best comes first.
     fits: Vec<(Fit, String)>,
-    /// In Da, one for each of the spectra to search.
+    /// In Da, one for each of the first spectra to search.
     pub shifts: Vec<f64>,
+    /// How many spectra there are to search.
+    pub searches: usize,
 }
 
 impl ShiftTrial {
@@ -97,21 +104,27 @@ impl ShiftTrial {
                 spectra.push(fit.undo_in(query, parent, &fragments));
             }
         }
+        // The changed sequence may be a host's, which the FASTA file lacks and a lab holds.
+        let may_be_substituted = |(fit, parent): &(Fit, Vec<Residue>)| {
+            fit.shift != 0.0
+                && fit.evidence >= EVIDENCE_OF_A_GUESS
+                && changes_of(fit, parent, &fragments).iter().any(|it| !it.1.keeps_sequence())
+                && !is_refuted(fit, parent, &fragments)
+        };
+        if let Some((fit, _)) = fits.iter().find(|it| may_be_substituted(it)) {
+            spectra.extend(fit.at_nearby_charges(query, &fragments));
+        }
         let sequence =
             |parent: Vec<Residue>| parent.iter().map(|it| char::from(it.letter)).collect();
         let fits = fits.into_iter().map(|(fit, parent)| (fit, sequence(parent))).collect();
-        (!spectra.is_empty()).then_some((ShiftTrial { fragments, fits, shifts }, spectra))
+        let searches = spectra.len();
+        (searches > 0).then_some((ShiftTrial { fragments, fits, shifts, searches }, spectra))
     }
 
     /// `results` are those of the trial's spectra. `None` if the best hit needs no shift.
     pub fn judge(&self, results: &[SpectrumResult]) -> Option<Candidate> {
-        let weighed = results.iter().flat_map(|result| &result.hits).filter_map(|hit| {
-            let parts = ions::composition_of(&hit.peptide)?;
-            let residues = Residue::all_of(&parts)?;
-            let fit = Fit::best(&residues, &self.fragments)?;
-            Some((fit.evidence + COSINE_WEIGHT * hit.score, fit, hit, parts, residues))
-        });
-        let mut weighed = Vec::from_iter(weighed);
+        let (of_shifts, of_charges) = results.split_at(self.shifts.len().min(results.len()));
+        let mut weighed = Vec::from_iter(self.weigh(of_shifts));
         weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
         let (evidence, fit, hit, parts, residues) =
             weighed.first().filter(|it| it.1.shift != 0.0)?;
@@ -124,16 +137,17 @@ impl ShiftTrial {
         let margin = to_millionths(evidence - RIVAL_WEIGHT * rivals.fold(0.0, f64::max));
         let unshifted =
             self.fits.iter().find(|it| it.0.shift == 0.0 && it.0.evidence >= fit.evidence);
-        let is_outdone = unshifted.is_some_and(|it| it.0.of_ions > fit.of_ions + 1.0);
 
-        let sites = fit.sites.0..=fit.sites.1;
-        let mut changes = Vec::from_iter(sites.flat_map(|site| {
-            let found = explanations(residues, site, fit.shift, self.fragments.mass_tolerance);
-            found.map(move |change| (site, change))
-        }));
-        changes.sort_by(|a, b| {
-            a.1.cost.total_cmp(&b.1.cost).then((b.0 == fit.site).cmp(&(a.0 == fit.site)))
-        });
+        let changes = changes_of(fit, residues, &self.fragments);
+        // The library's own sequence with a modification only confirms that modification.
+        let is_modified = changes.first().is_some_and(|it| it.1.keeps_sequence());
+        let is_other = |known: &str| !is_modified || peptide_key(known) != sequence;
+        let held_peptide = (self.weigh(of_charges))
+            .filter(|it| {
+                it.1.shift == 0.0 && it.1.evidence >= fit.evidence && is_other(&it.3.sequence)
+            })
+            .max_by(|a, b| a.0.total_cmp(&b.0));
+        let is_known = held_peptide.is_some() || unshifted.is_some_and(|it| is_other(&it.1));
         Some(Candidate {
             hit: (*hit).clone(),
             delta_mass: changes.first().map_or(fit.shift, |it| it.1.mass),
@@ -144,9 +158,24 @@ impl ShiftTrial {
             isotope_error: fit.isotope_error,
             margin,
             unshifted: unshifted.map(|it| it.1.clone()),
+            held_peptide: held_peptide.map(|it| it.2.peptide.clone()),
             is_confident: margin >= CONFIDENT_MARGIN
                 && fit.shifted_ions >= if changes.is_empty() { MIN_SHIFTED_IONS } else { 1 }
-                && !is_outdone,
+                && !is_known
+                && !is_refuted(fit, residues, &self.fragments),
+        })
+    }
+
+    /// Each hit with its evidence, its fit, and its peptide.
+    fn weigh<'a>(
+        &self,
+        results: &'a [SpectrumResult],
+    ) -> impl Iterator<Item = (f64, Fit, &'a Hit, Composition, Vec<Residue>)> {
+        results.iter().flat_map(|result| &result.hits).filter_map(|hit| {
+            let parts = ions::composition_of(&hit.peptide)?;
+            let residues = Residue::all_of(&parts)?;
+            let fit = Fit::best(&residues, &self.fragments)?;
+            Some((fit.evidence + COSINE_WEIGHT * hit.score, fit, hit, parts, residues))
         })
     }
 }
