@@ -3,6 +3,7 @@
 
 import { conditionsOf, contextCell, contextOf, FIELDS } from "./context.js";
 import { cellOf, inert } from "./download.js";
+import { finalVerdictOf, isConfident } from "./verdict.js";
 
 /** @import { Run } from "./run.js" */
 /** @import { Hit, Match, Result } from "./types.js" */
@@ -56,8 +57,8 @@ export function* matchTable(run) {
       ...sourceOf(hit, result),
       ...(qValues ?? { q_value: 1, identified: false, peptide_q_value: 1 }),
       context: inert(contextCell(contextOf(hit, answer))),
-      confident: assessment.verdict === "confident",
-      verdict: assessment.verdict,
+      confident: isConfident(result),
+      verdict: finalVerdictOf(result),
       unproven_order: assessment.unproven_order,
       missing_lab_count: Object.keys(answer.coverage.missing).length,
       status: answer.status,

@@ -17,7 +17,7 @@
  *
  * @typedef {{verdict: string, target: Match | null, unproven_order: string | null, winner: object | null}} Assessment
  *
- * @typedef {{q_value: number, identified: boolean, peptide_q_value: number}} QValues
+ * @typedef {{q_value: number, confident: boolean, identified: boolean, peptide_q_value: number}} QValues
  *
  * @typedef {Record<string, string>} Context
  *

@@ -8,6 +8,7 @@ import { whyUnanswered } from "./run-coverage.js";
 
 const MOST_NAMED_MISSING = 5;
 const DOUBTS = {
+  confident: "The decoys show that chance gives as good a match among so many spectra.",
   weak: "The best match has too few b and y ions, or another peptide fits almost as well.",
   decoy_won: "A decoy made from this spectrum found as good a match, so these hits may be chance.",
   mass_mismatch: "The best match does not have this precursor's mass. The spectrum may be of a modified form of it.",
@@ -17,7 +18,10 @@ const DOUBTS = {
 };
 const NOT_JUDGED = "A match is judged only with 10 hits, the best of each peptide, and a lowest score of 0.";
 
-export const isConfident = (result) => result.assessment?.verdict === "confident";
+/** The whole file may take back a spectrum's own verdict. */
+export const finalVerdictOf = (result) => (result.assessment?.verdict === "confident" && result.qValues?.confident === false ? "weak" : result.assessment?.verdict);
+
+export const isConfident = (result) => finalVerdictOf(result) === "confident";
 
 /** The place of the confident match, which need not have the best score. Without one, the first. */
 export const bestPlaceOf = (result) => (isConfident(result) ? result.assessment.target.rank - 1 : 0);

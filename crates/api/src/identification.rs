@@ -36,7 +36,8 @@ pub struct Assessment {
 }
 
 /// A `confident` match beats its decoy and its rivals. That gives it no error rate: only a run's
-/// q-values do. A `weak` one beats its decoy, but has too little evidence, or a rival with almost as
+/// q-values do, and they also tell whether it stays confident among all of its file's spectra.
+/// A `weak` one beats its decoy, but has too little evidence, or a rival with almost as
 /// much. A spectrum of `unknown_charge` has no decoy. With `mass_mismatch` the peptide does not have
 /// the precursor's mass, so it may lack a modification. With `variant` the ions favour a close
 /// variant of the peptide, such as a deamidated form or two residues in the other order.
@@ -98,7 +99,7 @@ pub struct Winner {
     pub decoy: bool,
 }
 
-/// The `winner` of every spectrum of a run that has one. Leaving out decoys falsifies the result.
+/// The `winner` of every spectrum of a file that has one. Leaving out decoys falsifies the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QValuesRequest {
@@ -119,6 +120,9 @@ pub struct QValuesAnswer {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QValues {
     pub q_value: f64,
+    /// The match stands out from what chance gives in its whole file. If not, a verdict of
+    /// `confident` becomes `weak`.
+    pub confident: bool,
     /// The match is confident, and its q-value is within the false discovery rate.
     pub identified: bool,
     /// Counted over peptides, each by its best spectrum.
@@ -131,6 +135,7 @@ impl QValues {
     /// For a spectrum that did not win a competition.
     pub const NONE: QValues = QValues {
         q_value: 1.0,
+        confident: false,
         identified: false,
         peptide_q_value: 1.0,
         peptide_identified: false,

@@ -60,7 +60,8 @@ pub use acquisition::Acquisition;
 pub use format::Format;
 pub use identifications::{
     AnnotatedRun, CONFIDENT_MARGIN, ColumnChoice, Confidence, DECOY_MARGIN_FACTOR, Identifications,
-    LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, path_as_text, run_stem,
+    LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, least_confident_margin,
+    path_as_text, run_stem,
 };
 pub use inspection::{Inspection, inspect};
 pub use mzml::start::start_of_run;

@@ -93,7 +93,8 @@ fn compete(
         }
         (Some(target), _) => {
             let winner = as_winner(target, false);
-            (if is_confident(&winner) { Verdict::Confident } else { Verdict::Weak }, Some(winner))
+            let is_clear = winner.margin >= CONFIDENT_MARGIN;
+            (if is_clear { Verdict::Confident } else { Verdict::Weak }, Some(winner))
         }
         (None, Some((found, (query, hits)))) => {
             let winner = explains_precursor(query, hits, found).then(|| as_winner(found, true));
@@ -106,8 +107,4 @@ fn compete(
         .as_ref()
         .and_then(|target| residue_order::unproven(&pair.trusted_peaks, target, options.fragment));
     Assessment { verdict, target, decoy, unproven_order, winner }
-}
-
-pub(crate) fn is_confident(winner: &Winner) -> bool {
-    !winner.decoy && winner.margin >= CONFIDENT_MARGIN
 }

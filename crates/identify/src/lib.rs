@@ -6,7 +6,7 @@
 //! 1. [`with_decoys`] adds a decoy for each spectrum of a batch, so both have the same coverage.
 //! 2. [`assess_batch`] weighs the hits by their b and y ions, lets target and decoy compete, and
 //!    holds a winning target against its close variants.
-//! 3. [`q_values`] counts the decoys that won over a whole run.
+//! 3. [`q_values`] counts the decoys that won over a whole run, and judges each file by its own.
 //! 4. [`Proteins`] finds the peptides in a FASTA file, and groups the proteins.
 //! 5. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
 
@@ -31,9 +31,9 @@ pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
-pub use q_value::{error_of_confident, q_values};
+pub use q_value::{error_of_confident, least_margin, pooled_q_values, q_values};
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
-pub use warnings::warnings;
+pub use warnings::{file_warnings, rate_warnings};
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.
 pub fn peptide_key(peptide: &str) -> String {

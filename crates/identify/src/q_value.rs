@@ -5,19 +5,36 @@ use std::collections::HashMap;
 use api::{QValues, Winner};
 use formats::WRONG_TARGETS_PER_DECOY;
 
-use crate::competition::is_confident;
 use crate::peptide_key;
 
-/// The estimated share of wrong matches among a run's confident ones: the highest q-value that any
-/// of them has, and so the lowest rate at which all are identified. `None` if none is confident.
-pub fn error_of_confident(winners: &[Winner]) -> Option<f64> {
-    let q_values = estimate(&Vec::from_iter(winners)).into_iter().zip(winners);
-    q_values.filter(|each| is_confident(each.1)).map(|each| each.0).reduce(f64::max)
+/// The least margin of a confident match among one file's `winners`, or infinity if it has none.
+pub fn least_margin(winners: &[Winner]) -> f64 {
+    formats::least_confident_margin(winners.iter().map(|it| (it.margin, it.decoy)))
 }
 
-/// One for each winner of a whole run, in their order.
+fn are_confident(file: &[Winner]) -> impl Iterator<Item = bool> {
+    let least = least_margin(file);
+    file.iter().map(move |winner| !winner.decoy && winner.margin >= least)
+}
+
+/// The estimated share of wrong matches among a file's confident ones: the highest q-value that any
+/// of them has, and so the lowest rate at which all are identified. `None` if none is confident.
+pub fn error_of_confident(winners: &[Winner]) -> Option<f64> {
+    let q_values = estimate(&Vec::from_iter(winners)).into_iter().zip(are_confident(winners));
+    q_values.filter(|each| each.1).map(|each| each.0).reduce(f64::max)
+}
+
+/// One for each winner of a whole file, in their order.
 pub fn q_values(winners: &[Winner], fdr: f64) -> Vec<QValues> {
-    let of_spectra = estimate(&Vec::from_iter(winners));
+    pooled_q_values(&[winners], fdr)
+}
+
+/// One for each winner of each file, in their order. The q-values are counted over all files, but
+/// only its own file makes a match confident, so a rich run lends nothing to a blank.
+pub fn pooled_q_values(files: &[impl AsRef<[Winner]>], fdr: f64) -> Vec<QValues> {
+    let winners = Vec::from_iter(files.iter().flat_map(AsRef::as_ref));
+    let confident = Vec::from_iter(files.iter().flat_map(|file| are_confident(file.as_ref())));
+    let of_spectra = estimate(&winners);
 
     // For each peptide, target and decoy apart, the place of its best spectrum.
     let (mut numbers, mut best_spectra) = (HashMap::new(), Vec::new());
@@ -33,11 +50,12 @@ pub fn q_values(winners: &[Winner], fdr: f64) -> Vec<QValues> {
         }
         peptide_numbers.push(number);
     }
-    let of_peptides = estimate(&Vec::from_iter(best_spectra.iter().map(|&best| &winners[best])));
+    let of_peptides = estimate(&Vec::from_iter(best_spectra.iter().map(|&best| winners[best])));
 
-    let is_identified = |place: usize| is_confident(&winners[place]) && of_spectra[place] <= fdr;
+    let is_identified = |place: usize| confident[place] && of_spectra[place] <= fdr;
     let values = peptide_numbers.into_iter().enumerate().map(|(place, peptide)| QValues {
         q_value: of_spectra[place],
+        confident: confident[place],
         identified: is_identified(place),
         peptide_q_value: of_peptides[peptide],
         peptide_identified: is_identified(best_spectra[peptide]) && of_peptides[peptide] <= fdr,

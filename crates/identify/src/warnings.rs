@@ -2,11 +2,11 @@
 
 use std::borrow::Borrow;
 
-use api::{Assessment, Verdict, Winner};
-use formats::Acquisition;
+use api::{Assessment, Verdict};
+use formats::{Acquisition, CONFIDENT_MARGIN};
 use spectra::{PrecursorTolerance, SearchOptions};
 
-use crate::{error_of_confident, precursor};
+use crate::precursor;
 
 /// Data-dependent methods isolate at most this much of the m/z range.
 const WIDEST_DDA_WINDOW: f64 = 4.5;
@@ -17,21 +17,17 @@ const CENTRED_SHARE: f64 = 0.3;
 /// About this share of confident matches are near-isomers, whatever the q-values say.
 const LEAST_ERROR: f64 = 0.005;
 
-/// Whole sentences, each naming what to change.
-pub fn warnings(
+/// Whole sentences about one file, each naming what to change. The verdicts are the final ones.
+pub fn file_warnings(
     spectra: impl IntoIterator<Item = (Acquisition, impl Borrow<Assessment>)>,
     options: &SearchOptions,
-    fdr: f64,
 ) -> Vec<String> {
-    let spectra = spectra.into_iter();
-    let count = spectra.size_hint().0;
-    let (mut run, mut winners, mut errors) =
-        (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
+    let (mut run, mut errors, mut withheld) = (Vec::new(), Vec::new(), 0);
     for (acquisition, assessment) in spectra {
-        let Assessment { verdict, target, winner, .. } = assessment.borrow();
+        let Assessment { verdict, target, .. } = assessment.borrow();
         run.push((acquisition, *verdict));
-        // The estimate reads no peptide.
-        winners.extend(winner.as_ref().map(|it| Winner { peptide: String::new(), ..*it }));
+        let is_clear = target.as_ref().is_some_and(|it| it.margin >= CONFIDENT_MARGIN);
+        withheld += usize::from(is_clear && *verdict == Verdict::Weak);
         let confident = target.as_ref().filter(|_| *verdict == Verdict::Confident);
         errors.extend(confident.map(|target| target.mass_error_ppm));
     }
@@ -70,21 +66,31 @@ pub fn warnings(
             "have hits but no known charge, so they have no decoy and cannot be identified. \
              Convert the run with msconvert --filter chargeStatePredictor.",
         ),
+        (
+            withheld,
+            "have a match that would be confident alone, but is `weak` here. The file's decoys show \
+             that chance gives such margins among so many spectra.",
+        ),
     ];
     let mut warnings: Vec<_> = (counted.iter().filter(|(count, _)| *count > 0))
         .map(|(count, problem)| format!("{count} of {} spectra {problem}", run.len()))
         .collect();
     warnings.extend(off_centre(errors, options.precursor));
 
-    let confident = judged(Verdict::Confident);
-    if confident == 0 && in_trap + not_in_trap == 0 && !is_coarse {
+    if judged(Verdict::Confident) + withheld == 0 && in_trap + not_in_trap == 0 && !is_coarse {
         warnings.push(
             "No match is confident. The file does not say how its fragments were measured; if it \
              was in an ion trap, pass --fragment-da 0.5."
                 .to_owned(),
         );
     }
-    if let Some(error) = error_of_confident(&winners).filter(|&error| error > fdr) {
+    warnings
+}
+
+/// Whole sentences about a run's error rate. `error` is the estimate for its `confident` matches.
+pub fn rate_warnings(confident: usize, error: Option<f64>, fdr: f64) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if let Some(error) = error.filter(|&error| error > fdr) {
         warnings.push(format!(
             "Of the {confident} confident matches, the decoys estimate that {:.1}% are wrong, which \
              is more than --fdr {fdr}. In a run with few true matches the real share can be twice \

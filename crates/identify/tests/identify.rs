@@ -3,7 +3,10 @@ use std::collections::BTreeMap;
 use api::{Assessment, Hit, QuerySpectrum, SearchRequest, Verdict, Winner};
 use formats::Acquisition;
 use proptest::prelude::*;
-use spectramesh_identify::{Proteins, assess, decoy_of, q_values, search_options, warnings};
+use spectramesh_identify::{
+    Proteins, assess, decoy_of, error_of_confident, file_warnings, q_values, rate_warnings,
+    search_options,
+};
 
 /// y1 to y9 of LVNELTEFAK, and then b2 to b4, from a table of fragment masses.
 const IONS: [f64; 12] = [
@@ -198,7 +201,7 @@ fn a_run_that_does_not_fit_its_settings_is_told_which_flag_to_use() {
         let query = QuerySpectrum { precursor_mz: 582.31897 * (1.0 + ppm / 1e6), ..query(&IONS) };
         let assessment = compete(&query, &[hit("LVNELTEFAK", 0.9)], &[]);
         let mut request = SearchRequest { fragment_da: Some(fragment_da), ..Default::default() };
-        warnings([(acquisition, &assessment); 100], &search_options(&mut request).unwrap(), 0.01)
+        file_warnings([(acquisition, &assessment); 100], &search_options(&mut request).unwrap())
             .concat()
     };
     let dda = Acquisition { isolation_width: Some(2.0), ..Default::default() };
@@ -219,8 +222,8 @@ fn a_fasta_file_with_zero_bytes_is_refused() {
 #[test]
 fn a_run_with_few_matches_is_told_their_estimated_error() {
     let found = compete(&query(&IONS), &[hit("LVNELTEFAK", 0.9)], &[]);
-    let options = search_options(&mut SearchRequest::default()).unwrap();
-    let advice = warnings([(Acquisition::default(), &found); 25], &options, 0.01).concat();
+    let error = error_of_confident(&vec![found.winner.unwrap(); 25]);
+    let advice = rate_warnings(25, error, 0.01).concat();
     assert!(advice.contains("estimate that 4.0% are wrong") && advice.contains("candidate"));
 }
 

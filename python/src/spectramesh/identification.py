@@ -15,7 +15,7 @@ from .context import cell_of
 if TYPE_CHECKING:
     import pandas
 
-_NO_Q_VALUES = {"q_value": 1.0, "identified": False, "peptide_q_value": 1.0, "peptide_identified": False}
+_NO_Q_VALUES = {"q_value": 1.0, "confident": False, "identified": False, "peptide_q_value": 1.0, "peptide_identified": False}
 
 
 @dataclass(frozen=True)
@@ -29,7 +29,7 @@ class Match:
     q_value: float
     #: It is confident, and its q-value is within the false discovery rate. That takes about 100 matches.
     identified: bool
-    #: It beat its decoy and its rivals clearly. That makes it a candidate, and gives it no error rate.
+    #: It beat its decoy and its rivals by more than chance gives among these spectra. That makes it a candidate.
     confident: bool
     verdict: Literal["confident", "weak", "decoy_won", "mass_mismatch", "variant", "unknown_charge"]
     #: The residues, with `(?..)` around those whose order the ions do not prove, if there are any.
@@ -113,7 +113,7 @@ class MatchCollector:
         for result, assessment in zip(results, assessments):
             if target := assessment["target"]:
                 values = {**assessment, **target, **_NO_Q_VALUES, "id": result.id, "coverage": None}
-                values |= {"confident": assessment["verdict"] == "confident", "hit": result._hit(target["rank"] - 1)}
+                values["hit"] = result._hit(target["rank"] - 1)
                 # As for a hit, the frozen class's own constructor would be slow.
                 match = object.__new__(Match)
                 vars(match).update(zip(names, in_order(values)))
@@ -125,4 +125,6 @@ class MatchCollector:
         q_values = json.loads(_native.q_values(json.dumps(self._winners), fdr))
         for match, result, place in self._matches:
             vars(match).update({} if place is None else q_values[place], coverage=result.coverage)
+            if match.verdict == "confident" and not match.confident:
+                vars(match).update(verdict="weak")
         return Identifications([match for match, _, _ in self._matches], answer)

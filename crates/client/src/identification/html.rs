@@ -36,6 +36,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     for warning in &run.warnings {
         writeln!(out, r#"<p class="warning">{}"#, escape(warning))?;
     }
+    files(run, out)?;
     plots(run, out)?;
     let class = if run.summary.has_all_wanted() { "" } else { "warning" };
     let coverage = escape(&run.summary.to_string());
@@ -51,6 +52,32 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     table(out, ["Setting", "Value"], settings)?;
     peptides(run, out)?;
     run.variants.iter().try_for_each(|it| variants(it, out))
+}
+
+fn files(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    writeln!(out, "<h2>Each file by itself</h2>")?;
+    let rows = run.files.iter().map(|it| {
+        [
+            it.file.clone(),
+            it.spectra.to_string(),
+            it.identified_spectra.to_string(),
+            it.confident_spectra.to_string(),
+            it.confident_q_value.map(|it| format!("{:.1}%", it * 100.0)).unwrap_or_default(),
+            it.least_margin.map(|it| format!("{it:.2}")).unwrap_or_default(),
+        ]
+    });
+    table(
+        out,
+        [
+            "File",
+            "Spectra",
+            "Identified",
+            "Confident",
+            "Their estimated error",
+            "Their least margin",
+        ],
+        rows,
+    )
 }
 
 fn variants(search: &VariantSearch, out: &mut dyn Write) -> io::Result<()> {
@@ -88,8 +115,8 @@ fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     writeln!(
         out,
         "</div><p>Report only the identified matches. A match is confident if it beats its decoy and \
-         its close variants, and has a margin of {}. That makes it a candidate, and gives it no \
-         error rate. It is identified if its q-value is at most {} too. Decoys do not model \
+         its close variants, and has a margin of at least {} that stands out from its file's decoys. \
+         That makes it a candidate. It is identified if its q-value is at most {} too. Decoys do not model \
          near-isomers that no ion tells apart, or labels that are wrong throughout a library. I and \
          L count as the same. Protein groups have no error rate of their own.",
         identify::CONFIDENT_MARGIN,
@@ -108,8 +135,8 @@ fn plots(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         .write(out)?;
     writeln!(
         out,
-        "<figcaption>Targets (green) and decoys (orange) that won. Confident matches lie right of \
-         the line. Counts are on a square-root scale.</figcaption></figure><figure>"
+        "<figcaption>Targets (green) and decoys (orange) that won. No match left of the line is \
+         confident. Counts are on a square-root scale.</figcaption></figure><figure>"
     )?;
     let errors: Vec<_> = run.confident().map(|psm| psm.target.mass_error_ppm).collect();
     let reach =

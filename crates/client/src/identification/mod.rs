@@ -1,6 +1,7 @@
 //! The files that `spectramesh identify` writes. The `identify` crate computes what is in them.
 
 mod checkpoint;
+mod files;
 mod histogram;
 pub(crate) mod html;
 mod mzidentml;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
+pub use self::files::FileCounts;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
 pub use self::settings::Settings;
@@ -66,12 +68,6 @@ struct AssessedScan {
 
 fn no_q_values() -> QValues {
     QValues::NONE
-}
-
-/// What is asked of all spectra so often that it is not packed.
-struct Standing {
-    q_values: QValues,
-    is_confident: bool,
 }
 
 /// A spectrum with its best match, whether that is to be believed or not.
@@ -119,8 +115,10 @@ pub struct Identification {
     pub settings: Settings,
     /// Each with the hit behind its assessment's target.
     spectra: Packed<(AssessedScan, Option<WholeHit>)>,
-    /// One for each of `spectra`.
-    standings: Vec<Standing>,
+    /// One for each of `spectra`. They are asked for so often that they are not packed.
+    standings: Vec<QValues>,
+    /// One for each of the settings' files.
+    pub files: Vec<FileCounts>,
     /// The places in `spectra` of each [`Peptide`], best first.
     peptides: Vec<Vec<u32>>,
     proteins: Proteins,
@@ -140,8 +138,9 @@ impl Identification {
         unchecked_labs: BTreeMap<String, String>,
     ) -> io::Result<Identification> {
         let (mut summary, mut spectra) = (RunSummary::default(), Packed::default());
-        let (mut standings, mut winners, mut competed) =
-            (Vec::with_capacity(scans.len()), Vec::with_capacity(scans.len()), Vec::new());
+        // For each file, its count of spectra and its winners. The scans come file by file.
+        let mut sizes = vec![0; settings.files.len()];
+        let (mut winners, mut competed) = (vec![Vec::new(); sizes.len()], Vec::new());
         let (expected, mut scans) = (scans.len(), scans.drain());
         for batch in batches {
             let IdentifyAnswer { mut search, assessments } = batch?;
@@ -157,12 +156,9 @@ impl Identification {
                 let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
                 let context = hit.as_ref().and_then(|it| crate::context_of(it, &search.deposits));
                 let (id, q_values) = (result.id, QValues::NONE);
-                standings.push(Standing {
-                    q_values,
-                    is_confident: assessment.verdict == Verdict::Confident,
-                });
+                sizes[scan.file] += 1;
                 if let Some(winner) = &assessment.winner {
-                    winners.push(winner.clone());
+                    winners[scan.file].push(winner.clone());
                     competed.push(spectra.len() as u32);
                 }
                 let spectrum = AssessedScan {
@@ -185,14 +181,22 @@ impl Identification {
             ));
         }
 
-        for (&place, q_values) in competed.iter().zip(identify::q_values(&winners, settings.fdr)) {
-            standings[place as usize].q_values = q_values;
+        let mut standings = vec![QValues::NONE; spectra.len()];
+        for (&place, own) in competed.iter().zip(identify::pooled_q_values(&winners, settings.fdr))
+        {
+            standings[place as usize] = own;
+        }
+        let (mut files, mut first) = (Vec::new(), 0);
+        for ((path, size), winners) in settings.files.iter().zip(sizes).zip(&winners) {
+            files.push(FileCounts::new(path, first..first + size, winners, &standings));
+            first += size;
         }
         let mut run = Identification {
             settings,
             spectra,
             standings,
-            peptides: group_by_peptide(winners, &competed),
+            files,
+            peptides: group_by_peptide(&winners, &competed),
             proteins: Proteins::default(),
             summary,
             warnings: Vec::new(),
@@ -200,8 +204,9 @@ impl Identification {
         };
         // With no lab behind them, the results say nothing about the run.
         if run.summary.has_any_lab {
-            let all = run.spectra().map(|each| (each.scan.acquisition, each.assessment));
-            run.warnings = identify::warnings(all, &run.settings.options, run.settings.fdr);
+            let Counts { confident_spectra: count, confident_q_value: error, .. } = run.counts();
+            run.warnings = run.warnings_of_files();
+            run.warnings.extend(identify::rate_warnings(count, error, run.settings.fdr));
         }
         Ok(run)
     }
@@ -227,6 +232,14 @@ impl Identification {
                  are only candidates."
                     .to_owned(),
             );
+        } else if let count @ 1.. =
+            tsv::groups(self).filter(|it| !tsv::has_identified_peptide(&it.1)).count()
+        {
+            self.warnings.push(format!(
+                "{count} of {} protein groups have no identified peptide. They are only candidates, \
+                 and results.mztab leaves them out.",
+                self.proteins.groups.len()
+            ));
         }
         let accepted = Vec::from_iter(sequences.iter().filter(|each| *each.1).map(|each| each.0));
         let absent = accepted.iter().filter(|each| !self.proteins.occurrences.contains_key(**each));
@@ -248,17 +261,12 @@ impl Identification {
     }
 
     pub fn counts(&self) -> Counts {
-        let is_identified =
-            |each: &&Vec<u32>| self.standings[each[0] as usize].q_values.peptide_identified;
-        let confident = || self.standings.iter().filter(|each| each.is_confident);
+        let is_identified = |each: &&Vec<u32>| self.standings[each[0] as usize].peptide_identified;
+        let confident = || self.standings.iter().filter(|each| each.confident);
         Counts {
             confident_spectra: confident().count(),
-            confident_q_value: confident().map(|each| each.q_values.q_value).reduce(f64::max),
-            identified_spectra: self
-                .standings
-                .iter()
-                .filter(|each| each.q_values.identified)
-                .count(),
+            confident_q_value: confident().map(|each| each.q_value).reduce(f64::max),
+            identified_spectra: self.standings.iter().filter(|each| each.identified).count(),
             identified_peptides: self.peptides.iter().filter(is_identified).count(),
             protein_groups: self.settings.fasta.as_ref().map(|_| self.proteins.groups.len()),
         }
@@ -270,6 +278,7 @@ impl Identification {
         for (name, count) in json!(self.counts()).as_object().into_iter().flatten() {
             object[name] = count.clone();
         }
+        object["files"] = json!(self.files);
         object["warnings"] = json!(self.warnings);
         if let Some(variants) = &self.variants {
             object["variants"] = variants.to_json();
@@ -333,14 +342,14 @@ impl Identification {
     }
 
     fn confident(&self) -> impl Iterator<Item = Psm> {
-        self.psms_that(|standing| standing.is_confident)
+        self.psms_that(|standing| standing.confident)
     }
 
     fn identified(&self) -> impl Iterator<Item = Psm> {
-        self.psms_that(|standing| standing.q_values.identified)
+        self.psms_that(|standing| standing.identified)
     }
 
-    fn psms_that(&self, is_wanted: fn(&Standing) -> bool) -> impl Iterator<Item = Psm> {
+    fn psms_that(&self, is_wanted: fn(&QValues) -> bool) -> impl Iterator<Item = Psm> {
         let wanted = self.standings.iter().enumerate().filter(move |each| is_wanted(each.1));
         wanted.filter_map(|(place, _)| self.psm(place))
     }
@@ -357,8 +366,12 @@ impl Identification {
     }
 
     fn unpack(&self, place: usize) -> (AssessedScan, Option<WholeHit>) {
-        let (spectrum, hit) = self.spectra.get(place);
-        (AssessedScan { q_values: self.standings[place].q_values, ..spectrum }, hit)
+        let (mut spectrum, hit) = self.spectra.get(place);
+        spectrum.q_values = self.standings[place];
+        if spectrum.assessment.verdict == Verdict::Confident && !spectrum.q_values.confident {
+            spectrum.assessment.verdict = Verdict::Weak;
+        }
+        (spectrum, hit)
     }
 
     fn occurrences(&self, peptide: &str) -> &[Occurrence] {
@@ -375,8 +388,9 @@ impl Identification {
 }
 
 /// The `places` of the targets among `winners`, by peptide, and the best first.
-fn group_by_peptide(winners: Vec<api::Winner>, places: &[u32]) -> Vec<Vec<u32>> {
-    let mut targets = Vec::from_iter(winners.iter().zip(places).filter(|each| !each.0.decoy));
+fn group_by_peptide(winners: &[Vec<api::Winner>], places: &[u32]) -> Vec<Vec<u32>> {
+    let mut targets =
+        Vec::from_iter(winners.iter().flatten().zip(places).filter(|each| !each.0.decoy));
     targets.sort_by(|a, b| b.0.margin.total_cmp(&a.0.margin));
     let (mut numbers, mut peptides) = (HashMap::new(), Vec::new());
     for (winner, &place) in targets {

@@ -10,7 +10,7 @@ use std::path::Path;
 use identify::{Occurrence, ProteinGroup};
 use url::Url;
 
-use super::tsv::{best_peptide_q_value, groups};
+use super::tsv::{best_peptide_q_value, groups, has_identified_peptide};
 use super::{Identification, Psm};
 use crate::report::mztab::{Modifications, SOFTWARE, labs_text, or_null, take_apart};
 use crate::tables::{TableColumn, table};
@@ -30,9 +30,13 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     psms(run, out)
 }
 
-/// Where nothing is identified, the groups rest on matches that fail the rate.
+/// The others are only candidates.
+fn identified_groups(run: &Identification) -> impl Iterator<Item = (&ProteinGroup, Vec<Psm>)> {
+    groups(run).filter(|it| has_identified_peptide(&it.1))
+}
+
 fn has_proteins(run: &Identification) -> bool {
-    !run.proteins.groups.is_empty() && run.identified().next().is_some()
+    identified_groups(run).next().is_some()
 }
 
 fn null<Row>(_: &Row) -> String {
@@ -93,7 +97,7 @@ fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("modifications", &null),
         ("protein_coverage", &|(group, _)| format!("{:.4}", first(group).coverage)),
     ];
-    table(out, ["\nPRH\t", "PRT\t"], columns, groups(run))
+    table(out, ["\nPRH\t", "PRT\t"], columns, identified_groups(run))
 }
 
 fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {

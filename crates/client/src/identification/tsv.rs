@@ -80,7 +80,7 @@ pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<
 /// Each protein group with its confident spectra.
 pub(super) fn groups(run: &Identification) -> impl Iterator<Item = (&ProteinGroup, Vec<Psm>)> {
     let mut by_sequence: HashMap<String, Vec<usize>> = HashMap::new();
-    for place in (0..run.standings.len()).filter(|&place| run.standings[place].is_confident) {
+    for place in (0..run.standings.len()).filter(|&place| run.standings[place].confident) {
         let sequence = run.psm(place).and_then(|psm| sequence_of(&psm.target.peptide));
         by_sequence.entry(sequence.unwrap_or_default()).or_default().push(place);
     }
@@ -90,6 +90,10 @@ pub(super) fn groups(run: &Identification) -> impl Iterator<Item = (&ProteinGrou
     })
 }
 
+pub(super) fn has_identified_peptide(psms: &[Psm]) -> bool {
+    psms.iter().any(|psm| psm.spectrum.q_values.peptide_identified)
+}
+
 pub(super) fn best_peptide_q_value(psms: &[Psm]) -> f64 {
     psms.iter().map(|psm| psm.spectrum.q_values.peptide_q_value).fold(1.0, f64::min)
 }
@@ -97,11 +101,10 @@ pub(super) fn best_peptide_q_value(psms: &[Psm]) -> f64 {
 pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let names = |proteins: &[usize]| labs_cell(&run.accessions(proteins.iter().copied()).join(";"));
     let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
-    let is_identified = |psm: &Psm| psm.spectrum.q_values.peptide_identified;
     let columns: &[TableColumn<(&ProteinGroup, Vec<Psm>)>] = &[
         ("proteins", &|(group, _)| names(&group.proteins)),
         ("description", &|(group, _)| labs_cell(&first(group).description)),
-        ("has_identified_peptide", &|(_, psms)| psms.iter().any(is_identified).to_string()),
+        ("has_identified_peptide", &|(_, psms)| has_identified_peptide(psms).to_string()),
         ("best_peptide_q_value", &|(_, psms)| best_peptide_q_value(psms).to_string()),
         ("peptides", &|(group, _)| group.sequences.len().to_string()),
         ("unique_peptides", &|(group, _)| group.unique_sequences.to_string()),

@@ -111,6 +111,9 @@ impl Table {
 
     /// Makes the cut, once every row is known.
     pub fn finish(mut self) -> Result<Self, String> {
+        if self.summary.confidence == Confidence::Unknown {
+            super::least_margin::reject_weak_matches(&mut self.matches);
+        }
         if let Some(max_q) = self.max_q {
             if self.summary.confidence == Confidence::Unknown && !self.matches.is_empty() {
                 self.summary.confidence = confidence::estimate(&mut self.matches);

@@ -6,8 +6,8 @@ use spectramesh_identify::{CONFIDENT_MARGIN, error_of_confident, q_values};
 
 use crate::Outcome;
 
-const TRUE_MATCHES: [usize; 2] = [25, 200];
-const OTHER_SPECTRA: [usize; 3] = [100, 1000, 10_000];
+const TRUE_MATCHES: [usize; 3] = [0, 25, 200];
+const OTHER_SPECTRA: [usize; 4] = [100, 1000, 10_000, 30_000];
 const DRAWS: usize = 200;
 
 type Spectrum = Option<(Winner, Outcome)>;

@@ -22,7 +22,7 @@ use spectra::SearchOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::proteins::Sequences;
-use self::state::State;
+use self::state::{Progress, State};
 use super::search::INCOMPLETE;
 use crate::connection::Connection;
 use crate::output::warn;
@@ -126,10 +126,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let pause = (!arguments.once).then(|| Duration::from_secs(arguments.every));
     tokio::select! {
-        outcome = follower.follow(&subject, pause) => outcome,
-        _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
-        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        outcome = follower.follow(&subject, pause) => return outcome,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
     }
+    // The next start judges what this round has found.
+    if matches!(subject, Subject::Spectra(_)) && follower.state.judged_with.is_none() {
+        follower.state.save(&follower.state_path)?;
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
@@ -209,6 +214,7 @@ impl Follower {
         batches: &[(String, Vec<QuerySpectrum>)],
     ) -> anyhow::Result<Coverage> {
         let (mut lacked, mut is_unsaved) = (Coverage::default(), false);
+        let mut news = None::<SearchAnswer>;
         // A lab's budget may not last for all batches. In the file's order the same ones would
         // spend it every day.
         let mut furthest_behind_first = Vec::from_iter(batches);
@@ -229,12 +235,20 @@ impl Follower {
             is_unsaved |= progress.searched.len() < labs;
             if progress.is_behind(&answer.coverage) {
                 progress.merge(&mut answer, &request);
-                let assessed = identify::assess_batch(spectra, answer, &self.options);
-                is_unsaved = !self.report(spectra, &assessed)?;
-                if !is_unsaved {
-                    self.state.save(&self.state_path)?;
-                }
+                self.state.judged_with = None;
             }
+            answer.results.clear();
+            let news = news.get_or_insert_with(|| answer.clone());
+            news.contacts.extend(answer.contacts);
+            for (lab, contexts) in answer.deposits {
+                news.deposits.entry(lab).or_default().extend(contexts);
+            }
+        }
+        if let Some(news) =
+            news.filter(|_| self.state.judged_with.as_ref() != Some(&lacked.covered))
+        {
+            self.judge(batches, SearchAnswer { coverage: lacked.clone(), ..news })?;
+            (self.state.judged_with, is_unsaved) = (Some(lacked.covered.clone()), true);
         }
         if is_unsaved {
             self.state.save(&self.state_path)?;
@@ -276,18 +290,51 @@ impl Follower {
         Ok(self.gateways.search(request).await?)
     }
 
-    /// Prints the confident matches that are new, and says whether there were any.
+    /// Only the whole file tells which matches are confident. `news` has the round's coverage,
+    /// contacts and contexts.
+    fn judge(
+        &mut self,
+        batches: &[(String, Vec<QuerySpectrum>)],
+        mut news: SearchAnswer,
+    ) -> anyhow::Result<()> {
+        let (mut spectra, mut results, mut assessments) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, batch) in batches {
+            news.results = self.state.batches.get(key).map(Progress::results).unwrap_or_default();
+            if !news.results.is_empty() {
+                let mut assessed = identify::assess_batch(batch, news, &self.options);
+                spectra.extend(batch);
+                results.append(&mut assessed.search.results);
+                assessments.extend(assessed.assessments);
+                news = assessed.search;
+            }
+        }
+        self.report(
+            spectra,
+            &IdentifyAnswer { search: SearchAnswer { results, ..news }, assessments },
+        )
+    }
+
+    /// Prints the confident matches that are new.
     fn report(
         &mut self,
-        spectra: &[QuerySpectrum],
+        spectra: Vec<&QuerySpectrum>,
         assessed: &IdentifyAnswer,
-    ) -> anyhow::Result<bool> {
-        let reported_before = self.state.reported.len();
+    ) -> anyhow::Result<()> {
+        let winners =
+            Vec::from_iter(assessed.assessments.iter().filter_map(|it| it.winner.clone()));
+        let least_margin = identify::least_margin(&winners);
         let results = assessed.search.results.iter().zip(&assessed.assessments);
-        for (spectrum, (result, assessment)) in spectra.iter().zip(results) {
+        for (spectrum, (result, assessment)) in spectra.into_iter().zip(results) {
             let (Verdict::Confident, Some(found)) = (assessment.verdict, &assessment.target) else {
                 continue;
             };
+            let (id, hit) = (&spectrum.id, &result.hits[found.rank - 1]);
+            // A lab that is missing may have withdrawn a remembered hit.
+            if found.margin < least_margin
+                || !assessed.search.coverage.covered.contains_key(&hit.lab)
+            {
+                continue;
+            }
             let (reported, peptide) =
                 (&mut self.state.reported, identify::peptide_key(&found.peptide));
             // An earlier release remembered the place too.
@@ -295,7 +342,6 @@ impl Follower {
             if !reported.insert((digest_without_place(spectrum), peptide)) || is_known_by_place {
                 continue;
             }
-            let (id, hit) = (&spectrum.id, &result.hits[found.rank - 1]);
             let contact = assessed.search.contacts.get(&hit.lab);
             let line = if self.prints_json {
                 let mut line = json!(hit);
@@ -315,7 +361,7 @@ impl Follower {
             };
             writeln!(std::io::stdout(), "{}", printable(&line))?;
         }
-        Ok(self.state.reported.len() > reported_before)
+        Ok(())
     }
 }
 

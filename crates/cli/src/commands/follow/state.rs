@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::Context;
-use api::{Coverage, Hit, SearchAnswer, SearchRequest};
+use api::{Coverage, Hit, SearchAnswer, SearchRequest, SpectrumResult};
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ pub struct State {
     pub batches: BTreeMap<String, Progress>,
     /// Each match so far, as a digest of its spectrum, and its peptide. For proteins, a lab and a peptide.
     pub reported: BTreeSet<(String, String)>,
+    /// What was covered when the remembered hits were judged. `None` if the hits have changed since.
+    pub judged_with: Option<BTreeMap<String, u32>>,
 }
 
 /// Invariant: `hits` are those of one search of all the deposits in `searched`. A new hit is
@@ -82,15 +84,19 @@ impl Progress {
         coverage.covered.iter().any(|(lab, count)| count > self.searched.get(lab).unwrap_or(&0))
     }
 
-    /// Takes in the answer about the deposits after `searched`, and gives it the best peptides
-    /// of old and new together.
+    /// The best peptides of old and new deposits together. Empty before the first search.
+    pub fn results(&self) -> Vec<SpectrumResult> {
+        let result = |hits: &Vec<Hit>| SpectrumResult { id: String::new(), hits: hits.clone() };
+        self.hits.iter().map(result).collect()
+    }
+
+    /// Takes the hits out of the answer about the deposits after `searched`.
     pub fn merge(&mut self, answer: &mut SearchAnswer, request: &SearchRequest) {
         self.searched.extend(answer.coverage.covered.clone());
         self.era.clone_from(&answer.coverage.era);
         self.hits.resize(answer.results.len(), Vec::new());
         for (hits, result) in self.hits.iter_mut().zip(&mut answer.results) {
             client::merge_hits(hits, std::mem::take(&mut result.hits), request);
-            result.hits.clone_from(hits);
         }
     }
 }

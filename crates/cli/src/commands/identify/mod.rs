@@ -1,5 +1,6 @@
 //! `spectramesh identify`: from a run to peptides and proteins, with q-values.
 
+mod copies;
 mod reading;
 mod variants;
 
@@ -147,6 +148,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
+    copies::refuse_copies(&settings.files)?;
     let proteins = arguments.proteins(&settings.request)?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
@@ -190,6 +192,8 @@ fn what_is_searched(
         "files": files,
         "options": options,
         "gateways": credentials.urls,
+        // Labs answer one researcher and decline another.
+        "caller": blake3::derive_key("spectramesh identify caller", credentials.token.as_bytes()),
     }))
 }
 
@@ -367,6 +371,9 @@ fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
     for warning in &run.warnings {
         eprintln!("warning: {warning}");
     }
+    if run.files.len() > 1 {
+        run.files.iter().for_each(|file| eprintln!("{file}"));
+    }
     let counts = run.counts();
     eprintln!(
         "Of {} spectra, {} have hits and {} are confident. At a false discovery rate of {}, {} spectra \
@@ -384,9 +391,11 @@ fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
         None => {}
     }
     if let Some(variants) = &run.variants {
-        let (shifts, confident) = (variants.summary.spectra, variants.confident());
-        eprintln!("Shifts tried: {shifts}. Confident candidates in variants.tsv: {confident}.");
-        if shifts > 0 {
+        let (searched, confident) = (variants.summary.spectra, variants.confident());
+        eprintln!(
+            "Spectra searched for variants: {searched}. Confident candidates in variants.tsv: {confident}."
+        );
+        if searched > 0 {
             eprint!("{}", variants.summary);
         }
     }
