@@ -8,6 +8,7 @@ use aho_corasick::AhoCorasick;
 use api::{Digest, DigestedPeptide, DigestedProtein};
 
 use crate::proteins::{STOP, read_fasta};
+use crate::trypsin::{follows_a_site, is_tryptic_end};
 
 const LENGTHS: RangeInclusive<usize> = 6..=50;
 const MISSED_CLEAVAGES: usize = 2;
@@ -111,15 +112,6 @@ pub(crate) fn is_nucleic(bases: usize, letters: usize) -> bool {
 fn names_of(header: &str) -> (&str, &str) {
     let (accession, description) = header.split_once(char::is_whitespace).unwrap_or((header, ""));
     (&accession[..accession.floor_char_boundary(MAX_ACCESSION_BYTES)], description.trim())
-}
-
-fn follows_a_site(chain: &[u8], at: usize) -> bool {
-    matches!(chain[at - 1], b'K' | b'R')
-}
-
-/// Whether a tryptic peptide can start or end after the first `at` residues of `chain`.
-pub(crate) fn is_tryptic_end(chain: &[u8], at: usize) -> bool {
-    at == 0 || at == chain.len() || follows_a_site(chain, at) || at == 1 && chain[0] == b'M'
 }
 
 /// In order. Trypsin seldom cuts before P, and a first M is often removed. So a peptide may end

@@ -21,6 +21,7 @@ mod proteins;
 mod q_value;
 mod residue_order;
 mod shifted;
+mod trypsin;
 mod variant;
 mod warnings;
 

@@ -6,7 +6,7 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
-use crate::digest::is_tryptic_end;
+use crate::trypsin::is_tryptic_end;
 
 /// A proteome has many shorter sequences by chance, above all with I and L alike.
 const UNMISTAKABLE_LENGTH: usize = 9;
