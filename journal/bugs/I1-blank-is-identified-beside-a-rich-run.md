@@ -1,6 +1,6 @@
 # I1, I2, K17: A blank was identified beside a rich run, and a swab's confident matches were wrong
 
-Found by an independent tester of scientific use. K17 was known as F732.
+Found by an independent tester of scientific use. K17 was known as F732, and is only partly fixed.
 
 ## How it showed
 

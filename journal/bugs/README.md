@@ -118,7 +118,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
-| I1, I2, K17 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
+| I1, I2 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
 | I3, I5, I6 | [Wild types and known peptides were confident variants](I3-known-peptides-are-confident-variants.md) |
 | I4, I7, I8, I10, K27 | [Proteins were claimed without evidence of their own](I4-proteins-are-claimed-without-evidence.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
