@@ -15,6 +15,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [file-formats.md](file-formats.md) | Our own readers, and the files that real tools write |
 | [corrected-readers.md](corrected-readers.md) | How a reader can be corrected without changing, doubling or reviving a deposit |
 | [readers-between-levels.md](readers-between-levels.md) | Correcting the readers with no new revision, and still restoring what 0.3.0 read |
+| [lines.md](lines.md) | How a replacement finishes by itself, and how a withdrawal ends it |
 | [dialects.md](dialects.md) | Each engine's table declared, and its matches held against their masses and ions |
 | [lying-labs.md](lying-labs.md) | What a leaf can and cannot check about a lab |
 | [access.md](access.md) | A lab's policy and budgets, and what a permitted researcher can still learn |

@@ -523,6 +523,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
+| S1 | [An unfinished `--replace` brought a withdrawn run back (also N3)](S1-unfinished-replacement-revives-a-run.md) |
+| K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
+| K9 | [An interrupted `--replace` left two readings searched (also S6 and N4)](K9-interrupted-replacement-stays-double.md) |
+| S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
 | F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |

@@ -211,6 +211,7 @@ fn set_context() {}
         (status = 200, description = "The withdrawal is recorded.", body = Withdrawal),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
         (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "The deposit has a replacement that is searched, which the problem names.", body = Problem, content_type = "application/problem+json"),
         (status = 412, description = "The deposit has another digest. Nothing was withdrawn.", body = Problem, content_type = "application/problem+json"),
         (status = 428, description = "The lab's numbers were given anew, so send If-Match. Nothing was withdrawn.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),

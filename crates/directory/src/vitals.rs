@@ -97,6 +97,7 @@ pub enum Cause {
     MemoryFull,
     NoPeer,
     OneLeaf,
+    HalfReplaced,
     Other,
 }
 

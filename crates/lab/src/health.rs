@@ -24,6 +24,21 @@ pub fn damaged_by(Dispute { number, .. }: Dispute) -> String {
     )
 }
 
+/// The first of the replacements that the node can neither finish nor undo by itself.
+pub fn half_replaced(report: &OperatorReport) -> Option<String> {
+    let live = report.half_replaced.iter().map(|(old, new)| {
+        format!("deposit {old} is still searched, although deposit {new} was to replace it")
+    });
+    let withheld = report.withheld.iter().map(|old| {
+        format!("it holds an unfinished replacement of deposit {old}, which is withdrawn")
+    });
+    let first = live.chain(withheld).next()?;
+    Some(match report.half_replaced.len() + report.withheld.len() {
+        1 => first,
+        all => format!("{first}; there are {all} such cases"),
+    })
+}
+
 pub struct LabMonitor {
     pub lab: Arc<Lab>,
     pub scrubs: Arc<ScrubCounts>,

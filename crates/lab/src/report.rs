@@ -12,7 +12,7 @@ use directory::{
 use net::Endpoint;
 use parking_lot::Mutex;
 
-use crate::health::{DISK_HANGS, LACKS_PEER, damaged_by};
+use crate::health::{DISK_HANGS, LACKS_PEER, damaged_by, half_replaced};
 use crate::machine::{Event, Health, LabMachine, SearchStatus};
 use crate::serving::lab::Lab;
 
@@ -65,6 +65,7 @@ fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
     let (warning, space) = (storage.memory.warning().borrow().clone(), storage.space.latest());
     let complaints = [
         problem.clone(),
+        half_replaced(&driver.query(LabMachine::report)).map(|text| (Cause::HalfReplaced, text)),
         lab.link_health.complaint(),
         warning.clone().map(|text| (Cause::MemoryFull, text)),
         space.and_then(|free| Some((Cause::DiskFull, free.warning()?))),

@@ -132,6 +132,11 @@ fn advice(cause: Cause) -> &'static str {
             "Add memory, or raise `memory_mb` or the container's limit. Searches go on."
         }
         Cause::NoPeer => "Start the lab's other nodes, or correct `peers` in this node's file.",
+        Cause::HalfReplaced => {
+            "The lab's curator should compare the two in `spectramesh lab deposits`, and then repeat \
+             the `deposit --replace`, or withdraw the one that is not wanted. Withdrawing a deposit \
+             once more erases its unfinished replacement."
+        }
         Cause::OneLeaf => {
             "The administrator should start the leaves that are down. If all run, check the lab's \
              firewall, and `leaves` and `allowed_leaves` in its file."

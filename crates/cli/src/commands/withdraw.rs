@@ -128,7 +128,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
     };
-    let lab_name = runtime.block_on(withdraw_all(&lab, &chosen))?.unwrap_or(lab_name);
+    let (confirmed_by, refusals) = runtime.block_on(withdraw_all(&lab, &chosen))?;
+    let lab_name = confirmed_by.unwrap_or(lab_name);
+    // A node of 0.3.0 confirms the withdrawal of a replaced deposit, so only its list tells.
+    let left = if left.len() < refusals.len() { refusals } else { left };
     let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
     if !numbers.is_empty() && left.is_empty() {
         println!(
@@ -171,28 +174,49 @@ fn searched_replacements(list: &DepositList, chosen: &[Chosen]) -> Vec<String> {
     chosen.iter().filter_map(describe).collect()
 }
 
-/// Returns the lab's name, if anything was withdrawn.
+/// Returns the lab's name, if anything was withdrawn, and what it said of those that were replaced.
 ///
 /// A lab that lacks a second node records a withdrawal without confirming it, and the hits stop. So
 /// each is sent once before any is waited for.
-async fn withdraw_all(lab: &Lab, chosen: &[Chosen]) -> anyhow::Result<Option<String>> {
+async fn withdraw_all(
+    lab: &Lab,
+    chosen: &[Chosen],
+) -> anyhow::Result<(Option<String>, Vec<String>)> {
     let (hasty, mut lab_name, mut unconfirmed) = (lab.without_retries(), None, Vec::new());
+    let (mut replaced, mut refusals) = (Vec::new(), Vec::new());
     for deposit in chosen {
         match withdraw(&hasty, deposit).await {
             Ok(name) => lab_name = Some(name),
             Err(error) => {
                 unconfirmed.push(deposit);
-                if !matches!(error, client::Error::GaveUp { .. }) {
+                if !matches!(error, client::Error::GaveUp { .. }) && !is_replaced(&error) {
                     return Err(error).context(not_confirmed(&unconfirmed));
                 }
             }
         }
     }
     for (place, deposit) in unconfirmed.iter().enumerate() {
-        let outcome = withdraw(lab, deposit).await;
-        lab_name = Some(outcome.with_context(|| not_confirmed(&unconfirmed[place..]))?);
+        match withdraw(lab, deposit).await {
+            Err(error) if is_replaced(&error) => replaced.push(*deposit),
+            outcome => {
+                lab_name = Some(outcome.with_context(|| not_confirmed(&unconfirmed[place..]))?)
+            }
+        }
     }
-    Ok(lab_name)
+    // Their replacements may have been among the chosen.
+    for (place, deposit) in replaced.iter().enumerate() {
+        match withdraw(lab, deposit).await {
+            Err(error) if is_replaced(&error) => {
+                refusals.push(format!("deposit {}: {error}", deposit.0))
+            }
+            outcome => lab_name = Some(outcome.with_context(|| not_confirmed(&replaced[place..]))?),
+        }
+    }
+    Ok((lab_name, refusals))
+}
+
+fn is_replaced(error: &client::Error) -> bool {
+    matches!(error, client::Error::Rejected(problem) if problem.status == 409)
 }
 
 fn not_confirmed(deposits: &[&Chosen]) -> String {

@@ -1,11 +1,10 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use api::{
     Answer, Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem,
-    Withdrawal,
+    Replace, Withdrawal,
 };
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -16,7 +15,7 @@ use axum::response::IntoResponse;
 use context::{DepositContext, Field};
 use directory::MAX_DEPOSIT_NAME;
 use serde::Deserialize;
-use spectra::{Revision, ShortDigest};
+use spectra::Revision;
 
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::given_context::GivenContext;
@@ -124,6 +123,11 @@ pub async fn deposit(
     // A file that must be new comes after all that begin while it is being received.
     let arrival = (!only_new).then(|| api.arrivals.arrive());
     api.driver.request(Request::Admit).await?;
+    // Before the file is received, so that it overrules no withdrawal that comes meanwhile.
+    let revival = match answer.replace {
+        Some(Replace::Deposit(number)) => api.driver.query(|machine| machine.revival_of(number)),
+        _ => None,
+    };
     let mut body = upload::Incoming::of(body);
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
     let upload = upload::receive(&storage, &mut body, u64::MAX).await?;
@@ -139,6 +143,7 @@ pub async fn deposit(
             marks,
             only_new,
             answer,
+            revival,
             context,
             parser: None.into(),
         };
@@ -173,15 +178,8 @@ pub async fn withdraw_file(
     api.authorize(&headers)?;
     let wrong = |_| Problem::bad_request("name the file by all 64 digits of its digest");
     let digest = blake3::Hash::from_hex(digits).map_err(wrong)?.into();
-    let withdraw = async |digest| {
-        let withdrawing = api.driver.request(Request::WithdrawFile(digest));
-        Ok::<_, Problem>(api.driver.storage().unless_hung(0, withdrawing).await??)
-    };
-    // That reads the directory, so the node then knows of any deposit that has replaced the file's.
-    withdraw(digest).await?;
-    for later in api.driver.query(|machine| Vec::from_iter(machine.readings_of(digest).skip(1))) {
-        withdraw(later).await?;
-    }
+    let withdrawing = api.driver.request(Request::WithdrawFile(digest));
+    api.driver.storage().unless_hung(0, withdrawing).await??;
     Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
 }
 
@@ -241,7 +239,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             withdrawn: is_withdrawn,
             revision: revision.0,
             earlier_revision: revision < Revision::CURRENT,
-            replaced_by: None,
+            replaced_by: api.driver.query(|machine| machine.replacement_of(record.digest)),
             context_lost: context.is_none(),
             context: context.unwrap_or_default().to_map(),
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
@@ -253,22 +251,14 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let (era, renumbered) = api.driver.query(|machine| machine.numbering());
     let (lab, era) = (api.lab.clone(), format!("{:x}", era.number()));
     let mut list = DepositList { lab, era, renumbered, withdrawn_files, ..DepositList::default() };
-    let mut replacements = HashMap::new();
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {
             break;
         }
-        for ListedDeposit { record, .. } in &page {
-            let replaced = record.reading.provenance.replaces;
-            replacements.extend(replaced.map(|old| (library::hex(&old), record.number)));
-        }
         let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
         list.unchecked += page.iter().filter(is_unchecked).count() as u32;
         list.deposits.extend(page.into_iter().map(describe));
-    }
-    for row in &mut list.deposits {
-        row.replaced_by = replacements.get(&row.digest[..2 * size_of::<ShortDigest>()]).copied();
     }
     Ok(list)
 }

@@ -102,6 +102,7 @@ impl From<Refusal> for Problem {
         let status = match &refusal {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
+            Refusal::Replaced(..) | Refusal::LineClosed | Refusal::Withheld => StatusCode::CONFLICT,
             Refusal::NotThatDispute(_) | Refusal::NoDispute(_) => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,

@@ -24,8 +24,9 @@ impl GivenContext {
     ) -> Result<(), Refusal> {
         let inherited = replaces.and_then(|old| self.held(old)).filter(|_| self.context.is_empty());
         let context = inherited.unwrap_or_else(|| self.context.clone());
-        // An earlier upload that failed may have left one.
-        if !context.is_empty() || self.held(&digest).is_some() {
+        // An earlier upload that failed may have left one. After a withdrawal, only a peer may have it.
+        let is_revival = replaces.is_some_and(|old| self.driver.query(|it| it.is_withdrawn(old)));
+        if !context.is_empty() || is_revival || self.held(&digest).is_some() {
             let saving = set(&self.driver, ContextOf::Upload(digest), context);
             tokio::runtime::Handle::current().block_on(saving)?;
         }

@@ -9,7 +9,7 @@ use spectra::Provenance;
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
-use crate::machine::{Evidence, Recognised};
+use crate::machine::{Evidence, Recognised, Request};
 use crate::storage::Storage;
 
 /// A deposit that is durable on this disk.
@@ -28,7 +28,13 @@ impl Staged {
         replaces: Option<&Digest>,
     ) -> Result<Staged, DepositError> {
         let deposit = (digest, request.provenance(replaces));
-        let save_context = || Ok(request.context.save_before_file(digest, replaces)?);
+        let save_context = || {
+            if let Some(name) = deposit.1.replaces {
+                let marking = request.context.driver.request(Request::MeanToReplace(digest, name));
+                tokio::runtime::Handle::current().block_on(marking)?;
+            }
+            Ok(request.context.save_before_file(digest, replaces)?)
+        };
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
         let (manifest, report) = parse::stage(
             &disk.library,

@@ -31,6 +31,8 @@ pub struct DepositRequest {
     /// It is compared with every deposit, and not only with those that have no sources.
     pub only_new: bool,
     pub answer: Answer,
+    /// See [`revival_of`](crate::machine::LabMachine::revival_of).
+    pub revival: Option<(Digest, ShortDigest)>,
     pub context: GivenContext,
     /// Its turn at one of the node's few parsers, while it has that.
     pub parser: Mutex<Option<OwnedSemaphorePermit>>,
@@ -47,9 +49,10 @@ impl DepositRequest {
     /// That of a new deposit of this upload.
     pub fn provenance(&self, replaces: Option<&Digest>) -> Provenance {
         let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
+        let revival = self.revival.filter(|(withdrawn, _)| Some(withdrawn) == replaces);
         Provenance {
             converted: self.conversion.map(|_| shorten(&self.upload.digest)),
-            replaces: replaces.map(shorten),
+            replaces: revival.map(|(_, name)| name).or(replaces.map(shorten)),
             ..Provenance::of(revision.min(Revision::CURRENT))
         }
     }

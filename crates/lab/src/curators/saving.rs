@@ -1,14 +1,12 @@
 //! From an upload to its receipt.
 //!
-//! A replacement is saved before the deposit that it replaces is withdrawn, and its record names
-//! that one. So an interruption loses nothing, and sending the files again finishes the work.
+//! A replacement's record names the deposit that it replaces, and the machine withdraws that one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use api::DepositReceipt;
 use library::{Damage, Digest};
-use spectra::ShortDigest;
 use tokio::time::timeout;
 
 use super::arrivals::Arrival;
@@ -34,6 +32,7 @@ pub async fn save(
     arrival: &Arrival,
 ) -> Result<(DepositReceipt, bool), DepositError> {
     let (driver, given) = (&api.driver, request.context.clone());
+    let may_replace = request.answer.replace.is_some();
     if request.only_new {
         let waiting = timeout(WAIT_FOR_UPLOADS, arrival.await_earlier_ones());
         waiting.await.map_err(|_| DepositError::AfterAnother)?;
@@ -43,6 +42,10 @@ pub async fn save(
     let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
     let is_new = known != Some(digest);
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
+    // 0.3.0 may have saved the file, and left no word of what its curator meant.
+    if let Some(name) = provenance.replaces.filter(|_| may_replace) {
+        driver.request(Request::MeanToReplace(digest, name)).await?;
+    }
     let described = driver.storage().describe(digest, manifest);
     // Each takes three round trips to the directory, and the context needs only the first to be over.
     let confirming = async { Ok(given.confirm(digest).await) };
@@ -57,10 +60,10 @@ pub async fn save(
         return Err(library::Error::from(Damage::OtherReading).into());
     }
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
-    let replaced = match provenance.replaces {
-        Some(replaced) => withdraw(api, replaced).await?,
-        None => None,
-    };
+    let replaced = driver.query(|machine| {
+        let old = machine.replaced_record(&digest)?;
+        machine.is_withdrawn(&old.digest).then_some(old.number)
+    });
     let ParseReport { decoys, skipped, problems, mut warnings } = report;
     let (context, doubts) = confirmed?;
     warnings.extend(doubts);
@@ -95,6 +98,8 @@ async fn stage(
         match api.driver.request(Request::Deposit(earlier)).await {
             // These say what has become of the earlier upload, and nothing of this one.
             Ok(_) | Err(Refusal::OtherRules | Refusal::Withdrawn | Refusal::Retired(_)) => {}
+            // That one is being erased, and then leaves its digest to this revival.
+            Err(Refusal::LineClosed) if request.revival.is_some() => break,
             Err(refusal) => return Err(refusal.into()),
         }
     }
@@ -139,12 +144,4 @@ async fn try_to_stage(
     let staged = staging.await;
     touched.into_iter().for_each(|digest| driver.note_file(digest));
     Ok((staged?, known))
-}
-
-/// Gives its number. It has none if a restore has made the lab forget it.
-async fn withdraw(api: &CuratorApi, replaced: ShortDigest) -> Result<Option<u32>, Refusal> {
-    let record = api.driver.query(|machine| machine.record_by_short_digest(replaced).cloned());
-    let Some(record) = record else { return Ok(None) };
-    api.driver.request(Request::WithdrawFile(record.digest)).await?;
-    Ok(Some(record.number))
 }

@@ -148,6 +148,10 @@ impl Effects {
                 changed.for_each(|(digest, _)| progress.file(digest));
                 Event::IndexChecked(outcome.map_err(|error| error.to_string()))
             }
+            Action::Discard(digests) => {
+                let outcome = self.erase_files(digests, progress).await;
+                Event::Discarded(outcome.map_err(|error| error.to_string()))
+            }
             Action::Erase(store, digests) => {
                 let outcome = match store {
                     LogOrIndex::Log => self.erase_files(digests, progress).await,

@@ -8,6 +8,7 @@ use spectra::Bins;
 
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
+use super::lines::Fate;
 use super::protocol::FileDescription;
 
 /// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
@@ -58,7 +59,10 @@ pub fn build(
         withdrawn: unrecorded_withdrawals(ledger.withdrawn(), ledger, page),
         ..Restoration::default()
     };
-    files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));
+    files.retain(|FileDescription { deposit, .. }| {
+        let fate = inventory.lines().fate(deposit.digest, deposit.reading.provenance.replaces);
+        !ledger.is_withdrawn(&deposit.digest) && fate == Fate::Numbered
+    });
     inventory.sort_for_recording(&mut files);
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
     for RecordedDeposit { number, digest, name, reading } in ledger.records_after(kept) {

@@ -168,6 +168,11 @@ impl DirectoryReconciler {
         self.starts.unwrap_or(0)
     }
 
+    /// Whether any read has been answered since the node started.
+    pub fn has_read(&self) -> bool {
+        self.starts.is_some()
+    }
+
     pub fn recorded_count(&self) -> u32 {
         self.recorded.0
     }
@@ -448,6 +453,8 @@ impl DirectoryReconciler {
             self.stage = Stage::Idle;
             return self.request();
         }
+        // A withdrawal that has come meanwhile must not go without the replacement that caused it.
+        self.to_publish = self.to_publish.max(ledger.published());
         let mut lost = directory_gaps::build(inventory, &page, files);
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;

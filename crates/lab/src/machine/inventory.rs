@@ -8,8 +8,11 @@ use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
 use library::Digest;
+use spectra::ShortDigest;
 
 use super::ledger::Ledger;
+use super::line_marks::is_line_mark;
+use super::lines::{Fate, Lines, LinesOf};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -19,6 +22,7 @@ const LEFT_TO_ITS_REQUEST: Duration = Duration::from_secs(10);
 
 pub struct Inventory {
     ledger: Ledger,
+    lines: Lines,
     /// The files that the log holds whole, for all that is known.
     files: HashSet<Digest>,
     index: IndexContents,
@@ -30,10 +34,12 @@ pub struct Inventory {
     unsearchable: BTreeSet<u32>,
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
-    /// Files that have no record and are not withdrawn, and when to go and make one.
+    /// Files that have no record and are neither withdrawn nor withheld, and when to make one.
     uncommitted: BTreeMap<Digest, Instant>,
     /// Those of the uncommitted that the peers have refused, and of which nothing is in memory.
     put_aside: HashSet<Digest>,
+    /// See [`Fate::Withheld`]. Each comes with what it replaces.
+    withheld: BTreeMap<Digest, ShortDigest>,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
     /// Those that are being received, read or saved, perhaps after their curator has hung up.
@@ -49,7 +55,9 @@ impl Inventory {
             uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
             put_aside: HashSet::new(),
             uploads: 0,
-            unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
+            unerased: [(); 2].map(|()| ledger.withdrawn_files().copied().collect()),
+            withheld: BTreeMap::new(),
+            lines: Lines::default(),
             files: files.into_iter().collect(),
             unproven: BTreeMap::new(),
             to_prove: BTreeSet::new(),
@@ -63,6 +71,7 @@ impl Inventory {
         inventory.unproven = unrecorded.map(|(_, file)| (*file, inventory.holds(file))).collect();
         let has_record = |file: &Digest| inventory.ledger.number_of(file).is_some();
         inventory.to_prove = inventory.unproven.keys().copied().filter(has_record).collect();
+        inventory.lines.update(&inventory.ledger);
         let numbers = 1..=inventory.ledger.count();
         inventory.unsearchable = numbers.filter(|&number| inventory.is_needed(number)).collect();
         inventory
@@ -75,6 +84,14 @@ impl Inventory {
     /// Only for changes that concern no deposit.
     pub fn ledger_mut(&mut self) -> &mut Ledger {
         &mut self.ledger
+    }
+
+    pub fn lines(&self) -> LinesOf<'_> {
+        self.lines.of(&self.ledger)
+    }
+
+    pub fn unfinished_replacements(&mut self) -> &mut BTreeSet<u32> {
+        &mut self.lines.unfinished
     }
 
     pub fn index(&self) -> &IndexContents {
@@ -153,6 +170,36 @@ impl Inventory {
         }
     }
 
+    /// Leaves an uncommitted file alone for as long as that is its fate.
+    pub fn withhold(&mut self, digest: Digest, replaces: ShortDigest, turn: &mut Turn) {
+        if self.uncommitted.remove(&digest).is_some() {
+            self.put_aside.remove(&digest);
+            self.withheld.insert(digest, replaces);
+            turn.act(Action::Unstage(digest));
+        }
+    }
+
+    /// The numbers of the deposits that the withheld files replace.
+    pub fn withheld(&self) -> impl Iterator<Item = u32> {
+        self.withheld.iter().filter_map(|(new, it)| Some(self.lines().named_by(*new, *it)?.number))
+    }
+
+    pub fn review_withheld(&mut self, turn: &Turn) {
+        let lines = self.lines.of(&self.ledger);
+        let is_decided =
+            |digest: &Digest, it: &mut _| lines.fate(*digest, Some(*it)) != Fate::Withheld;
+        let decided = self.withheld.extract_if(.., is_decided);
+        self.uncommitted.extend(decided.map(|(digest, _)| (digest, turn.now.monotonic)));
+    }
+
+    /// No request will finish this file, so the settler need not wait for one.
+    pub fn leave_to_settler(&mut self, digest: Digest, turn: &mut Turn) {
+        if let Some(due) = self.uncommitted.get_mut(&digest) {
+            *due = turn.now.monotonic;
+            turn.wake_at = Some(*due);
+        }
+    }
+
     /// Puts files in the order in which the directory should number them: as the ledger has them,
     /// then as the index has them beyond the ledger, and the rest as they came. If the ledger's
     /// file and the directory have both lost numbers, the index may still have them.
@@ -178,6 +225,7 @@ impl Inventory {
         let (digest, count) = (record.digest, self.ledger.count());
         let fits = self.ledger.append(record);
         if self.ledger.count() > count {
+            self.lines.update(&self.ledger);
             self.review(digest, turn);
         }
         fits
@@ -191,6 +239,7 @@ impl Inventory {
             self.unproven.entry(digest).or_insert(self.files.contains(&digest));
             self.review(digest, turn);
         }
+        self.lines.update(&self.ledger);
     }
 
     /// As [`Ledger::set_retired`]. Says whether any was new.
@@ -203,8 +252,9 @@ impl Inventory {
     /// Says whether that was news.
     pub fn withdraw(&mut self, digest: Digest) -> bool {
         let is_new = self.ledger.withdraw(digest);
-        if is_new {
+        if is_new && !is_line_mark(&digest) {
             self.uncommitted.remove(&digest);
+            self.withheld.remove(&digest);
             self.put_aside.remove(&digest);
             self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
         }
@@ -283,6 +333,7 @@ impl Inventory {
         }
         // If it is still uncommitted, it may have been sent and staged again.
         self.put_aside.remove(&digest);
+        self.withheld.remove(&digest);
         if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
             self.uncommitted.entry(digest).or_insert(turn.after(LEFT_TO_ITS_REQUEST));
             return;
@@ -309,7 +360,9 @@ impl Inventory {
         assert!(needed.eq(self.unsearchable.iter().copied()), "the unsearchable are listed");
         assert!(self.lost.is_subset(&self.unsearchable), "what is lost is unsearchable");
         let is_uncommitted = |digest: &&Digest| {
-            self.ledger.number_of(digest).is_none() && !self.ledger.is_withdrawn(digest)
+            self.ledger.number_of(digest).is_none()
+                && !self.ledger.is_withdrawn(digest)
+                && !self.withheld.contains_key(*digest)
         };
         let uncommitted = BTreeSet::from_iter(self.files.iter().filter(is_uncommitted));
         assert!(self.uncommitted.keys().eq(uncommitted), "the files without a record are listed");

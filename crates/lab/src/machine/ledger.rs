@@ -15,6 +15,7 @@ use spectra::{History, HistoryHash};
 use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
+use super::line_marks::{LineMark, is_line_mark};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +42,7 @@ pub struct Ledger {
     retired: Arc<[u32]>,
     retired_set: BTreeSet<u32>,
     /// By digest, so that a withdrawal holds whatever number the file has or gets. It only grows.
+    /// Every [`LineMark`] is here too.
     withdrawn: BTreeSet<Digest>,
     /// The exclusive or of those digests, by which two nodes see that they have the same.
     withdrawn_sum: Digest,
@@ -211,6 +213,19 @@ impl Ledger {
         true
     }
 
+    pub fn mark(&mut self, mark: LineMark) {
+        self.withdraw(mark.digest());
+    }
+
+    pub fn has_mark(&self, mark: LineMark) -> bool {
+        self.is_withdrawn(&mark.digest())
+    }
+
+    /// See [`LineMark::and_its_like`].
+    pub fn has_mark_like(&self, mark: LineMark) -> bool {
+        self.withdrawn.range(mark.and_its_like()).next().is_some()
+    }
+
     pub fn contexts(&self) -> &Contexts {
         &self.contexts
     }
@@ -230,6 +245,12 @@ impl Ledger {
         } else {
             self.unsaved.push(Fact::Context(new.clone()));
         }
+    }
+
+    /// For a file that has no number, and will get none.
+    pub fn discard_context(&mut self, digest: &Digest) {
+        self.contexts.discard(digest);
+        self.needs_rewrite = true;
     }
 
     /// No search counts the `expired` deposits any more.
@@ -304,6 +325,11 @@ impl Ledger {
         self.retired_set.contains(&number)
     }
 
+    pub fn withdrawn_files(&self) -> impl Iterator<Item = &Digest> {
+        self.withdrawn.iter().filter(|digest| !is_line_mark(digest))
+    }
+
+    /// With the marks.
     pub fn withdrawn(&self) -> &BTreeSet<Digest> {
         &self.withdrawn
     }

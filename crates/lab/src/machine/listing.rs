@@ -68,7 +68,7 @@ impl LabMachine {
     pub fn list_withdrawn_files(&self, listing: &Listing) -> Vec<Digest> {
         let ledger = self.services.inventory.ledger();
         let has_no_row = |file: &&Digest| ledger.number_of(file).is_none_or(|n| n > listing.count);
-        ledger.withdrawn().iter().filter(has_no_row).copied().collect()
+        ledger.withdrawn_files().filter(has_no_row).copied().collect()
     }
 
     /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.

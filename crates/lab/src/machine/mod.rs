@@ -12,7 +12,8 @@
 //! - A curator is told that something is safe only when it is on the disks of the directory and of
 //!   two nodes, or of a lone one.
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
-//!   them, and only what was withdrawn is erased.
+//!   them, and only what was withdrawn or replaced is erased.
+//! - A run has one live deposit, and none once it is withdrawn.
 
 mod agreements;
 mod checked_readings;
@@ -21,6 +22,7 @@ mod contexts;
 mod directory_gaps;
 mod directory_read;
 mod directory_reconciler;
+mod discarder;
 mod dispute;
 mod eraser;
 mod grace;
@@ -31,6 +33,9 @@ mod inventory;
 mod lease;
 mod ledger;
 mod ledger_copies;
+mod line_keeper;
+mod line_marks;
+mod lines;
 mod listing;
 mod merging;
 mod peers;
@@ -57,6 +62,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 use net::DualClockInstant;
 use search::{Decisions, Lease, PolicyVersion};
+use spectra::ShortDigest;
 
 pub use self::agreements::Agreement;
 pub use self::contexts::VersionedContext;
@@ -64,6 +70,7 @@ pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
+use self::line_keeper::holds_up_publishing;
 pub use self::listing::Listing;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
@@ -215,6 +222,7 @@ impl LabMachine {
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
             Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
+            Event::Discarded(outcome) => upkeep.settler.discarder.on_discarded(outcome, turn),
             Event::IndexCleared => indexer.on_cleared(),
             Event::Erased(store, outcome) => {
                 upkeep.erasers[store as usize].on_erased(outcome, inventory, turn);
@@ -225,12 +233,14 @@ impl LabMachine {
     /// Each part comes after those that ask things of it.
     fn step(&mut self, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
+        upkeep.lines.step(services, turn);
         let Services { inventory, saver, peers, reconciler, .. } = services;
         reconciler.await_peers(inventory, saver, peers, turn);
         upkeep.erase_and_settle(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {
             let count = services.inventory.ledger().count();
+            upkeep.lines.step(services, turn);
             requests.step(upkeep.settler.is_open(), services, turn);
             if count == services.inventory.ledger().count() {
                 break;
@@ -242,7 +252,8 @@ impl LabMachine {
             services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        publisher.step(reconciler.era(), inventory, indexer, saver, peers, turn);
+        let era = reconciler.era().filter(|_| !holds_up_publishing(inventory.ledger()));
+        publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
@@ -280,6 +291,30 @@ impl LabMachine {
         ledger.record(ledger.number_of(digest)?)
     }
 
+    /// The deposit that this recorded one replaces.
+    pub fn replaced_record(&self, digest: &Digest) -> Option<&RecordedDeposit> {
+        self.services.inventory.lines().predecessor(self.record_of(digest)?)
+    }
+
+    /// The latest published deposit that names this one as replaced.
+    pub fn replacement_of(&self, digest: Digest) -> Option<u32> {
+        let inventory = &self.services.inventory;
+        let numbers = inventory.lines().replacements(digest).map(|record| record.number);
+        numbers.filter(|&number| number <= inventory.ledger().published()).last()
+    }
+
+    pub fn is_withdrawn(&self, digest: &Digest) -> bool {
+        self.services.inventory.ledger().is_withdrawn(digest)
+    }
+
+    /// If this deposit is withdrawn: its digest, and what an upload that begins now must have in
+    /// `replaces` to bring its run back.
+    pub fn revival_of(&self, number: u32) -> Option<(Digest, ShortDigest)> {
+        let ledger = self.services.inventory.ledger();
+        let digest = Some(ledger.record(number)?.digest).filter(|it| ledger.is_withdrawn(it))?;
+        Some((digest, lines::next_revival(&digest, ledger)?))
+    }
+
     /// Nothing for a deposit that was withdrawn.
     pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
         let ledger = self.services.inventory.ledger();
@@ -291,7 +326,9 @@ impl LabMachine {
         let inventory = &self.services.inventory;
         let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED
             && self.services.reconciler.allows_copy(digest, inventory.ledger());
-        !inventory.ledger().is_withdrawn(digest) && (has_room || inventory.holds(digest))
+        !inventory.ledger().is_withdrawn(digest)
+            && !self.upkeep.settler.discarder.has(digest)
+            && (has_room || inventory.holds(digest))
     }
 
     /// Whether a peer may have a file, or be told that there is none. A node that has not checked

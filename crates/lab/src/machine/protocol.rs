@@ -7,7 +7,7 @@ use directory::{
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
-use spectra::Provenance;
+use spectra::{Provenance, ShortDigest};
 
 use super::contexts::VersionedContext;
 use super::ledger::Fact;
@@ -26,12 +26,15 @@ pub type PeerId = usize;
 pub enum Request {
     /// Would the node take a deposit now? It is asked before any of the file is read.
     Admit,
+    /// Saves that the file with this digest is meant to replace a deposit, so that the lab can finish
+    /// that alone. With what its provenance has in `replaces`.
+    MeanToReplace(Digest, ShortDigest),
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
     CatchUp,
     Withdraw(DepositName),
-    /// Needs no record of the file, which a restore may have lost.
+    /// Takes its replacements too. It needs no record of the file, which a restore may have lost.
     WithdrawFile(Digest),
     Leave,
     /// Says which of the two files that dispute a number keeps it.
@@ -144,6 +147,7 @@ pub enum Event {
     Installed(Vec<(u32, Digest)>, Result<(), String>),
     IndexCleared,
     IndexChecked(Result<(), String>),
+    Discarded(Result<(), String>),
     Erased(LogOrIndex, Result<(), String>),
 }
 
@@ -200,6 +204,8 @@ pub enum Action {
     /// Empties the index durably if it has one of these and the log does not prove its reading. From
     /// then on the log counts only the recorded readings. Ends in [`Event::IndexChecked`].
     CheckIndex(Vec<UnprovenDeposit>),
+    /// Erases files that have no number from the log. Ends in [`Event::Discarded`].
+    Discard(Vec<Digest>),
     /// Ends in [`Event::Erased`].
     Erase(LogOrIndex, Vec<Digest>),
 }

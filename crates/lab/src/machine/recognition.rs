@@ -4,19 +4,13 @@
 //! sources. A digest never gets a second number, so a new reading of the same files takes the
 //! [`successor`] of their last one.
 
-use std::collections::HashSet;
-
 use directory::RecordedDeposit;
 use library::Digest;
-use spectra::{ShortDigest, shorten};
+use spectra::shorten;
 
+use super::lines::successor;
 use super::requests::commit::refuse_removed;
 use super::{LabMachine, ListedDeposit, Refusal};
-
-/// Stored deposits go by these digests, so this must never change.
-fn successor(digest: &Digest) -> Digest {
-    blake3::derive_key("spectramesh replacement 1", digest)
-}
 
 pub struct Recognised {
     /// The deposit that these files are, or that they become if they are unknown.
@@ -72,9 +66,7 @@ impl LabMachine {
             digest,
             bytes: shorten(&bytes),
             is_known: known.is_some(),
-            replaced: record.as_ref().and_then(|it| {
-                Some(self.record_by_short_digest(it.reading.provenance.replaces?)?.number)
-            }),
+            replaced: self.replaced_record(&digest).map(|old| old.number),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             record,
@@ -93,10 +85,6 @@ impl LabMachine {
         ledger.number_of(digest).is_some() || ledger.is_withdrawn(digest) || inventory.holds(digest)
     }
 
-    pub fn record_by_short_digest(&self, short: ShortDigest) -> Option<&RecordedDeposit> {
-        self.records_after(0).find(|record| shorten(&record.digest) == short)
-    }
-
     /// Those whose sources were not recorded, and with `all` every other that is not withdrawn.
     pub fn to_compare(&self, all: bool) -> ToCompare {
         let ledger = self.services.inventory.ledger();
@@ -109,8 +97,7 @@ impl LabMachine {
         if old.peek().is_none() {
             return ToCompare { unnumbered, ..ToCompare::default() };
         }
-        let replaced = ledger.records_after(0).filter_map(|it| it.reading.provenance.replaces);
-        let replaced = HashSet::<ShortDigest>::from_iter(replaced);
+        let lines = self.services.inventory.lines();
         let listed = |record: &RecordedDeposit| ListedDeposit {
             record: record.clone(),
             is_retired: ledger.is_retired(record.number),
@@ -118,8 +105,8 @@ impl LabMachine {
             is_lost: self.services.inventory.lost().contains(&record.number),
             context: None,
         };
-        let recorded = old.filter(|it| !replaced.contains(&shorten(&it.digest))).map(listed);
-        let unrecorded = ledger.withdrawn().iter().filter(|it| ledger.number_of(it).is_none());
+        let recorded = old.filter(|it| lines.replacements(it.digest).next().is_none()).map(listed);
+        let unrecorded = ledger.withdrawn_files().filter(|it| ledger.number_of(it).is_none());
         ToCompare {
             recorded: recorded.collect(),
             unrecorded: unrecorded.copied().collect(),

@@ -1,7 +1,7 @@
 //! Why the machine did not do what it was asked.
 
 use directory::{DirectoryError, Dispute, Side};
-use library::hex;
+use library::{Digest, hex};
 
 use super::dispute::name_of_side;
 
@@ -22,6 +22,23 @@ pub enum Refusal {
          instance by compressing it"
     )]
     Withdrawn,
+    #[error(
+        "deposit {0} has replaced that deposit, and is still searched. To take the run back, run \
+         `spectramesh withdraw {digest}`",
+        digest = hex(.1)
+    )]
+    Replaced(u32, Digest),
+    #[error(
+        "these files were sent to replace a deposit that has since been withdrawn or replaced, so \
+         nothing was deposited; `spectramesh lab deposits` shows what the lab has now"
+    )]
+    LineClosed,
+    #[error(
+        "these files were sent to replace a deposit that has since been withdrawn, so they are not \
+         searched. Withdraw that deposit again, which erases them. After that, --replace=NUMBER can \
+         bring the run back"
+    )]
+    Withheld,
     #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
@@ -87,6 +104,8 @@ pub enum Refusal {
     ContextUncopied,
     #[error("the node cannot write the context to its disk; make room there, and try again")]
     ContextUnsaved,
+    #[error("the node cannot note the replacement on its disk; make room there, and try again")]
+    MarkUnsaved,
     #[error(
         "the directory has not recorded the context in time; it may still take effect, and it is \
          safe to try again"

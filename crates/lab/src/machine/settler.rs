@@ -1,12 +1,15 @@
 //! Finishes the deposits that are on this disk and have no known record: those that an earlier run
-//! left, and those whose request gave up, here or at a peer.
+//! left, and those whose request gave up, here or at a peer. A replacement that has come too late is
+//! [discarded or withheld](Fate).
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use directory::NewDeposit;
 
+use super::discarder::Discarder;
 use super::inventory::Inventory;
+use super::lines::Fate;
 use super::peers::Peers;
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::refusal::Refusal;
@@ -23,6 +26,7 @@ const PUT_ASIDE_FOR: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct Settler {
     is_describing: bool,
+    pub discarder: Discarder,
     /// In the order in which they should be numbered. A silent peer or directory would stop the next
     /// too, so the first holds up the others, unless the peers refuse just that file.
     queue: VecDeque<NewDeposit>,
@@ -44,7 +48,10 @@ impl Settler {
     }
 
     pub fn step(&mut self, services: &mut Services, turn: &mut Turn) {
-        if self.is_describing || !self.work_off_queue(services, turn) {
+        if self.is_describing
+            || !self.discarder.step(services, turn)
+            || !self.work_off_queue(services, turn)
+        {
             return;
         }
         self.is_open |= self.has_begun;
@@ -61,14 +68,21 @@ impl Settler {
     pub fn on_described(
         &mut self,
         mut files: Vec<FileDescription>,
-        inventory: &Inventory,
-        turn: &Turn,
+        inventory: &mut Inventory,
+        turn: &mut Turn,
     ) {
         assert!(std::mem::take(&mut self.is_describing), "only what was asked for is described");
         inventory.sort_for_recording(&mut files);
         // A file that cannot be read is still due, and must not be tried without a pause.
         self.pause_until = files.is_empty().then(|| turn.after(RETRY));
-        self.queue = files.into_iter().map(|file| file.deposit).collect();
+        for FileDescription { deposit, .. } in files {
+            let (digest, replaces) = (deposit.digest, deposit.reading.provenance.replaces);
+            match (inventory.lines().fate(digest, replaces), replaces) {
+                (Fate::Discarded, _) => self.discarder.add(digest),
+                (Fate::Withheld, Some(replaces)) => inventory.withhold(digest, replaces, turn),
+                _ => self.queue.push_back(deposit),
+            }
+        }
     }
 
     fn is_pausing(&self, turn: &mut Turn) -> bool {
@@ -94,6 +108,8 @@ impl Settler {
                 match commit.step(services, turn) {
                     None => return false,
                     Some(Ok(deposit)) => tracing::info!(deposit, "settled a deposit"),
+                    // It is described once more, since a revival may have taken its digest by now.
+                    Some(Err(Refusal::LineClosed | Refusal::Withheld)) => {}
                     Some(Err(refusal)) => {
                         let (digest, hex) = (first.digest, library::hex(&first.digest));
                         tracing::warn!(digest = hex, %refusal, "a deposit stays unsettled");

@@ -73,6 +73,10 @@ pub struct OperatorReport {
     pub lost: Vec<u32>,
     /// The deposits whose latest contexts the node lacks, and cannot decrypt.
     pub lost_contexts: Vec<u32>,
+    /// Live deposits whose replacements 0.3.0 did not finish, each with its replacement.
+    pub half_replaced: Vec<(u32, u32)>,
+    /// The withdrawn deposits of which an unfinished replacement lies here, unsearched.
+    pub withheld: Vec<u32>,
     pub has_left: bool,
     /// Why the node cannot get the deposits that it lacks.
     pub cannot_catch_up: Option<String>,

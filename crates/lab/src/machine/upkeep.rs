@@ -11,6 +11,7 @@ use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::{HintedRetirements, NoticedRetirements};
 use super::index_check::IndexCheck;
 use super::inventory::Inventory;
+use super::line_keeper::LineKeeper;
 use super::protocol::LogOrIndex;
 use super::refill::{Refill, lacking};
 use super::requests::policy_change::PolicyCatchUp;
@@ -24,6 +25,7 @@ const SMALL_INDEX: u64 = 50_000;
 
 pub struct Upkeep {
     pub settler: Settler,
+    pub lines: LineKeeper,
     pub refill: Refill,
     pub index_check: IndexCheck,
     /// By [`LogOrIndex`].
@@ -49,6 +51,7 @@ impl Upkeep {
         noticed.update(services.inventory.ledger());
         Upkeep {
             settler: Settler::default(),
+            lines: LineKeeper::default(),
             refill: Refill::default(),
             index_check: IndexCheck::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
@@ -187,6 +190,8 @@ impl Upkeep {
             searchable_through: self.status(services).through,
             uncommitted: inventory.uncommitted().len(),
             lost: inventory.lost().iter().copied().collect(),
+            half_replaced: inventory.lines().left_in_doubt(),
+            withheld: inventory.withheld().collect(),
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
             cannot_erase: self.erasers.iter().find_map(Eraser::failure).cloned(),

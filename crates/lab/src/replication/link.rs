@@ -21,8 +21,9 @@ use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
 const CHUNK_BYTES: u64 = 256 << 10;
-/// Room for the digests of a lab that has withdrawn every deposit that it may record.
-const MAX_FRAME_BYTES: usize = 48 << 20;
+/// Room for the digests of a lab that has withdrawn every deposit that it may record, and two marks
+/// for each.
+const MAX_FRAME_BYTES: usize = 144 << 20;
 /// How long a peer may be silent when it owes a message.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the next chunk of a file may take, on a slow link or from a slow disk.

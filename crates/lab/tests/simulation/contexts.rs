@@ -227,7 +227,8 @@ impl World {
             let differs = |it: &RecordedDeposit| {
                 first.machine.context_of(&it.digest) != running.machine.context_of(&it.digest)
             };
-            if page.deposits.iter().any(differs) {
+            if let Some(it) = page.deposits.iter().find(|it| differs(it)) {
+                trace!(self, "recovery: {} is lost", files::name(&it.digest));
                 return Some("two nodes differ in a context");
             }
         }

@@ -90,6 +90,9 @@ impl World {
         let lab = self.nodes[node].lab;
         let promises = &mut self.promises[lab];
         let Some(&(number, digest, _)) = promises.receipts.choose(&mut self.random) else { return };
+        if let Some(run) = self.lines.run_of(lab, &digest) {
+            return self.withdraw_run(node, run);
+        }
         let name = DepositName { number, digest: (digest[2] % 2 == 0).then_some(digest) };
         promises.asked_to_withdraw.insert(digest);
         if name.digest.is_none() {

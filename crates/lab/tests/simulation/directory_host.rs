@@ -120,6 +120,7 @@ impl World {
                 page.is_confirmed
             );
             self.promises[lab].check_directory(&history, &page.retired);
+            self.check_lines(lab, &page);
             *self.directory.histories[lab].last_mut().unwrap() = history;
         }
         outcome

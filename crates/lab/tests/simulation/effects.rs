@@ -177,6 +177,12 @@ impl World {
                 disk.index.clear();
                 self.note_index(id, Event::IndexCleared);
             }
+            Action::Discard(digests) => {
+                disk.files.retain(|digest, _| !digests.contains(digest));
+                self.count("files discarded");
+                digests.into_iter().for_each(|digest| self.note_file(id, digest));
+                self.on_disk(id, move |world| world.send(id, Event::Discarded(Ok(()))));
+            }
             Action::Erase(store, digests) => {
                 let asked = &self.promises[node.lab].asked_to_withdraw;
                 let is_asked = digests.iter().all(|digest| asked.contains(digest));

@@ -14,6 +14,8 @@ mod faults;
 mod files;
 mod frozen_node;
 mod gateway;
+mod half_done_lines;
+mod lines;
 mod node;
 mod operator;
 mod readings;
@@ -161,6 +163,16 @@ fn they_do_so_too_if_a_run_has_several_readings() {
     expect_few_settlements(&total);
     let receipts = total.get("receipts for one of several readings");
     assert!(seeds() != USUAL_SEEDS || receipts > Some(&1000));
+}
+
+#[test]
+fn they_do_so_too_if_runs_are_replaced() {
+    let total = run_all(|seed| run_with(seed, World::plan_lines).tally);
+    for what in
+        ["replacements", "revivals", "runs withdrawn", "replaced deposits named", "files discarded"]
+    {
+        assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
+    }
 }
 
 #[test]

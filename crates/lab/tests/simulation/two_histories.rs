@@ -14,7 +14,7 @@ use crate::world::{Host, World, ms};
 const EMPTY: usize = 1;
 
 /// Each has one lab, of one to three nodes, and no slow messages.
-fn worlds() -> impl Iterator<Item = World> {
+pub fn worlds() -> impl Iterator<Item = World> {
     let is_plain = |world: &World| world.labs.len() == 1 && world.slow_share == 0.0;
     (0..).map(World::new).filter(is_plain).take(24).map(|mut world| {
         world.start_directory();
@@ -26,7 +26,7 @@ fn worlds() -> impl Iterator<Item = World> {
 }
 
 impl World {
-    fn save(&mut self, files: impl IntoIterator<Item = u8>) {
+    pub fn save(&mut self, files: impl IntoIterator<Item = u8>) {
         for file in files {
             self.deposit(0, digest(file));
             self.run_for(ms(3000));

@@ -13,6 +13,7 @@ use crate::checker::{Promises, Sent};
 use crate::contexts::ContextModel;
 use crate::directory_host::DirectoryHost;
 use crate::gateway::Gateway;
+use crate::lines::LineModel;
 use crate::node::Node;
 use crate::readings::ReadingModel;
 use crate::search_links::Tier;
@@ -62,6 +63,7 @@ pub struct World {
     pub promises: Vec<Promises>,
     pub contexts: ContextModel,
     pub readings: ReadingModel,
+    pub lines: LineModel,
     pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
@@ -104,6 +106,7 @@ impl World {
             promises: labs.iter().map(|_| Promises::default()).collect(),
             contexts: ContextModel::default(),
             readings: ReadingModel::default(),
+            lines: LineModel::default(),
             answers: Vec::new(),
             nodes,
             labs,

@@ -91,6 +91,11 @@ impl ChangeList {
         self.changes.remove(digest).and_then(|change| self.contexts.remove(&change));
     }
 
+    /// Has the peers send their whole lists once more.
+    pub(super) fn read_again(&mut self) {
+        self.progress.read.clear();
+    }
+
     pub fn page_for(&self, theirs: &ContextProgress) -> ContextPage {
         let after = theirs.read_of(self.author).min(self.progress.own.1);
         let mut later = self.contexts.range(after + 1..);

@@ -44,6 +44,10 @@ pub struct Contexts {
     lacking: BTreeMap<Digest, ContextVersion>,
     /// These are in no file any more, and stay in memory while batches may count their deposits.
     withdrawn: BTreeSet<Digest>,
+    /// Those of the held whose files have not been given a number.
+    unnumbered: BTreeSet<Digest>,
+    /// The versions of those that went with a closed line. A peer may still have them.
+    discarded: BTreeMap<Digest, ContextVersion>,
     table: Arc<ContextTable>,
 }
 
@@ -70,6 +74,16 @@ impl Contexts {
         &self.lacking
     }
 
+    pub fn unnumbered(&self) -> &BTreeSet<Digest> {
+        &self.unnumbered
+    }
+
+    pub(super) fn discard(&mut self, digest: &Digest) {
+        self.discarded.extend(self.get(digest).map(|it| (*digest, it.version)));
+        self.held.remove(digest);
+        self.unnumbered.remove(digest);
+    }
+
     pub fn table(&self) -> &Arc<ContextTable> {
         &self.table
     }
@@ -78,6 +92,7 @@ impl Contexts {
     /// of the lab's nodes, which an old disk may have forgotten.
     pub fn next_version(&self, digest: &Digest, starts: u64) -> ContextVersion {
         let known = self.get(digest).map(|it| it.version).max(self.lacking.get(digest).copied());
+        let known = known.max(self.discarded.get(digest).copied());
         let counter = copied(known.unwrap_or_default()).counter.max(starts << 32) | 1;
         ContextVersion { counter, author: self.held.author() as u32 }
     }
@@ -88,6 +103,7 @@ impl Contexts {
             return false;
         }
         self.held.insert(new.clone());
+        self.unnumbered.extend(number.is_none().then_some(new.digest));
         if let Some(version) = self.lacking.remove(&new.digest) {
             self.expect(new.digest, version);
         }
@@ -113,6 +129,10 @@ impl Contexts {
     }
 
     pub(super) fn note_number(&mut self, digest: &Digest, number: u32) {
+        self.unnumbered.remove(digest);
+        if self.discarded.remove(digest) > self.get(digest).map(|it| it.version) {
+            self.held.read_again();
+        }
         if let Some(own) = self.held.get(digest).filter(|it| it.context != *self.table.get(number))
         {
             Arc::make_mut(&mut self.table).set(number, own.context.clone());
@@ -138,6 +158,7 @@ impl Contexts {
         self.lacking.retain(|digest, _| !is_gone(digest));
         for digest in self.withdrawn.extract_if(.., is_gone) {
             self.held.remove(&digest);
+            self.unnumbered.remove(&digest);
             if let Some(number) = number_of(&digest) {
                 Arc::make_mut(&mut self.table).set(number, DepositContext::default());
             }

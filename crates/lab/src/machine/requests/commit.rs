@@ -20,6 +20,7 @@ use spectra::Provenance;
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
+use crate::machine::lines::Fate;
 use crate::machine::protocol::{Action, PeerId};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -80,6 +81,23 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
     }
 }
 
+fn refuse_late(
+    deposit: &NewDeposit,
+    services: &mut Services,
+    turn: &mut Turn,
+) -> Result<(), Refusal> {
+    let (inventory, replaces) = (&mut services.inventory, deposit.reading.provenance.replaces);
+    let refusal = match inventory.lines().fate(deposit.digest, replaces) {
+        Fate::Numbered => return Ok(()),
+        Fate::Withheld => Refusal::Withheld,
+        Fate::Discarded => Refusal::LineClosed,
+    };
+    inventory.leave_to_settler(deposit.digest, turn);
+    // Its record may be on its way.
+    services.reconciler.expect_late_commit(turn);
+    Err(refusal)
+}
+
 impl Commit {
     pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
         Commit { deposit, stage: Stage::New, other_reading: OtherReading::NoneMet, wants_receipt }
@@ -123,6 +141,7 @@ impl Commit {
     ) -> Result<Option<u32>, Refusal> {
         let digest = self.deposit.digest;
         refuse_removed(&digest, services.inventory.ledger())?;
+        refuse_late(&self.deposit, services, turn)?;
         loop {
             let Services { inventory, saver, peers, reconciler, publisher, indexer, .. } = services;
             let known =

@@ -3,6 +3,7 @@
 
 pub mod admission;
 mod catch_up;
+mod closing;
 pub mod commit;
 pub mod comparison;
 mod confirmation;
@@ -19,12 +20,16 @@ use self::context_change::ContextChange;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
+use super::line_keeper::mean_to_replace;
 use super::protocol::{Action, Request, RequestId, Response};
+use super::refusal::Refusal;
+use super::rounds::Ticket;
 use super::services::Services;
 use super::turn::Turn;
 
 enum Progress {
     Admission(Admission),
+    Marking(Ticket),
     Commit(Commit),
     CatchUp(CatchUp),
     Removal(Removal),
@@ -48,6 +53,10 @@ impl Requests {
     ) {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
+            Request::MeanToReplace(digest, replaces) => {
+                mean_to_replace(digest, replaces, &mut services.inventory);
+                Progress::Marking(services.saver.ticket(services.inventory.ledger()))
+            }
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
             Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
             Request::Withdraw(deposit) => {
@@ -87,6 +96,8 @@ impl Requests {
             let done = |outcome: Result<(), _>| outcome.map(|()| Response::Done);
             let outcome = match progress {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
+                Progress::Marking(saved) => (services.saver.outcome(*saved))
+                    .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
                 }

@@ -5,6 +5,7 @@
 //! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
 //! 4. It is [confirmed](super::confirmation), and the curator is told. That needs a second node
 //!    even if its port refuses connections, since a firewall does so too for a node that runs.
+//! 5. If that shows a replacement which was recorded meanwhile, the steps are repeated for it.
 //!
 //! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
 //! its operator's to keep or delete.
@@ -13,6 +14,7 @@ use std::time::Instant;
 
 use library::Digest;
 
+use super::closing::{has_unrecorded_part, refuse_replaced, withdraw_deposit, withdraw_line};
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::DepositName;
@@ -37,13 +39,15 @@ pub enum Removed {
 
 pub struct Removal {
     removed: Removed,
+    /// The file that has been withdrawn, from step 2 on.
+    digest: Option<Digest>,
     stage: Stage,
 }
 
 impl Removal {
     pub fn begin(removed: Removed, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-        Removal { removed, stage }
+        Removal { removed, digest: None, stage }
     }
 
     pub fn step(
@@ -72,21 +76,39 @@ impl Removal {
                     Stage::Confirming(Confirmation::begin(Needed::Everything, services, turn))
                 }
                 Stage::Confirming(confirmation) => {
-                    return Some(confirmation.step(services, turn)?.map_err(reworded));
+                    let outcome = confirmation.step(services, turn)?.map_err(reworded);
+                    match outcome.and_then(|()| self.is_line_gone(services)) {
+                        Ok(false) => {}
+                        outcome => return Some(outcome.map(drop)),
+                    }
+                    Stage::Recording(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
                 }
             };
         }
     }
 
-    fn enter(&self, services: &mut Services) -> Result<(), Refusal> {
+    fn is_line_gone(&self, services: &mut Services) -> Result<bool, Refusal> {
+        let (Some(digest), inventory) = (self.digest, &mut services.inventory) else {
+            return Ok(true);
+        };
+        match (refuse_replaced(digest, inventory), self.removed) {
+            (Err(_), Removed::File(_)) => withdraw_line(digest, inventory),
+            (outcome, _) => outcome?,
+        }
+        Ok(!has_unrecorded_part(digest, inventory))
+    }
+
+    fn enter(&mut self, services: &mut Services) -> Result<(), Refusal> {
         match self.removed {
             Removed::Deposit(name) => {
                 let digest = digest_named(name, services)?;
-                services.inventory.withdraw(digest);
+                withdraw_deposit(digest, &mut services.inventory)?;
+                self.digest = Some(digest);
                 tracing::info!(deposit = name.number, "withdrawing a deposit");
             }
             Removed::File(digest) => {
-                services.inventory.withdraw(digest);
+                withdraw_line(digest, &mut services.inventory);
+                self.digest = Some(digest);
                 tracing::info!(digest = library::hex(&digest), "withdrawing a file");
             }
             Removed::Lab => _ = services.inventory.leave(),

@@ -1,0 +1,74 @@
+//! Erases the files whose [fate](super::lines::Fate) that is.
+
+use std::time::Instant;
+
+use library::Digest;
+
+use super::protocol::Action;
+use super::rounds::Ticket;
+use super::services::Services;
+use super::turn::{RETRY, Turn};
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// A file's record may be on its way, and only the mark of its line keeps that from being published.
+    SavingMarks(Ticket),
+    Erasing,
+    Pausing(Instant),
+}
+
+#[derive(Default)]
+pub struct Discarder {
+    files: Vec<Digest>,
+    stage: Stage,
+}
+
+impl Discarder {
+    /// Only while it is idle.
+    pub fn add(&mut self, digest: Digest) {
+        self.files.push(digest);
+    }
+
+    pub fn has(&self, digest: &Digest) -> bool {
+        self.files.contains(digest)
+    }
+
+    /// Says whether it is idle. A file that it has not erased is still due to be settled.
+    pub fn step(&mut self, services: &mut Services, turn: &mut Turn) -> bool {
+        let (ledger, saver) = (services.inventory.ledger(), &mut services.saver);
+        loop {
+            self.stage = match self.stage {
+                Stage::Idle if self.files.is_empty() => return true,
+                Stage::Idle => Stage::SavingMarks(saver.ticket(ledger)),
+                Stage::SavingMarks(ticket) => match saver.outcome(ticket) {
+                    None => return false,
+                    Some(false) => self.give_up(turn),
+                    Some(true) => {
+                        self.files.retain(|digest| ledger.number_of(digest).is_none());
+                        turn.act(Action::Discard(self.files.clone()));
+                        Stage::Erasing
+                    }
+                },
+                Stage::Pausing(until) if turn.has_reached(until) => Stage::Idle,
+                Stage::Erasing | Stage::Pausing(_) => return false,
+            };
+        }
+    }
+
+    pub fn on_discarded(&mut self, outcome: Result<(), String>, turn: &Turn) {
+        if let Err(reason) = outcome {
+            tracing::error!(reason, "cannot erase an unfinished replacement");
+            self.stage = self.give_up(turn);
+        } else {
+            tracing::info!(files = self.files.len(), "erased unfinished replacements");
+            *self = Discarder::default();
+        }
+    }
+
+    fn give_up(&mut self, turn: &Turn) -> Stage {
+        self.files.clear();
+        Stage::Pausing(turn.after(RETRY))
+    }
+}

@@ -1,0 +1,144 @@
+//! The two rules of a [line](super::lines). They are standing rules and not steps of a request, so
+//! they hold whoever finishes a replacement, and whenever.
+//!
+//! 1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the
+//!    earlier deposits of its line. Before it is published, that would leave a gap.
+//! 2. **A withdrawal closes the line.** A replacement that is not published by then never is. If it
+//!    has a number it is withdrawn, and otherwise its file and its context are discarded.
+//!
+//! A withdrawal is confirmed only when two nodes have its mark, and a number is published only after
+//! two nodes have compared their ledgers. Of three nodes, one is in both pairs. If it had the mark
+//! first, the publisher learns of that in time. If it had the record first, the withdrawal's last
+//! read of the directory shows that record.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use library::Digest;
+use spectra::{ShortDigest, shorten};
+
+use super::inventory::Inventory;
+use super::ledger::Ledger;
+use super::line_marks::LineMark;
+use super::lines::{is_live, next_revival, successor};
+use super::services::Services;
+use super::turn::Turn;
+
+/// Most contexts have their file by then, and are never looked at.
+const SWEEP_CONTEXTS_EVERY: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct LineKeeper {
+    sweep_at: Option<Instant>,
+}
+
+impl LineKeeper {
+    pub fn step(&mut self, services: &mut Services, turn: &mut Turn) {
+        let Services { inventory, reconciler, .. } = services;
+        // Before its first read, a node does not know which of its records are published.
+        if !reconciler.has_read() || inventory.ledger().has_left() {
+            return;
+        }
+        let mut has_withdrawn = false;
+        for number in std::mem::take(inventory.unfinished_replacements()) {
+            let (doomed, is_finished) = judge(number, reconciler.is_reconciled(), inventory);
+            doomed.into_iter().for_each(|digest| has_withdrawn |= inventory.withdraw(digest));
+            inventory.unfinished_replacements().extend((!is_finished).then_some(number));
+        }
+        if has_withdrawn || holds_up_publishing(inventory.ledger()) {
+            reconciler.request();
+        }
+        inventory.review_withheld(turn);
+        self.sweep_contexts(inventory, turn);
+    }
+
+    /// A replacement's context is saved before its file, which may never come.
+    fn sweep_contexts(&mut self, inventory: &mut Inventory, turn: &mut Turn) {
+        let ledger = inventory.ledger();
+        if self.sweep_at.take_if(|time| turn.has_reached(*time)).is_some() && inventory.uploads == 0
+        {
+            let strays = ledger.contexts().unnumbered().iter().filter(|it| !inventory.holds(it));
+            for digest in of_closed_lines(strays.copied().collect(), inventory) {
+                inventory.ledger_mut().discard_context(&digest);
+            }
+        }
+        if !inventory.ledger().contexts().unnumbered().is_empty() {
+            let due = *self.sweep_at.get_or_insert(turn.after(SWEEP_CONTEXTS_EVERY));
+            turn.has_reached(due);
+        }
+    }
+}
+
+/// Gives what must be withdrawn on account of this replacement, and whether that is all for good.
+fn judge(number: u32, is_reconciled: bool, inventory: &mut Inventory) -> (Vec<Digest>, bool) {
+    let (ledger, lines) = (inventory.ledger(), inventory.lines());
+    let own = ledger.record(number).expect("the index is of this ledger");
+    let (digest, Some(replaces)) = (own.digest, own.reading.provenance.replaces) else {
+        return (Vec::new(), true);
+    };
+    if ledger.is_withdrawn(&digest) {
+        return (Vec::new(), true);
+    }
+    if number > ledger.published() {
+        if lines.is_barred(digest, replaces) {
+            close(digest, inventory);
+        }
+        return (Vec::new(), false);
+    }
+    let mut verdict = (Vec::new(), !is_live(own, ledger));
+    if is_reconciled && is_live(own, ledger) && inventory.holds(&digest) {
+        let earlier = lines.earlier(own);
+        // The record of a predecessor may still come, and so may a mark.
+        let is_whole = earlier.iter().chain([&own]).all(|it| {
+            it.reading.provenance.replaces.is_none()
+                || lines.taken_over_by(it).is_some()
+                || lines.predecessor(it).is_some_and(|old| ledger.is_withdrawn(&old.digest))
+        });
+        verdict = (earlier.iter().map(|it| it.digest).collect(), is_whole);
+    }
+    inventory.ledger_mut().mark(LineMark::Published(digest, replaces));
+    verdict
+}
+
+/// The mark comes first, since a power cut may keep only the start of what is written.
+pub fn close(digest: Digest, inventory: &mut Inventory) {
+    inventory.ledger_mut().mark(LineMark::Closed(shorten(&digest)));
+    inventory.withdraw(digest);
+}
+
+/// The next reading of the same files needs no mark, since its digest says what it is.
+pub fn mean_to_replace(digest: Digest, replaces: ShortDigest, inventory: &mut Inventory) {
+    let Some(old) = inventory.lines().named_by(digest, replaces).map(|it| it.digest) else {
+        return;
+    };
+    if (digest, replaces) != (successor(&old), shorten(&old)) {
+        inventory.ledger_mut().mark(LineMark::Meant(digest, shorten(&old)));
+        inventory.ledger_mut().mark(LineMark::Meant(digest, replaces));
+    }
+}
+
+/// Whether the directory has yet to hear that an unpublished replacement is withdrawn.
+pub fn holds_up_publishing(ledger: &Ledger) -> bool {
+    ledger.records_after(ledger.published()).any(|it| {
+        it.reading.provenance.replaces.is_some()
+            && ledger.is_withdrawn(&it.digest)
+            && !ledger.is_retired(it.number)
+    })
+}
+
+/// Those of the `strays` that were to replace a deposit whose line is closed, and are no revival.
+fn of_closed_lines(strays: BTreeSet<Digest>, inventory: &Inventory) -> Vec<Digest> {
+    let ledger = inventory.ledger();
+    let is_meant = |it: &&Digest| ledger.has_mark_like(LineMark::Meant(**it, Default::default()));
+    let (meant, mut found) = (Vec::from_iter(strays.iter().filter(is_meant).copied()), Vec::new());
+    for old in ledger.withdrawn_files().take_while(|_| !strays.is_empty()) {
+        let is_meant = |new: &Digest, replaces| ledger.has_mark(LineMark::Meant(*new, replaces));
+        let heirs = meant.iter().copied().filter(|new| is_meant(new, shorten(old)));
+        let next = Some(successor(old)).filter(|next| strays.contains(next));
+        found.extend(heirs.chain(next).filter(|new| {
+            inventory.lines().is_barred(*new, shorten(old))
+                && !next_revival(old, ledger).is_some_and(|revival| is_meant(new, revival))
+        }));
+    }
+    found
+}

@@ -1,0 +1,230 @@
+//! A *line* is a deposit with its replacements. This says who belongs to one, and
+//! [`line_keeper`](super::line_keeper) acts on that.
+//!
+//! A record names the deposit that it replaces by the start of its digest. One that deliberately
+//! brings a withdrawn run back is a *revival*. It changes the last two of those bytes by the count
+//! of the withdrawals that its curator has overruled, so that only a later one stops it.
+
+use std::collections::BTreeSet;
+
+use directory::RecordedDeposit;
+use library::Digest;
+use spectra::{ShortDigest, shorten};
+
+use super::ledger::Ledger;
+use super::line_marks::LineMark;
+
+/// The bytes of a digest that a revival leaves as they are.
+type Stem = [u8; 14];
+
+fn stem(digest: &[u8]) -> Stem {
+    *digest.first_chunk().expect("even a short digest has 16 bytes")
+}
+
+/// The digest of the next reading of the same files. Stored deposits go by these digests, so this
+/// must never change.
+pub fn successor(digest: &Digest) -> Digest {
+    blake3::derive_key("spectramesh replacement 1", digest)
+}
+
+/// What a revival of this deposit has in `replaces`, if it begins now.
+pub fn next_revival(digest: &Digest, ledger: &Ledger) -> Option<ShortDigest> {
+    let changed = |by: u16| (u128::from_be_bytes(shorten(digest)) ^ u128::from(by)).to_be_bytes();
+    (1..=u16::MAX).map(changed).find(|it| !ledger.has_mark(LineMark::Closed(*it)))
+}
+
+pub fn is_live(record: &RecordedDeposit, ledger: &Ledger) -> bool {
+    !ledger.is_withdrawn(&record.digest) && !ledger.is_retired(record.number)
+}
+
+/// What becomes of a file that has no number.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    Numbered,
+    /// What it replaces is withdrawn, and no mark says why: 0.3.0 did that, or this disk is old. A
+    /// curator may have withdrawn the run, or this may be its only copy, whose record was dropped.
+    /// So it is neither searched nor erased.
+    Withheld,
+    /// Only the file goes. Its digest stays free for a revival.
+    Discarded,
+}
+
+/// An index of the ledger's records.
+#[derive(Default)]
+pub struct Lines {
+    numbers: BTreeSet<(Stem, u32)>,
+    /// Each with what it replaces first. After a dispute, that may have a higher number or none.
+    replacements: BTreeSet<(Stem, u32)>,
+    /// The replacements about which something may still have to be done.
+    pub unfinished: BTreeSet<u32>,
+    /// The ledger's truncations and its count, when it was last looked at.
+    seen: (u64, u32),
+}
+
+impl Lines {
+    pub fn update(&mut self, ledger: &Ledger) {
+        if self.seen.0 != ledger.truncations() {
+            *self = Lines::default();
+        }
+        for record in ledger.records_after(self.seen.1) {
+            self.numbers.insert((stem(&record.digest), record.number));
+            if let Some(replaces) = record.reading.provenance.replaces {
+                self.replacements.insert((stem(&replaces), record.number));
+                self.unfinished.insert(record.number);
+            }
+        }
+        self.seen = (ledger.truncations(), ledger.count());
+    }
+
+    pub fn of<'a>(&'a self, ledger: &'a Ledger) -> LinesOf<'a> {
+        LinesOf { index: self, ledger }
+    }
+}
+
+/// The lines of one ledger.
+#[derive(Clone, Copy)]
+pub struct LinesOf<'a> {
+    index: &'a Lines,
+    ledger: &'a Ledger,
+}
+
+impl<'a> LinesOf<'a> {
+    fn listed(
+        self,
+        list: &'a BTreeSet<(Stem, u32)>,
+        stem: Stem,
+    ) -> impl Iterator<Item = &'a RecordedDeposit> {
+        list.range((stem, 0)..=(stem, u32::MAX)).filter_map(move |it| self.ledger.record(it.1))
+    }
+
+    /// The deposit that the file `new` replaces. A client chooses the digest of a run's sources, so
+    /// several may begin alike.
+    pub fn named_by(self, new: Digest, replaces: ShortDigest) -> Option<&'a RecordedDeposit> {
+        let mut alike =
+            self.listed(&self.index.numbers, stem(&replaces)).filter(|it| it.digest != new);
+        let first = alike.next()?;
+        alike.find(|old| successor(&old.digest) == new).or(Some(first))
+    }
+
+    /// Whether a withdrawal has come before this replacement was published.
+    pub fn is_barred(self, new: Digest, replaces: ShortDigest) -> bool {
+        self.ledger.has_mark(LineMark::Closed(replaces))
+            && !self.ledger.has_mark(LineMark::Published(new, replaces))
+            && self.named_by(new, replaces).is_none_or(|old| self.ledger.is_withdrawn(&old.digest))
+    }
+
+    pub fn predecessor(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
+        self.named_by(new.digest, new.reading.provenance.replaces?)
+    }
+
+    /// Those that name this very deposit, in order of number.
+    pub fn replacements(self, old: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
+        let all = self.listed(&self.index.replacements, stem(&old));
+        all.filter(move |new| self.predecessor(new).is_none_or(|it| it.digest == old))
+    }
+
+    /// Whether `new` is known to be the run of `old`, and no revival. 0.3.0 let a mistyped number
+    /// name another run, so `replaces` alone does not prove it.
+    fn takes_over(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
+        let (own, name) = (new.reading.provenance, shorten(&old.digest));
+        let is_of_old = |bytes| bytes == name || Some(bytes) == old.reading.provenance.converted;
+        own.replaces == Some(name)
+            && (new.digest == successor(&old.digest)
+                || own.converted.is_some_and(is_of_old)
+                || self.ledger.has_mark(LineMark::Meant(new.digest, name)))
+    }
+
+    /// Its predecessor, if it is known to have taken over from that.
+    pub fn taken_over_by(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
+        self.predecessor(new).filter(|old| self.takes_over(new, old))
+    }
+
+    /// The deposits that are known to be the same run as this one, and give way to it.
+    pub fn earlier(self, own: &'a RecordedDeposit) -> Vec<&'a RecordedDeposit> {
+        let later = self.later(own.digest);
+        let is_earlier = |it: &&RecordedDeposit| it.number != own.number && !later.contains(it);
+        self.same_run(own).into_iter().filter(is_earlier).collect()
+    }
+
+    /// All that have replaced this file, however indirectly. Of two replacements of one deposit,
+    /// the one with the higher number is later too.
+    pub fn later(self, digest: Digest) -> Vec<&'a RecordedDeposit> {
+        let mut later = reach(self.replacements(digest), |it| self.replacements(it.digest));
+        if let Some(own) = self.ledger.number_of(&digest).and_then(|it| self.ledger.record(it)) {
+            let before = reach([own], |it| self.predecessor(it));
+            let mut rivals = self.same_run(own);
+            rivals
+                .retain(|it| it.number > own.number && !before.contains(it) && !later.contains(it));
+            later.extend(rivals);
+        }
+        later.retain(|it| it.digest != digest);
+        later
+    }
+
+    /// Those of the [later](Self::later) that are published and live.
+    pub fn searched_later(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
+        let (later, ledger) = (self.later(digest).into_iter(), self.ledger);
+        later.filter(move |it| it.number <= ledger.published() && is_live(it, ledger))
+    }
+
+    fn same_run(self, own: &'a RecordedDeposit) -> Vec<&'a RecordedDeposit> {
+        reach([own], |it| {
+            let heirs = self.replacements(it.digest).filter(move |new| self.takes_over(new, it));
+            heirs.chain(self.taken_over_by(it))
+        })
+    }
+
+    pub fn fate(self, digest: Digest, replaces: Option<ShortDigest>) -> Fate {
+        let ledger = self.ledger;
+        let is_undecided = |it: &ShortDigest| {
+            ledger.number_of(&digest).is_none()
+                && !ledger.has_mark(LineMark::Published(digest, *it))
+                && self.named_by(digest, *it).is_none_or(|old| ledger.is_withdrawn(&old.digest))
+        };
+        let Some(replaces) = replaces.filter(is_undecided) else { return Fate::Numbered };
+        let mut first = Digest::default();
+        first[..replaces.len()].copy_from_slice(&replaces);
+        let recorded = self.named_by(digest, replaces).map(|old| &old.digest);
+        match recorded
+            .or(ledger.withdrawn().range(first..).next())
+            .filter(|old| shorten(old) == replaces)
+        {
+            _ if ledger.has_mark(LineMark::Closed(replaces)) => Fate::Discarded,
+            // Another replacement was quicker, and will give way to this one.
+            Some(old) if self.searched_later(*old).next().is_some() => Fate::Numbered,
+            Some(_) => Fate::Withheld,
+            None => Fate::Numbered,
+        }
+    }
+
+    /// The live deposits that 0.3.0 has left beside a published replacement, which will not withdraw
+    /// them. Each number comes with that replacement's.
+    pub fn left_in_doubt(self) -> Vec<(u32, u32)> {
+        let ledger = self.ledger;
+        let pair = |&(_, number): &(Stem, u32)| {
+            let new = ledger.record(number).filter(|_| number <= ledger.published())?;
+            let old = self.predecessor(new).filter(|old| is_live(old, ledger))?;
+            let is_decided = match is_live(new, ledger) {
+                true => self.takes_over(new, old),
+                false => ledger.has_mark(LineMark::Closed(shorten(&new.digest))),
+            };
+            (!is_decided).then_some((old.number, number))
+        };
+        self.index.replacements.iter().filter_map(pair).collect()
+    }
+}
+
+/// The `first`, and all to which `next` leads from them.
+fn reach<'a, Next: IntoIterator<Item = &'a RecordedDeposit>>(
+    first: impl IntoIterator<Item = &'a RecordedDeposit>,
+    next: impl Fn(&'a RecordedDeposit) -> Next,
+) -> Vec<&'a RecordedDeposit> {
+    let (mut left, mut seen, mut found) = (Vec::from_iter(first), BTreeSet::new(), Vec::new());
+    while let Some(record) = left.pop() {
+        if seen.insert(record.number) {
+            found.push(record);
+            left.extend(next(record));
+        }
+    }
+    found
+}

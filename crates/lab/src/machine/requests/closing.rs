@@ -1,0 +1,64 @@
+//! What a curator's withdrawal does to the deposit's [line](crate::machine::line_keeper).
+
+use std::iter::successors;
+
+use library::Digest;
+
+use crate::machine::inventory::Inventory;
+use crate::machine::line_keeper::close;
+use crate::machine::line_marks::LineMark;
+use crate::machine::lines::{next_revival, successor};
+use crate::machine::refusal::Refusal;
+
+/// A replacement is not withdrawn by its predecessor's number, because a curator who repeats an old
+/// withdrawal may have published it on purpose.
+pub fn refuse_replaced(digest: Digest, inventory: &Inventory) -> Result<(), Refusal> {
+    let latest = inventory.lines().searched_later(digest).max_by_key(|it| it.number);
+    latest.map_or(Ok(()), |it| Err(Refusal::Replaced(it.number, it.digest)))
+}
+
+/// For a deposit that is named by its number.
+pub fn withdraw_deposit(digest: Digest, inventory: &mut Inventory) -> Result<(), Refusal> {
+    let Err(refusal) = refuse_replaced(digest, inventory) else {
+        withdraw_line(digest, inventory);
+        return Ok(());
+    };
+    // It may be another run than its replacement, and must not have to stay for as long as that.
+    let number = inventory.ledger().number_of(&digest);
+    if !inventory.lines().left_in_doubt().iter().any(|(old, _)| Some(*old) == number) {
+        return Err(refusal);
+    }
+    close(digest, inventory);
+    Ok(())
+}
+
+/// Withdraws the file, all that has replaced it, and all that it was about to withdraw.
+pub fn withdraw_line(digest: Digest, inventory: &mut Inventory) {
+    let (ledger, lines) = (inventory.ledger(), inventory.lines());
+    // A restore may have lost the records that link these.
+    let readings = successors(Some(digest), |it| {
+        let next = successor(it);
+        let is_known = ledger.is_withdrawn(&next)
+            || ledger.has_mark_like(LineMark::Published(next, Default::default()));
+        (is_known && ledger.number_of(&next).is_none()).then_some(next)
+    });
+    let later = lines.later(digest);
+    let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
+    let standing = later.iter().copied().chain(own).filter(|it| !ledger.is_withdrawn(&it.digest));
+    let mut earlier = Vec::from_iter(standing.flat_map(|it| lines.earlier(it)));
+    let gone = own.into_iter().flat_map(|own| lines.earlier(own));
+    earlier.extend(gone.filter(|it| ledger.is_withdrawn(&it.digest)));
+
+    let mut all = Vec::from_iter(readings.chain(later.iter().map(|it| it.digest)));
+    let revivable = all.iter().filter(|it| ledger.is_withdrawn(it));
+    let revivals = Vec::from_iter(revivable.filter_map(|it| next_revival(it, ledger)));
+    all.extend(earlier.iter().map(|it| it.digest));
+    revivals.into_iter().for_each(|it| inventory.ledger_mut().mark(LineMark::Closed(it)));
+    all.into_iter().rev().for_each(|it| close(it, inventory));
+}
+
+/// Whether a replacement has been withdrawn of which the directory has not heard.
+pub fn has_unrecorded_part(digest: Digest, inventory: &Inventory) -> bool {
+    let (ledger, later) = (inventory.ledger(), inventory.lines().later(digest));
+    later.iter().any(|it| ledger.is_withdrawn(&it.digest) && !ledger.is_retired(it.number))
+}

@@ -1,0 +1,67 @@
+# Lines: a replacement finishes by itself, and a withdrawal ends it
+
+A **line** is a deposit with its replacements.
+
+## The problem
+
+In 0.3.0 the HTTP handler replaced a run in two steps. It looked once at the old deposit, saved the new one, and withdrew the old one. The state machine knew nothing of `replaces`, although it finishes every file that has no number.
+So the first step happened without the second ([K9](bugs/K9-interrupted-replacement-stays-double.md)), or after a withdrawal ([S1](bugs/S1-unfinished-replacement-revives-a-run.md)). The simulation had no replacements, and saw none of that.
+
+We taught it those first (`lab/tests/simulation/lines.rs`). With 0.3.0's machine, of 1,000 schedules 383 searched a withdrawn run, 168 left a run searched twice, and 4 kept a withdrawn run's context.
+Those numbers overstate the release's rate, since the simulation did not play the handler's second step.
+
+## The rules
+
+1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the earlier deposits of its line.
+2. **A withdrawal closes the line.** A replacement that is not published by then never is.
+
+`machine/line_keeper.rs` has both, with the argument for labs of up to three nodes.
+
+## How a ledger remembers that a line is closed
+
+| Option | Why not |
+|---|---|
+| Refuse any replacement whose predecessor is withdrawn | A dispute can drop a replacement's record while the withdrawal that it caused stays. Both readings would be lost |
+| Withdraw the digest that the next reading would get | Nodes of 0.3.0 would obey that. But it misses a replacement by other files. It leaves gaps in the chain of digests, which an empty disk forgets. And a withdrawal that reached only a node which then died would later erase a replacement that has a receipt |
+| A new line in the ledger, and a new field between nodes | It needs a new level, and 0.3.0 strips lines that it does not know |
+| **Marks among the withdrawn digests** | Chosen. They are saved and passed on with the withdrawal itself, by 0.3.0 too |
+
+These were judged by reading. Only the last was built.
+
+There are three marks. `Closed` bars a deposit's unpublished replacements. `Published` exempts one for good, since a node that restarts does not know what is published. `Meant` says that the lab has accepted other files as a deposit's replacement.
+
+A barred file without a number is erased, and its digest is not withdrawn. So recognition did not change, and `--replace=NUMBER` can use that digest again.
+Such a **revival** must not be mistaken for the barred file. We first planned a mark for it, but its record can reach a node through the directory before any mark does, and that node would withdraw it.
+So the record itself tells: the last two bytes of `replaces` are changed by a count. Each further withdrawal closes the next count.
+
+## What the upgrade finishes
+
+0.3.0 let a mistyped number replace another run (K13). So a replacement without a mark is finished only if its record proves that it is of the same files or bytes. The node does not compare spectra for this.
+Any other pair stays as it is, and so does a deposit whose replacement was withdrawn. An unnumbered replacement of a deposit that 0.3.0 has withdrawn is neither searched nor erased. `lab doctor` names all of those as `half_replaced`.
+
+## What failed on the way
+
+The simulation found each of these in our drafts.
+
+| Draft | What happened |
+|---|---|
+| Of two replacements of one deposit, the slower file was discarded | Its record was already on its way, and was published with no file on any disk: 9 of 8,000 schedules. Now it gets its number, and the quicker one gives way |
+| "The node has read the directory" was taken from the count of the lab's starts | That count can be 0 after a read, and the rules never ran: 505 of 5,000 |
+| A restoration took its count of published records earlier than its withdrawals | It gave back a withdrawal and left the replacement unpublished, so the run had no deposit for a moment: 1 of 60,000 |
+| A replacement that rule 2 withdrew was not closed in its turn, and was overlooked once a restore had dropped its record | Its own replacement stayed on a disk, or was published: 2 of 60,000 |
+| A closed line's context was simply dropped | After a revival the nodes differed in its context: 2 of 8,000. A node now remembers the version that it dropped, writes above it, and asks its peers again |
+
+A probe found one more. A client chooses the digest of its sources, and ours all began with zeros, so one withdrawal closed every line. Among deposits that begin alike, the chain of digests now chooses.
+
+## The cost
+
+A withdrawal adds one mark of 32 bytes to each ledger, and so does each repeat of it. A replacement adds one to three. Nodes send each other the whole set when it differs, so their largest frame grew from 48 MB to 144 MB.
+A replacement by other files waits for one more write of the ledger. No time was measured.
+
+## What stays open
+
+- The directory keeps no mark. If it and the lab's disks both go back, withdraw again, as the guide says.
+- So a lost disk can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
+- A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. A revival that is sent to it after a newer node's withdrawal is withdrawn again.
+- A replacement that 0.3.0 had recorded after the withdrawal cannot be told from a revival by 0.3.0, and is searched. Withdrawing the run again names it.
+- In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement at that very time.
