@@ -1,6 +1,6 @@
-# K18: A near-isomer of a library's peptide is identified as that peptide
+# K18, K19: Near-isomers are identified, and the q-value alone is too low
 
-Found by the developer who [made variants compete with a match](../relatives-and-variants.md). It is what is left of F731, and is open.
+Found by the developer who [made variants compete with a match](../relatives-and-variants.md). K18 is what is left of F731, and K19 came with its fix. They are open.
 
 ## How it shows
 
@@ -9,9 +9,12 @@ All 30 are identified as the library's peptide, although each spectrum has every
 
 Real runs have far fewer. Of 123 real spectra that were edited from N to D or from Q to E, 1 to 3 passed. With `--fdr 0.002`, [up to 0.57% were wrong](../../docs/evaluation/error-rates.md).
 
+K19: of the federation's real queries with a `q_value` of at most 0.01, 8 of 248 are wrong. Release 0.2.0 had 1 of 201. Among the `identified`, 1 of 227 is.
+
 ## Cause
 
 A decoy has another precursor, so it does not model an isomer. `identify/src/variant.rs` makes rivals only of one replaced residue, swapped neighbours, and moved methylenes or modifications. It makes none for over 50 residues.
+K19 came with the decoys' new shift, whose decoys find fewer near misses. At `--fragment-da 0.5` the rivals also cost 15 of 227 right matches.
 
 ## Leads
 
@@ -19,4 +22,4 @@ Each further kind of rival also refuses some right matches, so measure both side
 
 ## Tests
 
-`near_isomers_are_identified.py`. `identification.py` has the edited real spectra, and allows four of them.
+`near_isomers_are_identified.py` and `q_value_alone_lets_wrong_matches_through.py`. `identification.py` has the edited real spectra, and allows four of them.

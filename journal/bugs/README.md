@@ -76,7 +76,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
-| K18 | [A near-isomer of a library's peptide is identified as that peptide](K18-near-isomers-are-identified.md) |
+| K18, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | L6, L10 | [A library's flags and Crux's ranks are ignored, so unwanted matches are deposited](L6-unwanted-matches-are-deposited.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
@@ -92,8 +92,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U4, W6, L3 | [A run keeps the matches of a deposit that was withdrawn or corrected meanwhile](U4-run-keeps-stale-matches.md) |
 | L4, U5, U6 | [`--after` skips deposits that were never searched](L4-after-skips-deposits.md) |
 | U8, U18, L8 | [`follow` prints a match that is ruled out, prints one twice, or succeeds when it is stopped](U8-follow-misleads.md) |
-| L9 | [Python's `variants` searches an excluded lab](L9-python-searches-an-excluded-lab.md) |
-| U9, U10, U17 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
+| U9, U17 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
 | W4, U16, U19 | [A look-up says that nobody holds a protein, hides a missing lab, or ignores its background](W4-look-up-misleads.md) |
 | W3, M8 | [A title or a lab's label becomes a formula in a spreadsheet](W3-text-becomes-a-formula.md) |
 | U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
@@ -101,6 +100,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U3, U12, U14 | [Clients stay at a gateway that is cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U11, U13, U20 | [Python hangs after a fork or in a pool, or ends a run for one charge](U11-python-hangs-or-ends-a-run.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
+| K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
+| I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
+| R25, M6 | [A town passes for a country, and an unfinished database is saved short by HTTP](R25-town-and-unfinished-database-still-pass.md) |
 
 ## Shown to have no fix
 

@@ -1,11 +1,10 @@
-# U9, U10, U17: `as_of` gives other hits with no warning
+# U9, U17: `as_of` gives other hits with no warning
 
 Found by an independent tester of clients. They are open.
 
 | Id | How it shows | Cause, by reading |
 |---|---|---|
 | U9 | After a lab has left, `search(as_of=earlier)` gives fewer hits and is `complete`, and the lab is nowhere in the coverage. It is silent after a withdrawal too. The command warns of both | Python's `client.py` checks only for a restore, and has nothing like `differences` in `cli/src/earlier_search.rs` |
-| U10 | After `search(min_score=0.7)`, the command finds 20 variants, and `variants(as_of=…)` none. An earlier `fragment_da` of 0.5 is used, where the command refuses it | `variants` passes `as_of` on to `search`, which takes over its options. Only those that were given anew are checked |
 | U17 | `--as-of` with another `--where` gives other hits. Any other option that is given anew warns | `differences` does not compare the filter |
 
 ## Leads
@@ -14,4 +13,4 @@ Python raised `TypeError` once for `as_of=` an `Identifications`.
 
 ## Tests
 
-`python_as_of_does_not_warn.py`, `python_variants_take_a_searchs_options.py` and `as_of_with_another_filter_does_not_warn.py`.
+`python_as_of_does_not_warn.py` and `as_of_with_another_filter_does_not_warn.py`.

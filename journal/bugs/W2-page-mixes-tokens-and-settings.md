@@ -24,7 +24,7 @@ A Python client has one token for life. Its `variants` now takes only the tolera
 ## Tests
 
 The five tests of `python/tests/test_web_identity.py` run in Chromium. `test_the_command_resumes_no_other_researchers_run` and `test_variants_take_only_the_tolerances_of_an_earlier_search` have the twins. All seven failed without the fix.
-So did `test_variants_leave_out_a_lab_that_an_iterator_names`.
+So did `test_variants_leave_out_a_lab_that_an_iterator_names`. The probes are `python_variants_take_a_searchs_options` and `python_variants_search_an_excluded_lab`.
 
 One of them showed another fault. When the token's box was left empty, the waiting search was tried again and took the focus back, so the filter was typed into that box. An empty token now starts nothing.
 
