@@ -1,19 +1,24 @@
 //! An invitation is a guest's certificate and key: it proves each side to the other, and is good
 //! for one thing, once. The lab's own key is made at the lab.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use directory::{DirectoryClient, Roster};
 use net::{Credentials, Identity, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::AdminFolder;
-use crate::files::{parse_toml, read_text, write_toml};
+use crate::files::{is_present, parse_toml, read_text, read_toml, write_toml};
+use crate::purpose::{Purpose, Standing};
 
+/// It only keeps out release 0.3.0, which would pass over `needs_old_folder`.
+const VERSION: u32 = 3;
 /// Version 1 had no `hosts`.
-const VERSION: u32 = 2;
+const VERSION_FOR_ALL: u32 = 2;
 
 /// What the administrator sends to the lab.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +31,22 @@ pub struct Invitation {
     pub region: Option<String>,
     /// The names for which the node will be certified. An invitation of version 1 does not say.
     pub hosts: Option<Vec<String>>,
+    /// How many other nodes the lab has at least. A node that knew of fewer would speak for the lab
+    /// without them.
+    #[serde(default)]
+    pub peers: usize,
+    /// Nothing but the node's folder can show that the bearer is the member of this name.
+    #[serde(default)]
+    pub needs_old_folder: bool,
     pub guest: Credentials,
+}
+
+/// An invitation, and what its use will do.
+pub struct Invited {
+    pub invitation: Invitation,
+    pub purpose: Purpose,
+    /// The serial numbers of the keys that will be revoked.
+    pub replaces: BTreeSet<u64>,
 }
 
 /// What the invitation is good for. They stay with the administrator.
@@ -45,6 +65,11 @@ pub struct InvitationTerms {
 pub(crate) struct InvitationRecord {
     pub terms: InvitationTerms,
     made: SystemTime,
+    /// Releases up to 0.3.0 did not note it.
+    pub purpose: Option<Purpose>,
+    /// The node's live keys when this was written. It may take the place of no other.
+    #[serde(default)]
+    pub replaces: BTreeSet<u64>,
     pub redeemed: Option<Redemption>,
 }
 
@@ -88,16 +113,18 @@ impl AdminFolder {
     pub async fn invite(
         &self,
         terms: InvitationTerms,
+        said: Option<Purpose>,
         registrar: Option<String>,
         leaves: Vec<String>,
         region: Option<String>,
-    ) -> anyhow::Result<Invitation> {
+    ) -> anyhow::Result<Invited> {
         let registrar = (registrar.or(self.settings.registrar.clone()))
             .context("give --registrar the address at which `spectramesh admin serve` listens")?;
         let is_unplaced = leaves.is_empty() && region.is_none();
         let leaves = if is_unplaced { self.settings.leaves.clone() } else { leaves };
+        let directory = self.directory().await?;
         if let Some(region) = &region
-            && let Some(chart) = self.directory().await?.chart().await
+            && let Some(chart) = directory.chart().await
         {
             ensure!(
                 chart.stations.iter().any(|it| it.takes_labs && it.region == *region),
@@ -108,14 +135,69 @@ impl AdminFolder {
         let authority = self.authority()?.lasting_days(terms.days);
         authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;
 
+        let roster = match directory.roster().await {
+            // A new lab may be invited before the mesh runs. The registrar checks its name again.
+            Err(_) if said != Some(Purpose::NewKey) && !self.has_certified(&terms.lab)? => {
+                Roster::default()
+            }
+            read => read?,
+        };
+        let standing = self.standing_of(&terms.lab, &roster, &directory).await?;
+        let (node, contact) = (&terms.node, terms.contact.as_deref());
+        let purpose = standing.purpose(node, contact, said)?;
+        let replaces = standing.live_keys_of(node);
+        let needs_old_folder =
+            standing.is_member && said.is_none() && !standing.has_contact(contact);
+        let could_oust_a_member = needs_old_folder && !replaces.is_empty();
+
         let identity = self.new_identity(Role::Guest, &terms.node).await?;
-        let (guest, lab) = (authority.issue(&identity, &[])?, terms.lab.clone());
+        let invitation = Invitation {
+            version: if could_oust_a_member { VERSION } else { VERSION_FOR_ALL },
+            lab: terms.lab.clone(),
+            registrar,
+            directory: self.replicas.in_use(),
+            leaves,
+            region,
+            hosts: Some(terms.hosts.clone()),
+            peers: standing.nodes_beside(node).len().max((purpose == Purpose::FurtherNode).into()),
+            needs_old_folder,
+            guest: authority.issue(&identity, &[])?,
+        };
         // Revoking the node by name then withdraws its invitation too.
         self.note_issued(&identity, &[])?;
-        let hosts = Some(terms.hosts.clone());
-        let stub = InvitationRecord { terms, made: SystemTime::now(), redeemed: None };
+        let stub = InvitationRecord {
+            terms,
+            made: SystemTime::now(),
+            purpose: Some(purpose),
+            replaces: replaces.clone(),
+            redeemed: None,
+        };
         self.write_toml(&self.record("invitations", identity.serial), &stub)?;
-        let directory = self.replicas.in_use();
-        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, region, hosts, guest })
+        Ok(Invited { invitation, purpose, replaces })
+    }
+
+    fn has_certified(&self, lab: &str) -> anyhow::Result<bool> {
+        Ok(self.all_certified()?.iter().flat_map(|key| &key.lab).any(|(_, name)| name == lab))
+    }
+
+    pub(crate) async fn standing_of(
+        &self,
+        lab: &str,
+        roster: &Roster,
+        directory: &DirectoryClient,
+    ) -> anyhow::Result<Standing> {
+        let mut keys = self.all_certified()?;
+        // A restored folder may have forgotten these.
+        keys.extend(directory.last_check_ins().await.into_iter().map(|seen| seen.node));
+        Standing::of(lab, roster, keys)
+    }
+
+    /// A restored folder may have none.
+    pub(crate) fn invitation_record(
+        &self,
+        guest: &Identity,
+    ) -> anyhow::Result<Option<InvitationRecord>> {
+        let path = self.record("invitations", guest.serial);
+        is_present(&path)?.then(|| read_toml(&path)).transpose()
     }
 }

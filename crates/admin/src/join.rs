@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use net::{CertificateRequest, Credentials, Endpoint, NetConfig};
+use net::{CertificateRequest, Credentials, Endpoint, Identity, NetConfig};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
 use node::enrolment;
 
-use crate::files::{is_present, read_text, write_node_config};
+use crate::files::{is_present, parse_toml, read_text, write_node_config};
 use crate::registrar::ALREADY_USED;
 use crate::{Invitation, Token};
 
@@ -43,11 +43,19 @@ impl Joined {
 pub enum JoinOutcome {
     /// With the token of its curators. Show it, and then call [`Joined::token_was_shown`].
     New(Token),
-    /// The node had joined on an earlier invitation. It has a new key, and the invitation's leaves or
-    /// region if those differ. It keeps all else.
-    NewKey { has_moved: bool },
+    /// The node had joined on an earlier invitation. It has a new key, and perhaps a new place.
+    /// It keeps all else.
+    NewKey(Move),
     /// It had joined on this very invitation.
     Repeated,
+}
+
+/// What became of the `leaves` and `region` of a node that got a new key.
+pub enum Move {
+    NotAsked,
+    Made,
+    /// The node could not start with the invitation's, for this reason, and so keeps its own.
+    Declined(anyhow::Error),
 }
 
 /// Makes the node's key, has it certified, and writes its configuration. If this is cut short at
@@ -64,25 +72,27 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
         return Ok(Joined { config, outcome });
     }
+    check_new_folder(&invitation, &placement.lab)?;
     check_reachable(&invitation, &placement.lab.http_listen)?;
-    let credentials = application.submit(&invitation, &guest).await?;
 
     let token = Token::generate();
-    net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     let lab = LabConfig {
-        leaves: invitation.leaves,
-        region: invitation.region,
+        leaves: invitation.leaves.clone(),
+        region: invitation.region.clone(),
         curator_token_hashes: vec![token.hash_in_hex()],
         ..placement.lab
     };
     let node = NodeConfig {
         data_dir: std::path::absolute(placement.data_dir.unwrap_or_else(|| dir.join("data")))?,
-        directory: invitation.directory,
-        registrar: Some(invitation.registrar),
-        net: credentials.save(&dir)?,
+        directory: invitation.directory.clone(),
+        registrar: Some(invitation.registrar.clone()),
+        net: NetConfig::in_dir(&dir),
         role: RoleConfig::Lab(lab),
         tuning: Default::default(),
     };
+    node.check().context("the node could not start, so nothing was sent to the registrar")?;
+    application.submit(&invitation, &guest).await?.save(&dir)?;
+    net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     write_node_config(&config, &node)?;
     application.finish()?;
     Ok(Joined { config, outcome: JoinOutcome::New(token) })
@@ -95,6 +105,23 @@ fn unshown_token(dir: &Path) -> anyhow::Result<Option<Token>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
+}
+
+fn check_new_folder(invitation: &Invitation, config: &LabConfig) -> anyhow::Result<()> {
+    let Invitation { lab, peers, needs_old_folder, .. } = invitation;
+    ensure!(
+        !needs_old_folder,
+        "{lab} is already a member, and this invitation gives its node a new key, so give --dir that \
+         node's folder. For a new machine, ask for an invitation with --replace. If yours is another \
+         lab, ask for one under another name. Nothing was sent to the registrar."
+    );
+    ensure!(
+        config.peers.len() >= *peers,
+        "{lab} already has other nodes ({peers}), so give --peer-listen, and a --peer for each. If one \
+         is gone for good, ask the administrator to revoke it, and then for another invitation. \
+         Nothing was sent to the registrar."
+    );
+    Ok(())
 }
 
 /// Off loopback the node serves HTTPS, and no curator accepts a certificate that names no host.
@@ -123,9 +150,16 @@ async fn join_again(
     // A try that was cut short has passed this check, and may have left half a pair of files.
     if !is_present(&application.key)? {
         let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
-        let lab = Endpoint::new(&files)?.identity().lab.clone();
+        let Identity { lab, name: node, .. } = Endpoint::new(&files)?.identity().clone();
         let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
         ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
+        ensure!(
+            node == guest.identity().name,
+            "{} belongs to the node {node}, but this invitation is for {}; ask for one with \
+             `--node {node} --replace`. Nothing was sent to the registrar.",
+            config.display(),
+            guest.identity().name
+        );
         if is_present(&application.request)? {
             return Ok(JoinOutcome::Repeated);
         }
@@ -146,22 +180,25 @@ async fn join_again(
     net::replace_file(&files.key, &credentials.key, 0o600)?;
     net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
     let names_a_place = !invitation.leaves.is_empty() || invitation.region.is_some();
-    let has_moved = names_a_place
+    let is_other_place = names_a_place
         && matches!(&role, RoleConfig::Lab(lab) if lab.leaves != invitation.leaves || lab.region != invitation.region);
-    if has_moved {
-        move_lab(config, invitation)?;
-    }
+    let moved = if is_other_place { move_lab(config, invitation)? } else { Move::NotAsked };
     application.finish()?;
-    Ok(JoinOutcome::NewKey { has_moved })
+    Ok(JoinOutcome::NewKey(moved))
 }
 
 /// The rest of the file stays as its operator wrote it, comments too.
-fn move_lab(config: &Path, invitation: &Invitation) -> anyhow::Result<()> {
+fn move_lab(config: &Path, invitation: &Invitation) -> anyhow::Result<Move> {
     let mut file: toml_edit::DocumentMut = read_text(config)?.parse()?;
     let lab = &mut file["role"]["lab"];
     lab["leaves"] = toml_edit::value(toml_edit::Array::from_iter(&invitation.leaves));
     lab["region"] = invitation.region.as_ref().map(toml_edit::value).unwrap_or_default();
-    Ok(net::replace_file(config, &file.to_string(), config.metadata()?.mode() & 0o777)?)
+    let text = file.to_string();
+    if let Err(reason) = parse_toml::<NodeConfig>(&text, config)?.check() {
+        return Ok(Move::Declined(reason));
+    }
+    net::replace_file(config, &text, config.metadata()?.mode() & 0o777)?;
+    Ok(Move::Made)
 }
 
 /// The files of one invitation's request. The registrar answers the same request again, so they

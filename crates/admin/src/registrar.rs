@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use directory::{DirectoryClient, Hearing, NewLab, Roster};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
 use net::{Authority, Endpoint, Identity, Role, Service, rpc};
@@ -12,9 +12,9 @@ use spectra::LabId;
 use tokio::sync::Mutex;
 
 use crate::calls_under_way::CallsUnderWay;
-use crate::files::{is_present, read_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 use crate::lab_ids::id_for;
+use crate::purpose::{Purpose, Standing};
 use crate::{Act, ActLog, AdminFolder};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
@@ -109,16 +109,14 @@ impl Registrar {
     async fn admit(&self, guest: &Identity, request: String) -> anyhow::Result<String> {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
-        let record = self.folder.record("invitations", guest.serial);
-        ensure!(
-            is_present(&record)?,
-            "the invitation is unknown to this registrar; ask the mesh's administrator for another"
-        );
         // The guest is sent the error, and the parser's would quote the file.
-        let mut stub: InvitationRecord = read_toml(&record).map_err(|error| {
+        let stub = self.folder.invitation_record(guest).map_err(|error| {
             tracing::error!(error = format!("{error:#}"), "cannot read an invitation's record");
             anyhow!("it cannot read its record of the invitation; tell the mesh's administrator")
         })?;
+        let mut stub = stub.context(
+            "the invitation is unknown to this registrar; ask the mesh's administrator for another",
+        )?;
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok(earlier.certificate);
@@ -130,28 +128,49 @@ impl Registrar {
         ensure!(!roster.used_invitations.iter().any(is_other_use), ALREADY_USED);
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
-        let certified = self.folder.certified_labs()?;
-        let lab = seat_for(&stub.terms, &roster, &certified)?;
+        let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
+        // A try that was cut short has passed this check, and may have added the lab.
+        if !roster.used_invitations.contains(&(guest.serial, hash)) {
+            require_the_lab_that_was_meant(&stub, &standing)?;
+        }
+        let mut earlier_keys = standing.live_keys_of(&stub.terms.node);
+        earlier_keys.remove(&serial_for(guest));
+        ensure!(
+            earlier_keys.is_subset(&stub.replaces),
+            "{} already has a key that this invitation was not written to replace; ask for another",
+            stub.terms.node
+        );
+
+        let lab = seat_for(&stub.terms, &roster, &self.folder.certified_labs()?);
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
         let identity =
             Identity { serial: serial_for(guest), generation: guest.generation, ..identity };
         ensure!(!roster.revoked().covers(&identity), "{identity} has been revoked");
         let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
+        self.directory.use_invitation(guest.serial, hash).await?;
         // Only now is it a member: every answer would list an invited lab as missing.
         // Its nodes must confirm it, since a lab that seems new may have been forgotten in a restore.
         self.directory.add_labs(vec![lab]).await?;
-        self.directory.use_invitation(guest.serial, hash).await?;
+        // Or a machine that was replaced could wake up, and speak for the lab.
+        for serial in &earlier_keys {
+            self.directory.revoke_certificate(*serial).await?;
+        }
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
-        self.folder.write_toml(&record, &stub)?;
-        let command = vec!["admit".to_owned(), identity.name];
-        let mut act = Act::new("registrar".to_owned(), command);
-        (act.outcome, act.subjects) =
-            (Some("done".into()), vec![stub.terms.lab, identity.serial.to_string()]);
+        self.folder.write_toml(&self.folder.record("invitations", guest.serial), &stub)?;
+        for serial in earlier_keys {
+            self.note(["revoke-certificate", &serial.to_string()], vec![identity.name.clone()]);
+        }
+        self.note(["admit", &identity.name], vec![stub.terms.lab, identity.serial.to_string()]);
+        Ok(certificate)
+    }
+
+    fn note(&self, command: [&str; 2], subjects: Vec<String>) {
+        let mut act = Act::new("registrar".to_owned(), command.map(str::to_owned).to_vec());
+        (act.outcome, act.subjects) = (Some("done".into()), subjects);
         if let Err(error) = ActLog::in_folder(&self.folder.path).note(&act) {
             tracing::warn!("{error:#}");
         }
-        Ok(certificate)
     }
 
     /// A fresh read, so that nothing is signed for a caller revoked a moment ago.
@@ -162,6 +181,27 @@ impl Registrar {
     }
 }
 
+/// Another lab may have taken the name since the invitation was written.
+fn require_the_lab_that_was_meant(
+    stub: &InvitationRecord,
+    standing: &Standing,
+) -> anyhow::Result<()> {
+    let InvitationTerms { lab, contact, .. } = &stub.terms;
+    match stub.purpose {
+        None | Some(Purpose::NewLab) => ensure!(
+            !standing.is_member || standing.has_contact(contact.as_deref()),
+            "a lab named {lab} is already a member. If that is your lab, ask for an invitation with \
+             --add-node or --replace. If not, ask for one under another name"
+        ),
+        Some(Purpose::FurtherNode) => ensure!(
+            standing.is_member,
+            "this invitation is for a further node of {lab}; use it once the lab's first node has joined"
+        ),
+        Some(Purpose::NewKey) => {}
+    }
+    Ok(())
+}
+
 /// A restored folder may honour an invitation again, and one revocation must cover both certificates.
 fn serial_for(guest: &Identity) -> u64 {
     let hash = blake3::derive_key("spectramesh invited node 1", &guest.serial.to_le_bytes());
@@ -170,19 +210,14 @@ fn serial_for(guest: &Identity) -> u64 {
 }
 
 /// A member keeps its id when another of its nodes joins.
-fn seat_for(
-    terms: &InvitationTerms,
-    roster: &Roster,
-    certified: &[(LabId, String)],
-) -> anyhow::Result<NewLab> {
+fn seat_for(terms: &InvitationTerms, roster: &Roster, certified: &[(LabId, String)]) -> NewLab {
     let member = roster.labs.iter().find(|lab| lab.name == terms.lab);
-    ensure!(member.is_none_or(|lab| !lab.revoked), "{} has been revoked", terms.lab);
     let contact = terms.contact.clone().or(member.map(|lab| lab.contact.clone()));
-    Ok(NewLab {
+    NewLab {
         id: member.map_or_else(|| id_for(&terms.lab, roster, certified), |lab| lab.id),
         name: terms.lab.clone(),
         contact: contact.unwrap_or_default(),
-    })
+    }
 }
 
 #[cfg(test)]
@@ -192,7 +227,7 @@ mod tests {
     fn id_of(lab: &str, certified: &[(LabId, String)]) -> LabId {
         let (lab, node) = (lab.to_owned(), lab.to_owned());
         let terms = InvitationTerms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
-        seat_for(&terms, &Roster::default(), certified).unwrap().id
+        seat_for(&terms, &Roster::default(), certified).id
     }
 
     #[test]

@@ -4,22 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::{fs, io};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use directory::Hearing;
 use net::{Endpoint, Identity, Revoked, Role};
 
-use crate::AdminFolder;
+use crate::{AdminFolder, Invitation};
 
 impl AdminFolder {
-    /// Revokes what `what` stands for: a node's name, a PEM file or a serial number. Returns the
-    /// serial numbers that are known; a name covers its other certificates too.
+    /// Revokes what `what` stands for: a node's name, a PEM file, an invitation or a serial number.
+    /// Returns the serial numbers that are known; a name covers its other certificates too.
     pub async fn revoke_certificates(&self, what: &str) -> anyhow::Result<BTreeSet<u64>> {
         let directory = self.directory().await?;
         let mut named = self.certified_as(what)?;
         let running = directory.last_check_ins().await.into_iter().map(|seen| seen.node);
         named.extend(running.filter(|node| node.name == what));
-        require_one_owner(what, &named, &self.known_revoked()?)?;
-        let serials = serials_of(what, &named)?;
+        self.require_one_owner(what, &named)?;
+        let serials = self.serials_of(what, &named)?;
         let own = self.endpoint()?.identity().clone();
         ensure!(
             own.name != what && !serials.contains(&own.serial),
@@ -92,35 +92,50 @@ impl AdminFolder {
     fn revoked_file(&self) -> PathBuf {
         self.path.join("revoked.json")
     }
-}
 
-/// Two labs may each have a node of one name. A revocation of that name would shut both out.
-fn require_one_owner(name: &str, named: &[Identity], revoked: &Revoked) -> anyhow::Result<()> {
-    let mut owners: BTreeMap<String, BTreeSet<u64>> = BTreeMap::new();
-    for node in named.iter().filter(|node| node.role != Role::Guest && !revoked.covers(node)) {
-        let owner = match &node.lab {
-            Some((_, lab)) => format!("lab {lab}"),
-            None => node.role.to_string(),
-        };
-        owners.entry(owner).or_default().insert(node.serial);
+    /// Two labs may each have a node of one name, or an invitation for one. A revocation of that name
+    /// would shut both out.
+    fn require_one_owner(&self, name: &str, named: &[Identity]) -> anyhow::Result<()> {
+        let revoked = self.known_revoked()?;
+        let mut owners: BTreeMap<String, BTreeSet<u64>> = BTreeMap::new();
+        for node in named.iter().filter(|node| !revoked.covers(node)) {
+            let owner = match (&node.lab, node.role) {
+                (Some((_, lab)), _) => format!("lab {lab}"),
+                (None, Role::Guest) => match self.invitation_record(node)? {
+                    Some(stub) if stub.redeemed.is_none() => format!("lab {}", stub.terms.lab),
+                    _ => continue,
+                },
+                (None, role) => role.to_string(),
+            };
+            owners.entry(owner).or_default().insert(node.serial);
+        }
+        ensure!(
+            owners.len() < 2,
+            "several nodes are named {name}, or are invited under that name; revoke the right one by \
+             each of its serial numbers: {owners:?}"
+        );
+        Ok(())
     }
-    ensure!(
-        owners.len() < 2,
-        "several nodes are named {name}; revoke the right one by each of its serial numbers: \
-         {owners:?}"
-    );
-    Ok(())
-}
 
-fn serials_of(what: &str, named: &[Identity]) -> anyhow::Result<BTreeSet<u64>> {
-    let mut serials: BTreeSet<_> = named.iter().map(|node| node.serial).collect();
-    if let Ok(pem) = fs::read_to_string(what) {
-        serials.insert(Identity::from_pem(&pem)?.serial);
+    fn serials_of(&self, what: &str, named: &[Identity]) -> anyhow::Result<BTreeSet<u64>> {
+        let mut serials: BTreeSet<_> = named.iter().map(|node| node.serial).collect();
+        if let Ok(text) = fs::read_to_string(what) {
+            let pem = toml::from_str::<Invitation>(&text).map_or(text, |it| it.guest.certificate);
+            let holder = Identity::from_pem(&pem)?;
+            // A file may bear its node's name, which covers the node's key too.
+            if serials.insert(holder.serial)
+                && let Some(used) = self.invitation_record(&holder)?.and_then(|stub| stub.redeemed)
+            {
+                let node = Identity::from_pem(&used.certificate)?.serial;
+                bail!("{what} has been used; to shut out the node that used it, revoke {node}");
+            }
+        }
+        if serials.is_empty() {
+            let unknown = || {
+                format!("{what} is not the name of a node, a serial number or a certificate file")
+            };
+            serials.insert(what.parse().ok().with_context(unknown)?);
+        }
+        Ok(serials)
     }
-    if serials.is_empty() {
-        let unknown =
-            || format!("{what} is not the name of a node, a serial number or a certificate file");
-        serials.insert(what.parse().ok().with_context(unknown)?);
-    }
-    Ok(serials)
 }

@@ -69,8 +69,8 @@ fn advice(cause: Cause) -> &'static str {
         }
         Cause::Certificate => {
             "While a certificate lasts, its node renews it as soon as the administrator runs \
-             `spectramesh admin serve`. One that has ended or is wrong needs a new invitation, with \
-             which the lab runs `spectramesh join` on its old --dir and restarts the node."
+             `spectramesh admin serve`. One that has ended or is wrong needs `admin invite --replace`, \
+             after which the lab runs `spectramesh join` on its old --dir and restarts the node."
         }
         Cause::Clock => "Set the clock of the lab's machine, as with `timedatectl set-ntp true`.",
         Cause::Proxy => {

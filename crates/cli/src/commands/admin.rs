@@ -2,6 +2,7 @@
 
 mod drain;
 mod found;
+mod invite;
 mod log;
 mod metrics;
 mod raise_level;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use admin::{ActLog, AdminFolder, InvitationTerms, Settings};
+use admin::{ActLog, AdminFolder, Settings};
 use anyhow::Context;
 use net::Role;
 
@@ -76,8 +77,11 @@ enum Task {
     },
     /// Serve all that `status` knows to Prometheus, also of labs that have no open port.
     Metrics(metrics::Arguments),
-    /// Write an invitation for a new lab, or for another node of a member.
-    Invite(Invite),
+    /// Write an invitation for a new lab, for a further node of a member, or for a node's new key.
+    ///
+    /// No new machine can join under a member's name, unless --add-node, --replace or the member's own
+    /// --contact shows that you mean that member.
+    Invite(invite::Invite),
     /// Give a researcher a token, which is printed once.
     AddResearcher(researchers::Newcomer),
     /// Give a token to everybody in a sheet, or to nobody if a row is faulty. It is safe to repeat.
@@ -111,7 +115,7 @@ enum Task {
     /// Shut one node out permanently, and cancel any invitation in its name.
     RevokeCertificate {
         /// The node's name, which covers all its keys so far, or one certificate's file or serial
-        /// number.
+        /// number, or an unused invitation's file.
         node: String,
     },
     /// Give up a deposit that cannot be restored. Answers then list it as retired.
@@ -158,37 +162,6 @@ struct Members {
     group: String,
     #[arg(required = true, value_name = "RESEARCHER")]
     researchers: Vec<String>,
-}
-
-#[derive(clap::Args)]
-struct Invite {
-    lab: String,
-    /// The node's name, if the lab runs several; by default the lab's.
-    #[arg(long, value_name = "NAME")]
-    node: Option<String>,
-    /// Shown to researchers beside the lab's hits.
-    #[arg(long)]
-    contact: Option<String>,
-    /// The region that is nearest to the lab. The lab chooses two of its leaves.
-    #[arg(long, value_name = "NAME")]
-    region: Option<String>,
-    /// A leaf aggregator for the lab to begin with. Give two, the nearer first. No other leaf is
-    /// then sent the lab's summary.
-    #[arg(long, value_name = "ADDRESS")]
-    leaf: Vec<String>,
-    /// A name or IP address at which the lab's curators reach it from other machines. Repeat the
-    /// flag for several.
-    #[arg(long)]
-    host: Vec<String>,
-    /// The address of `admin serve` for this lab, if it differs from the mesh's usual one.
-    #[arg(long, value_name = "ADDRESS")]
-    registrar: Option<String>,
-    /// How long the invitation lasts.
-    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..=365))]
-    days: u16,
-    /// The file to write; by default NODE.invitation.
-    #[arg(long, short, value_name = "FILE")]
-    out: Option<PathBuf>,
 }
 
 /// A lab's key is never made here.
@@ -339,21 +312,5 @@ fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {
         println!("There are no groups. `spectramesh admin add-to-group` makes one.");
     } else {
         groups.iter().for_each(|(group, members)| println!("{group}: {}", members.join(", ")));
-    }
-}
-
-impl Invite {
-    async fn write(self, folder: &AdminFolder) -> anyhow::Result<()> {
-        let Invite { lab, node, contact, region, leaf, host, registrar, days, out } = self;
-        let node = node.unwrap_or_else(|| lab.clone());
-        let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
-        let terms = InvitationTerms { lab, node, contact, hosts: host, days };
-        folder.invite(terms, registrar, leaf, region).await?.save(&out)?;
-        println!(
-            "Send {} to the lab, privately. It works once, within {days} days:",
-            out.display()
-        );
-        println!("  spectramesh join {} --dir DIR", out.file_name().unwrap_or_default().display());
-        Ok(())
     }
 }

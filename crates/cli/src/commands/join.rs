@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use admin::{Invitation, JoinOutcome, Placement};
+use admin::{Invitation, JoinOutcome, Move, Placement};
 use anyhow::{Context, ensure};
 use node::config::{LabConfig, NodeConfig};
 
@@ -81,12 +81,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
             joined.token_was_shown()?;
         }
-        JoinOutcome::NewKey { has_moved: true } => println!(
+        JoinOutcome::NewKey(Move::Made) => println!(
             "{name} is a member again, with a new key. {path} now has the invitation's `leaves` and \
              `region`. Its deposits and its curators' tokens are as they were. If its node is \
              running, restart it."
         ),
-        JoinOutcome::NewKey { has_moved: false } => println!(
+        JoinOutcome::NewKey(Move::Declined(reason)) => println!(
+            "{name} is a member again, with a new key. {path} keeps its `leaves` and `region`, \
+             because the node could not start with the invitation's: {reason:#}. Its deposits and \
+             its curators' tokens are as they were. If its node is running, restart it."
+        ),
+        JoinOutcome::NewKey(Move::NotAsked) => println!(
             "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
              {path} are as they were. If its node is running, restart it."
         ),

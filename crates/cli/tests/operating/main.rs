@@ -9,6 +9,7 @@ mod intake;
 mod joining;
 mod lost_keys;
 mod metrics;
+mod names;
 mod operator;
 mod rejoining;
 mod restored_folder;

@@ -1,0 +1,99 @@
+//! What an invitation is for. A lab's name stands for one lab, and the name of one of its nodes for
+//! one machine with one live key.
+
+use std::collections::BTreeSet;
+
+use anyhow::{bail, ensure};
+use directory::Roster;
+use net::Identity;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    NewLab,
+    FurtherNode,
+    /// The node's earlier keys are revoked when the invitation is used.
+    NewKey,
+}
+
+/// What is known of one lab's name.
+pub(crate) struct Standing {
+    lab: String,
+    pub is_member: bool,
+    contact: Option<String>,
+    is_contact_shared: bool,
+    live: Vec<Identity>,
+    revoked: Vec<Identity>,
+}
+
+impl Standing {
+    /// `keys` may be any node's. It fails for a lab that has been revoked.
+    pub fn of(lab: &str, roster: &Roster, mut keys: Vec<Identity>) -> anyhow::Result<Standing> {
+        let member = roster.labs.iter().find(|it| it.name == lab);
+        ensure!(
+            member.is_none_or(|it| !it.revoked),
+            "{lab} has been revoked or has left, and its name cannot be used again"
+        );
+        keys.retain(|key| key.lab.as_ref().is_some_and(|(_, name)| name == lab));
+        let is_member = member.is_some() || !keys.is_empty();
+        let contact = member.map(|it| it.contact.clone()).filter(|it| !it.is_empty());
+        let is_contact_shared =
+            roster.labs.iter().any(|it| it.name != lab && Some(&it.contact) == contact.as_ref());
+        let all_revoked = roster.revoked();
+        let (revoked, live) = keys.into_iter().partition(|key| all_revoked.covers(key));
+        Ok(Standing { lab: lab.to_owned(), is_member, contact, is_contact_shared, live, revoked })
+    }
+
+    /// Whether `contact` tells this lab from all others.
+    pub fn has_contact(&self, contact: Option<&str>) -> bool {
+        contact.is_some() && contact == self.contact.as_deref() && !self.is_contact_shared
+    }
+
+    pub fn live_keys_of(&self, node: &str) -> BTreeSet<u64> {
+        self.live.iter().filter(|key| key.name == node).map(|key| key.serial).collect()
+    }
+
+    pub fn nodes_beside(&self, node: &str) -> Vec<String> {
+        let names = self.live.iter().map(|key| key.name.clone()).filter(|name| name != node);
+        Vec::from_iter(BTreeSet::from_iter(names))
+    }
+
+    /// What an invitation for `node` is for, if the administrator has `said` so or there is no doubt.
+    /// A new key is meant if the invitation repeats the member's contact, or its lack of one, or
+    /// follows the node's revocation. Unless that tells the lab from all others, its folder must.
+    pub fn purpose(
+        &self,
+        node: &str,
+        contact: Option<&str>,
+        said: Option<Purpose>,
+    ) -> anyhow::Result<Purpose> {
+        let (lab, others) = (&self.lab, self.nodes_beside(node).join(", "));
+        let is_live = !self.live_keys_of(node).is_empty();
+        let was_revoked = !is_live && self.revoked.iter().any(|key| key.name == node);
+        // After a restore, none of a member's nodes may be known.
+        let is_further = !is_live && !was_revoked && !others.is_empty();
+        let is_repeated = !is_further && contact == self.contact.as_deref();
+        match said {
+            Some(Purpose::NewKey) if !self.is_member => {
+                bail!("no lab is named {lab}; correct the name, or leave out --replace")
+            }
+            Some(Purpose::NewKey) if is_further => {
+                bail!("{lab} has no node named {node}; give --node one of these: {others}")
+            }
+            Some(Purpose::FurtherNode) if is_live => bail!(
+                "{lab} already has a node named {node}; give --node another name, or pass \
+                 --replace to give that node a new key"
+            ),
+            Some(purpose @ (Purpose::NewKey | Purpose::FurtherNode)) => Ok(purpose),
+            _ if !self.is_member => Ok(Purpose::NewLab),
+            None if self.has_contact(contact) && is_further => Ok(Purpose::FurtherNode),
+            None if is_repeated || (was_revoked && contact.is_none()) => Ok(Purpose::NewKey),
+            _ => bail!(
+                "{lab} is already a member, so give a new lab another name. If you mean that \
+                 member, pass --add-node for a further node, or --replace to give a node a new key \
+                 or a new machine"
+            ),
+        }
+    }
+}
