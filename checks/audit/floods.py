@@ -160,8 +160,11 @@ class Floods:
             problems = []
             for lab, node in ((NEW_LAB, NEW_LAB), ("lab-0001", "second-node"), ("lab-0001", "third-node")):
                 invitation = folder / f"{node}.invitation"
-                self.mesh.command("admin", "invite", lab, "--node", node, "--registrar", registrar, "-o", invitation)
-                joined = subprocess.run([binary, "join", invitation, "--dir", folder / node, "--no-start"],
+                is_further = lab != NEW_LAB
+                self.mesh.command("admin", "invite", lab, "--node", node, *["--add-node"] * is_further, "--registrar", registrar, "-o", invitation)
+                others = len(self.mesh.named("lab", lab)) + (node == "third-node")
+                peers = [f"--peer-listen={free_address()}", *(f"--peer={free_address()}" for _ in range(others))] * is_further
+                joined = subprocess.run([binary, "join", invitation, "--dir", folder / node, "--no-start", *peers],
                                         capture_output=True, text=True, timeout=60)
                 problems += [f"{node} could not join: {joined.stderr[:200]}"] if joined.returncode else []
             return problems
