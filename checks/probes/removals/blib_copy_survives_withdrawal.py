@@ -35,7 +35,7 @@ with tempfile.TemporaryDirectory() as scratch:
         until("the lab is up", healthy)
         assert mesh.deposit(0, body, "patients.blib") == 201
         assert mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0] == 200
-        until("the log is erased", lambda: not any(Path(node["data_dir"], "log").iterdir()))
+        until("the log is erased", lambda: all(file.name.startswith("belongs-to-") for file in Path(node["data_dir"], "log").iterdir()))
         time.sleep(3)
         left = [(str(path), path.read_bytes().count(b"PEPTIDEWWK")) for path in copies()]
         print("healthy:", healthy(), "| left after the withdrawal (file, times that it names the peptide):", left)

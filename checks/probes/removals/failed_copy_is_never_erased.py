@@ -22,6 +22,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     assert at_node(mesh, first, "/v1/deposits/1", method="DELETE")[0] == 200
     time.sleep(3)
     log.chmod(0o700)
-    within(40, lambda: not os.listdir(log))
-    print("40 s after the fault: /healthz", health(third), "log/ holds", left := os.listdir(log))
+    files = lambda: [name for name in os.listdir(log) if not name.startswith("belongs-to-")]
+    within(40, lambda: not files())
+    print("40 s after the fault: /healthz", health(third), "log/ holds", left := files())
 sys.exit(bool(left))

@@ -36,7 +36,7 @@ with staged("--labs", 1) as mesh:
         start(mesh, node, {"LD_PRELOAD": str(shim), "AHEAD": str(ahead)})
         until_healthy(node)
         assert mesh.deposit(0, entry("PEPTIDEWWK")) == 201
-        (file,) = (data / "log").iterdir()
+        (file,) = (data / "log").glob("*.deposit")
         good = file.read_bytes()
         at = disk.read_bytes().index(good) + 60
         with open(disk, "r+b") as platter:

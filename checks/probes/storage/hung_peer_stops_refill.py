@@ -19,7 +19,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     if "control" in sys.argv:
         stop(mesh, hung)
     else:
-        (file,) = Path(hung["data_dir"], "log").iterdir()
+        (file,) = Path(hung["data_dir"], "log").glob("*.deposit")
         file.unlink(), os.mkfifo(file)  # Reading it blocks, as on a dead file server.
     start(mesh, late)
     print("refilled within 90 s:", has_refilled := within(90, lambda: health(late)[0] == 200), health(late))

@@ -12,7 +12,7 @@ from checks.harness.users import at_node
 from checks.harness.verdict import within
 
 def spoil(node):
-    (file,) = Path(node["data_dir"], "log").iterdir()
+    (file,) = Path(node["data_dir"], "log").glob("*.deposit")
     file.write_bytes(b"rot") if "control" in sys.argv else file.chmod(0)
 
 with staged("--labs", 1) as lone_mesh, staged("--labs", 1, "--lab-replicas", 2) as pair_mesh:

@@ -50,7 +50,7 @@ def deposit(mesh, command, *flags, binary=BINARY):
 def entries_in(data):
     """Each log file's frames before its manifest, by digest."""
     found = {}
-    for file in Path(data, "log").iterdir():
+    for file in Path(data, "log").glob("*.deposit"):
         content, end = file.read_bytes(), 0
         while content[end] != ord("M"):
             end += 9 + int.from_bytes(content[end + 1:end + 5], "little")

@@ -268,8 +268,10 @@ pub fn wipe(folder: &Path) {
     fs::create_dir(folder).unwrap();
 }
 
+/// All but the mark of its owner.
 pub fn files_in(folder: &Path) -> Vec<PathBuf> {
-    fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect()
+    let all = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    all.filter(|path| !path.ends_with(format!("belongs-to-{LAB}"))).collect()
 }
 
 pub fn log_file(data: &Path, bytes: &[u8]) -> PathBuf {

@@ -49,7 +49,8 @@ async fn a_filling_that_left_nothing_but_part_of_the_log_is_finished() {
     mesh.stop().await;
 
     let log = fs::read_dir(folder.data(LAB).join("log")).unwrap();
-    let files = Vec::from_iter(log.map(|entry| entry.unwrap().path()));
+    let mut files = Vec::from_iter(log.map(|entry| entry.unwrap().path()));
+    files.retain(|file| !file.ends_with(format!("belongs-to-{LAB}")));
     assert_eq!(files.len(), 3);
     fs::remove_file(&files[0]).unwrap();
     fs::remove_file(folder.data(LAB).join("ledger")).unwrap();
