@@ -1,7 +1,7 @@
 //! Uploads, and files on their way into the log.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -9,21 +9,32 @@ use tempfile::NamedTempFile;
 
 use crate::disk::Disk;
 
+const COPY_BUFFER: usize = 1 << 20;
+
 pub(crate) struct Drafts {
     disk: Arc<dyn Disk>,
     folder: PathBuf,
+    /// How their names begin. Other files in the folder are left alone.
+    prefix: &'static str,
     /// Files that could not be removed. Any of them may hold a withdrawn deposit.
     leftovers: Mutex<Vec<PathBuf>>,
 }
 
 impl Drafts {
     /// Removes what an earlier run has left.
-    pub fn open(disk: Arc<dyn Disk>, folder: PathBuf) -> io::Result<Arc<Drafts>> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        folder: PathBuf,
+        prefix: &'static str,
+    ) -> io::Result<Arc<Drafts>> {
         fs::create_dir_all(&folder)?;
-        for leftover in fs::read_dir(&folder)? {
-            fs::remove_file(leftover?.path())?;
+        for file in fs::read_dir(&folder)? {
+            let file = file?;
+            if file.file_name().to_string_lossy().starts_with(prefix) {
+                fs::remove_file(file.path())?;
+            }
         }
-        Ok(Arc::new(Drafts { disk, folder, leftovers: Mutex::default() }))
+        Ok(Arc::new(Drafts { disk, folder, prefix, leftovers: Mutex::default() }))
     }
 
     pub fn create(self: &Arc<Self>) -> io::Result<TempFile> {
@@ -32,10 +43,22 @@ impl Drafts {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        let mut file = NamedTempFile::new_in(&self.folder)?;
+        let mut file = NamedTempFile::with_prefix_in(self.prefix, &self.folder)?;
         // Its own tidying up would hide a failure.
         file.disable_cleanup(true);
         Ok(TempFile { drafts: self.clone(), file, written: 0, is_renamed: false })
+    }
+
+    /// A synced copy, in this folder.
+    pub fn copy(self: &Arc<Self>, original: &TempFile) -> io::Result<TempFile> {
+        let mut source = BufReader::with_capacity(COPY_BUFFER, original.read()?);
+        let mut copy = self.create()?;
+        while !source.fill_buf()?.is_empty() {
+            copy.append(source.buffer())?;
+            source.consume(source.buffer().len());
+        }
+        copy.sync()?;
+        Ok(copy)
     }
 
     /// Succeeds only if every file that was dropped is gone.
@@ -84,7 +107,7 @@ impl TempFile {
         self.drafts.disk.sync_file(self.file.as_file())
     }
 
-    pub(crate) fn rename(mut self, to: &Path) -> io::Result<()> {
+    pub(crate) fn rename(&mut self, to: &Path) -> io::Result<()> {
         self.drafts.disk.rename(self.file.path(), to)?;
         self.is_renamed = true;
         Ok(())

@@ -12,7 +12,7 @@ use spectra::{Entry, Provenance, Revision, ShortDigest};
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
 use crate::log::file::{self, DepositWriter};
-use crate::log::{Condition, DRAFTS_FOLDER, Log, block};
+use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log, block};
 use crate::{Damage, Digest, EntriesDigest, Error, Manifest};
 
 pub const INDEX_FOLDER: &str = "index";
@@ -298,7 +298,7 @@ impl Library {
 
     /// Tries again to remove the drafts and the files of the index that would not go.
     pub fn remove_leftovers(&self) -> Result<(), Error> {
-        let drafts = self.log.drafts.remove_leftovers();
+        let drafts = self.log.drafts.remove_leftovers().and(self.log.copies.remove_leftovers());
         self.index.remove_leftovers()?;
         Ok(drafts?)
     }
@@ -307,7 +307,9 @@ impl Library {
     /// Nothing is erased for certain while this fails.
     pub fn finish_erasing(&self) -> Result<(), Error> {
         self.remove_leftovers()?;
-        Ok([INDEX_FOLDER, DRAFTS_FOLDER].iter().try_for_each(|name| self.log.sync_beside(name))?)
+        Ok([INDEX_FOLDER, DRAFTS_FOLDER, LOG_FOLDER]
+            .iter()
+            .try_for_each(|name| self.log.sync_beside(name))?)
     }
 
     /// Drops what is kept in memory for a deposit that need not be installed.

@@ -27,6 +27,7 @@ use crate::{Damage, Digest, Error, Manifest, hex};
 
 pub const LOG_FOLDER: &str = "log";
 pub const DRAFTS_FOLDER: &str = "drafts";
+const COPY_PREFIX: &str = ".draft-";
 const FILE_ENDING: &str = ".deposit";
 /// A read error may come from a loose cable or a busy file server. Only one that lasts this long
 /// counts as damage, for an operator who is told of damage may retire the deposit for good.
@@ -77,6 +78,8 @@ pub struct Log {
     root: PathBuf,
     folder: PathBuf,
     pub drafts: Arc<Drafts>,
+    /// Drafts in the log's own folder, for when that is on another file system.
+    pub copies: Arc<Drafts>,
     /// Never held during I/O, so that it may be taken on an async thread.
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
@@ -92,7 +95,8 @@ impl Log {
     pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
         let folder = root.join(LOG_FOLDER);
         fs::create_dir_all(&folder)?;
-        let drafts = Drafts::open(disk.clone(), root.join(DRAFTS_FOLDER))?;
+        let drafts = Drafts::open(disk.clone(), root.join(DRAFTS_FOLDER), "")?;
+        let copies = Drafts::open(disk.clone(), folder.clone(), COPY_PREFIX)?;
         let mut files = HashMap::new();
         for file in fs::read_dir(&folder)? {
             let digest = file?.file_name().to_str().and_then(digest_of_file_name);
@@ -105,6 +109,7 @@ impl Log {
             root,
             folder,
             drafts,
+            copies,
             files: Mutex::new(files),
             names,
             required,
@@ -162,8 +167,18 @@ impl Log {
     }
 
     /// Makes a finished temporary file durable under its deposit's digest. `name` is the one inside it.
-    pub fn commit(&self, temp_file: TempFile, digest: &Digest, name: &str) -> io::Result<()> {
+    pub fn commit(&self, mut temp_file: TempFile, digest: &Digest, name: &str) -> io::Result<()> {
         temp_file.sync()?;
+        match self.give_name(&mut temp_file, digest, name) {
+            // Only trying tells, since two mounts of one file system are apart too.
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                self.give_name(&mut self.copies.copy(&temp_file)?, digest, name)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn give_name(&self, temp_file: &mut TempFile, digest: &Digest, name: &str) -> io::Result<()> {
         let _naming = self.naming.lock().unwrap();
         self.make_folder()?;
         if self.condition(digest) != Some(Condition::Sound) || !self.path(digest).try_exists()? {
@@ -241,7 +256,7 @@ impl Log {
         Ok(())
     }
 
-    /// Makes the removals from another folder of the library durable, if there is such a folder.
+    /// Makes the removals from a folder of the library durable, if there is such a folder.
     pub fn sync_beside(&self, name: &str) -> io::Result<()> {
         match self.disk.sync_folder(&self.root.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),

@@ -88,6 +88,36 @@ fn a_full_disk_or_failed_sync_refuses_the_deposit_and_a_retry_saves_it() {
 }
 
 #[test]
+fn a_log_on_its_own_disk_saves_a_deposit_whole_or_keeps_nothing_of_it() {
+    let deposit = |fault| {
+        let lab = Lab::new();
+        lab.disk.mount_folders_apart();
+        let library = lab.boot();
+        lab.disk.inject(fault);
+        let is_durable = stage(&library, 2, SPECTRA).is_ok();
+        assert_eq!(is_durable, fault == Fault::None, "{fault:?}");
+        (lab, library)
+    };
+    let (lab, _) = deposit(Fault::None);
+    let steps = lab.disk.operations();
+    assert_eq!(["log", "drafts"].map(|name| lab.files_in(name)), [1, 0]);
+    assert_eq!(lab.survives_power_loss(&[2], false), Ok(()));
+
+    // The last step only removes the first draft.
+    for step in 0..steps - 1 {
+        let (crashed, _) = deposit(Fault::FailFrom(step));
+        assert_eq!(crashed.survives_power_loss(&[], true), Ok(()), "step {step}");
+        assert_eq!(crashed.boot().digests().len(), crashed.files_in("log"), "step {step}");
+
+        let (running, library) = deposit(Fault::FailFrom(step));
+        running.disk.inject(Fault::None);
+        library.erase(&digest(2)).and_then(|()| library.finish_erasing()).unwrap();
+        let log = running.machine.path().join("data/log");
+        assert_eq!(running.disk.synced_names(&log), Some(Vec::new()), "step {step}");
+    }
+}
+
+#[test]
 fn a_failed_second_copy_does_not_harm_the_first() {
     for step in 0..steps_of_a_deposit() {
         let lab = Lab::new();

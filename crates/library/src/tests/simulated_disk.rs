@@ -30,6 +30,7 @@ pub enum Fault {
 struct State {
     fault: Fault,
     operations: usize,
+    are_folders_apart: bool,
     /// By inode. Holding the file open keeps its inode from being reused.
     synced_lengths: HashMap<u64, (File, u64)>,
     synced_names: HashMap<PathBuf, Vec<PathBuf>>,
@@ -45,6 +46,11 @@ impl SimulatedDisk {
     pub fn inject(&self, fault: Fault) {
         let mut state = self.0.lock().unwrap();
         (state.fault, state.operations) = (fault, 0);
+    }
+
+    /// From now on, each folder is a file system of its own.
+    pub fn mount_folders_apart(&self) {
+        self.0.lock().unwrap().are_folders_apart = true;
     }
 
     pub fn operations(&self) -> usize {
@@ -114,6 +120,9 @@ impl Disk for SimulatedDisk {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.begin()?;
+        if self.0.lock().unwrap().are_folders_apart && from.parent() != to.parent() {
+            return Err(io::ErrorKind::CrossesDevices.into());
+        }
         fs::rename(from, to)
     }
 

@@ -183,7 +183,10 @@ fn may_hold_deposits(data: &Path, generated: &[Prefilled]) -> Result<bool, Launc
         let names: HashSet<OsString> =
             generated.iter().map(|deposit| library::hex(&deposit.digest).into()).collect();
         let is_generated = |file: &PathBuf| file.file_stem().is_some_and(|it| names.contains(it));
-        Ok(data.join("ledger").try_exists()? || !files.iter().all(is_generated))
+        // The mark of the log's owner is empty.
+        let is_empty = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() == 0);
+        let has_other = files.iter().any(|file| !is_generated(file) && !is_empty(file));
+        Ok(data.join("ledger").try_exists()? || has_other)
     };
     look().map_err(LaunchError::at(data))
 }
