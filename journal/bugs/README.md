@@ -145,6 +145,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | A12 | [One flipped bit in `policy.toml` deleted a block at both nodes](A12-policy-rot.md) |
 | A13 | [A delayed `add-to-group` or `reinstate-lab` undid a later removal](A13-late-command-undoes-removal.md) |
 | A14 | [Revoking by name succeeded, and missed the live key](A14-revocation-by-name-misses.md) |
+| P1 | [A replaced machine that woke up spoke for its lab](P1-replaced-machine-speaks-for-its-lab.md) |
+| P2 | [A newcomer that was invited under a member's name became that member](P2-newcomer-becomes-a-member.md) |
+| P3 | [A node published another lab's log as its own deposits](P3-lab-publishes-another-labs-log.md) |
+| P8 | [A new key left a `node.toml` with which the node could not start](P8-new-key-leaves-a-file-that-cannot-start.md) |
+| P9 | [Cancelling one lab's invitation revoked another lab's node](P9-cancelled-invitation-revokes-another-lab.md) |
+| P11 | [A new key renamed a node](P11-new-key-renames-a-node.md) |
+| H7 | [With `log/` on a disk of its own, a lab took no deposit](H7-log-on-its-own-disk.md) |
 | A15 | [A frozen gateway answered from its old view](A15-frozen-gateway.md) |
 | A16 | [Withdrawn data stayed on the disk of a healthy node](A16-withdrawn-data-stays.md) |
 | A17 | [A log file that could not be opened never counted as lost](A17-unopenable-file-never-lost.md) |
