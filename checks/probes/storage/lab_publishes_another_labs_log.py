@@ -20,7 +20,8 @@ with founded(OperatedMesh) as mesh:
         mount(lab, lab)
         mesh.start(lab)
         mesh.deposit(lab, number)
-    until("hill blocks ada", lambda: mesh.run("policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]).returncode == 0)
+    until("hill blocks ada",
+          lambda: mesh.run("policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]).returncode == 0)
     until("ada gets only dale's hits", lambda: mesh.search([1, 2])[2] == {1: [], 2: [("dale", 1)]})
 
     mesh.stop("hill", "dale")

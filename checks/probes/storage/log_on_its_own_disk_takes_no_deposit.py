@@ -1,6 +1,7 @@
 """deposits.md: a node locks "`log/` and `index/`, wherever a link or a mount puts them". OPS-8: "`status` exits 2 if any node is in trouble."
 
-`log/` is moved to another file system (/dev/shm here), and linked. The lab must take deposits, or else not pass for well. With `control` it is linked within one file system."""
+`log/` is moved to another file system (/dev/shm here), and linked. The lab must take deposits, or else not pass for well.
+With `control` it is linked within one file system."""
 import os
 import shutil
 import sys
