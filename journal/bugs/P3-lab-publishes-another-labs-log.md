@@ -25,7 +25,7 @@ A log without a mark must still open, so a backup that an earlier release made, 
 
 ## Tests
 
-`a_log_takes_its_owner_along_also_if_an_earlier_release_made_it`, in `owner.rs`. Six probes, two tests and the filling of `up` took every file in `log/` for a deposit, and now pass over the mark.
+`a_log_takes_its_owner_along_also_if_an_earlier_release_made_it`, in `owner.rs`. Seven probes, two tests and the filling of `up` took every file in `log/` for a deposit, and now pass over the mark.
 
 ## Cost
 
