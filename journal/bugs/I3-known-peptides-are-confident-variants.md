@@ -40,5 +40,6 @@ The last three tests of `identify/tests/variants.rs`, and the three probes.
 ## Cost, and what is left
 
 - `planted_variants` now places 960 rightly, and placed 1,046. The ions refute 3% of rightly placed variants. Another 6% of that example's are known peptides: for 53 of those 61, its FASTA file happens to have the true sequence.
-- The second search of two real runs took 698 spectra of the budget instead of 433, and 1,150 instead of 648. Their first searches take 5,012 and 6,238.
+- Through a mesh, with three new seeds of edited real spectra, 600 of 607 planted variants stay confident. The false ones of the wild types fall from 143 to 11.
+- The second search of two real runs took 703 spectra of the budget instead of 433, and 1,177 instead of 648. Their first searches take 5,012 and 6,238.
 - K31: candidates still have no error rate, and a few are unrelated peptides. Most wrong sites lie within `first_site` to `last_site`, where no ion decides.
