@@ -52,7 +52,7 @@ pub struct SyncMessage {
     pub holds_unsettled: bool,
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),
-    /// They begin with those that the receiver has, and must [compare](super::checked_readings).
+    /// They begin with those that the receiver has, and must compare.
     pub records: Vec<RecordedDeposit>,
     pub agreements: Vec<Agreement>,
     /// All of them, or nothing if the receiver seems to have the same.
