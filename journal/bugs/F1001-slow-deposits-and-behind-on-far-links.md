@@ -34,4 +34,5 @@ It would have to keep its old order and index until every gateway has the new er
 
 ## Tests
 
-`checks/probes/coverage/far_labs_are_missing_after_a_restore.py` is expected to fail, and its control to pass.
+Only those seeds show it. We restored five replicas three times among eight idle labs on `global`, and all 300 answers from 5 s after each start were complete.
+So were all 479, at every gateway, when each lab had also withdrawn two deposits out of order since the backup. It may need deposits to be under way.

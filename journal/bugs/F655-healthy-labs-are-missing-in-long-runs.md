@@ -9,4 +9,4 @@ For F655, an independent tester of clients' records saw far labs missing 4 to 8 
 
 ## Tests
 
-`checks/probes/coverage/far_labs_are_missing_after_a_restore.py` is expected to fail, and its control to pass. F657 has no test, since it showed in one run of three with 2,000 labs, and has not been traced.
+There is none. The two stagings of a restore that [F1001](F1001-slow-deposits-and-behind-on-far-links.md) describes did not show F655 either. F657 showed in one run of three with 2,000 labs, and we have not tried to stage it.

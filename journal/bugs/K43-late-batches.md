@@ -14,4 +14,5 @@ K43 and K47 have not been traced, and have no test, since nothing in those runs 
 
 ## Tests
 
-`checks/probes/coverage/large_batch_waits_for_a_node_that_stopped_before.py` is expected to fail, and its control to pass.
+There is none. For K48, we played the scene of `node_in_one_region_stops_often.py` with 16 stops, once with 10 batches of 50 spectra a second, and once with 40 of 100.
+All 819 answers covered the lab. F942 itself showed in under 1% of batches, so a longer run may be needed.

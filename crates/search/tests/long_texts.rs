@@ -142,3 +142,14 @@ fn many_full_replies_go_up_in_several_frames() {
     let read = relay(1, 12, |_, _| HONEST);
     assert!(read.iter().all(|batch| batch[&0] == (Outcome::Covered, 20_000)));
 }
+
+/// K40, which is open: each lab keeps to its ration, and together they pass what a link may queue.
+#[test]
+#[should_panic(expected = "bytes of texts go up at once")]
+fn labs_that_spend_their_rations_together_do_not_fill_the_uplink() {
+    const LINK_QUEUE_BYTES: usize = 32 << 20;
+    let read =
+        relay(10, 1, |lab, entry| if u16::from(entry % 10) == lab { LONG_WINDED } else { NOTHING });
+    let bytes: usize = read[0].values().map(|(_, hits)| hits * 2 * LONGEST.len()).sum();
+    assert!(bytes <= LINK_QUEUE_BYTES, "{bytes} bytes of texts go up at once");
+}

@@ -154,3 +154,22 @@ async fn a_revoked_replica_that_answers_at_two_addresses_is_no_majority() {
     assert!(!Hearing::new(&node, &replicas).ask().await);
     assert_eq!(node.revoked(), Revoked::default());
 }
+
+/// K34, which is open.
+#[tokio::test]
+#[should_panic(expected = "the revoked replica knows the key")]
+async fn a_revoked_replica_does_not_know_the_key_of_later_revocations() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
+    persist(|| admin.revoke_certificate(1)).await;
+    let follower = format!("directory-{}", (cluster.healed().await + 1) % 3);
+    persist(|| admin.revoke_name(&follower, 1, vec![])).await;
+    persist(|| admin.revoke_certificate(2)).await;
+
+    let all = persist(|| gateway.changes_since(Cursor::default())).await.revocations;
+    let key_of = |serial| {
+        let sealed = all.iter().find(|each| each.revocation == Revocation::Certificate(serial));
+        sealed.unwrap().seal.key_id
+    };
+    assert_ne!(key_of(1), key_of(2), "the revoked replica knows the key");
+}
