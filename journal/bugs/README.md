@@ -76,7 +76,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
-| K18, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
+| K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | L6, L10 | [A library's flags and Crux's ranks are ignored, so unwanted matches are deposited](L6-unwanted-matches-are-deposited.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |

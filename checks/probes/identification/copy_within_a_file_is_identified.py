@@ -1,6 +1,7 @@
 """identifying.md: "A q-value of 0.01 takes at least 100 matches".
 
-A merged file has a run of 70 matches twice. The copy adds no evidence, so the command must refuse the file or identify nothing. `control`: the copy is left out.
+A merged file has a run of 70 matches twice. The copy adds no evidence, so the command must refuse the file or identify nothing.
+`control`: the copy is left out.
 """
 import sys
 

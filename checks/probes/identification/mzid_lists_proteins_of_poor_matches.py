@@ -1,7 +1,9 @@
 """identifying.md: `results.mzid` has "The identified matches and their proteins".
 
-Every DBSequence but the placeholder `unknown` must be a protein of an identified match, and each such protein must be there. `control`: the FASTA file has only those proteins.
+Every DBSequence but the placeholder `unknown` must be a protein of an identified match, and each such protein must be there.
+`control`: the FASTA file has only those proteins.
 """
+
 import xml.etree.ElementTree as tree
 
 from checks.harness.machine import real_data
@@ -18,4 +20,7 @@ with federation() as (mesh, out):
         entries = dict(entry.split() for entry in file.read_text().split(">")[1:])
         identify(mesh, out / "run", RUN, "--fasta", fasta(out / "few.fasta", {name: entries[name] for name in sorted(wanted)}))
     listed = {each.get("accession") for each in tree.parse(out / "run/results.mzid").findall(".//{*}DBSequence")} - {"unknown"}
-conclude(listed - wanted and f"{len(listed - wanted)} of its {len(listed)} proteins have no identified match", wanted - listed and f"{len(wanted - listed)} proteins are missing")
+conclude(
+    listed - wanted and f"{len(listed - wanted)} of its {len(listed)} proteins have no identified match",
+    wanted - listed and f"{len(wanted - listed)} proteins are missing",
+)
