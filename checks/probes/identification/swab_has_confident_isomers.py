@@ -1,6 +1,6 @@
 """README: `identify` "says which to believe".
 
-A swab has 25 spectra whose peptide a lab holds, and 1,000 others. Two of those are isomers of a library's peptide, with SL or LS for its first two residues, VT.
+A swab has 25 spectra whose peptide a lab holds, and 1,000 others. Two of those are isomers of a library's peptide, with SL or LS for its VT.
 They are the ones that seed 203 of the example `error_rates` came upon. At most 2% of the confident matches may be wrong. `control`: the two are left out.
 """
 import sys
