@@ -9,6 +9,7 @@ use library::{Digest, Error, Library};
 use crate::machine::{
     Action, DirectoryChange, Event, FileDescription, LogOrIndex, UnprovenDeposit, VersionedContext,
 };
+use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
 
@@ -91,8 +92,16 @@ impl Effects {
             Action::Publish(era, count) => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
-            Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
-            Action::Hurry(peer, own) => Event::Hurried(peer, peers[peer].compare(own).await),
+            Action::Compare(peer, own) => match peers[peer].compare(own).await {
+                Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),
+                answer => Event::Compared(
+                    peer,
+                    answer.map_err(|error| format!("{}: {error}", peers[peer].address)),
+                ),
+            },
+            Action::Hurry(peer, own) => {
+                Event::Hurried(peer, peers[peer].compare(own).await.map_err(|it| it.to_string()))
+            }
             Action::Offer(peer, digest) => {
                 let recorded = progress.recorded_reading(&digest).map(|it| it.provenance);
                 let outcome = peers[peer].offer(digest, recorded).await;

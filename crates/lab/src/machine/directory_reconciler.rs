@@ -2,7 +2,7 @@
 //!
 //! A *pass* reads the lab's records, and gives the directory whatever it lacks: a new withdrawal, or
 //! all that it has lost in a restore. A directory that has restarted may be a backup, so the pass
-//! then also hears from enough peers, publishes all that may have been published before, and
+//! then also hears from [enough peers](super::quorum), publishes all that may have been published before, and
 //! *confirms* the lab. A pass succeeds once a confirmed directory has all that the ledger had when
 //! the pass began.
 
@@ -33,8 +33,6 @@ use super::turn::{RETRY, Turn};
 
 /// Bounds what a lab costs the directory if every batch asks for a read.
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
-/// Peers beyond the needed ones are given this long, for a needed one may have an old disk.
-const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 /// A record whose reply never came may commit for up to so long afterwards.
 const LATE_COMMITS_END: Duration = Duration::from_secs(15);
 
@@ -43,11 +41,7 @@ enum Stage {
     #[default]
     Idle,
     Reading(DirectoryRead),
-    Hearing {
-        page: DepositPage,
-        ticket: Ticket,
-        rest_until: Option<Instant>,
-    },
+    Hearing(DepositPage, Ticket),
     Copying(DepositPage, LedgerCopies),
     Describing(DepositPage),
     /// The `records` are new to the ledger, if the directory takes them.
@@ -281,7 +275,7 @@ impl DirectoryReconciler {
         self.histories_differ = self.dispute.is_some();
         self.to_publish = inventory.ledger().published();
         if !page.is_confirmed {
-            self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
+            self.stage = Stage::Hearing(page, peers.ask_all());
         } else if has_gaps {
             self.describe(page, false, inventory, turn);
         } else {
@@ -293,60 +287,52 @@ impl DirectoryReconciler {
     /// The steps of a confirmation that wait for peers and for the disk.
     pub fn await_peers(
         &mut self,
+        has_caught_up: bool,
         inventory: &mut Inventory,
         saver: &mut LedgerSaver,
         peers: &mut Peers,
         turn: &mut Turn,
     ) {
-        self.hear_peers(inventory, saver, peers, turn);
+        self.hear_peers(has_caught_up, inventory, saver, peers, turn);
         self.await_copies(inventory, saver, peers, turn);
     }
 
-    /// All that was published is in two ledgers, so all nodes but one have it between them.
     fn hear_peers(
         &mut self,
+        has_caught_up: bool,
         inventory: &mut Inventory,
         saver: &mut LedgerSaver,
         peers: &mut Peers,
         turn: &mut Turn,
     ) {
-        let Stage::Hearing { page, ticket, rest_until } = &mut self.stage else { return };
-        let needed = match peers.count() {
-            // But one node of two may have recorded a removal alone, while this one was stopped.
-            1 if !self.standing.is_reconciled => 1,
-            count => count.saturating_sub(1),
-        };
-        let (are_all_heard_out, ticket) = (peers.are_all_heard_out(*ticket), *ticket);
-        if peers.heard(ticket) >= needed {
-            let rest_until = *rest_until.get_or_insert(turn.after(WAIT_FOR_THE_REST));
-            if are_all_heard_out || turn.has_reached(rest_until) {
-                let mut page = std::mem::take(page);
-                if let Some(dispute) = undecided(inventory.ledger(), &page) {
-                    if dispute.number > self.count_before_read {
-                        // A peer has brought that record since, and it may be newer than the page.
-                        self.stage = Stage::Idle;
-                        return self.request();
-                    }
-                    if self.dispute != Some(dispute) {
-                        log_readings(dispute, inventory.ledger(), &page);
-                    }
-                    return self.on_dispute(dispute, page.era, turn);
+        let &mut Stage::Hearing(ref mut page, ticket) = &mut self.stage else { return };
+        if peers.quorum(ticket, has_caught_up).may_confirm() {
+            let mut page = std::mem::take(page);
+            if let Some(dispute) = undecided(inventory.ledger(), &page) {
+                if dispute.number > self.count_before_read {
+                    // A peer has brought that record since, and it may be newer than the page.
+                    self.stage = Stage::Idle;
+                    return self.request();
                 }
-                self.dispute = None;
-                if !adopt_doubted(&mut page, inventory, turn) {
-                    return self.drop_unpublished(page.era, turn);
+                if self.dispute != Some(dispute) {
+                    log_readings(dispute, inventory.ledger(), &page);
                 }
-                let ledger = inventory.ledger();
-                self.to_publish = ledger.published();
-                if ledger.published() == ledger.count() {
-                    return self.describe_to_confirm(page, inventory, peers, turn);
-                }
-                self.stage = Stage::Copying(
-                    page,
-                    LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn),
-                );
+                return self.on_dispute(dispute, page.era, turn);
             }
-        } else if are_all_heard_out {
+            self.dispute = None;
+            if !adopt_doubted(&mut page, inventory, turn) {
+                return self.drop_unpublished(page.era, turn);
+            }
+            let ledger = inventory.ledger();
+            self.to_publish = ledger.published();
+            if ledger.published() == ledger.count() {
+                return self.describe_to_confirm(page, inventory, peers, turn);
+            }
+            self.stage = Stage::Copying(
+                page,
+                LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn),
+            );
+        } else if peers.are_all_heard_out(ticket) {
             // What no other node has was never acknowledged, and must not stand in their way.
             let alone_from = peers.alone_from(ticket);
             let count = inventory.ledger().count();
@@ -354,7 +340,8 @@ impl DirectoryReconciler {
             {
                 inventory.truncate(number - 1, turn);
             }
-            let reason = "too few of the lab's nodes answer to check it";
+            let reason = "too few of the lab's nodes answer to check it; start them all, if only on \
+                          an empty disk";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
         }
     }

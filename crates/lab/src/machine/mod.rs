@@ -42,6 +42,7 @@ mod peers;
 mod policy;
 mod protocol;
 mod publisher;
+mod quorum;
 mod recognition;
 mod refill;
 mod refusal;
@@ -199,6 +200,7 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
+            Event::PeerRevoked(peer) => peers.on_revoked(peer),
             Event::Hurried(peer, answer) => {
                 let round = peers.end_hurry(peer);
                 if let Ok((name, theirs)) = answer {
@@ -234,8 +236,9 @@ impl LabMachine {
     fn step(&mut self, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
         upkeep.lines.step(services, turn);
+        let has_caught_up = services.has_caught_up();
         let Services { inventory, saver, peers, reconciler, .. } = services;
-        reconciler.await_peers(inventory, saver, peers, turn);
+        reconciler.await_peers(has_caught_up, inventory, saver, peers, turn);
         upkeep.erase_and_settle(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {

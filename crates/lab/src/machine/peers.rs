@@ -11,6 +11,7 @@ use super::ledger::{Ledger, absent_from};
 use super::merging::LedgerAgreement;
 use super::policy::PolicyKeeper;
 use super::protocol::{Action, PeerId};
+use super::quorum::Quorum;
 use super::rounds::Ticket;
 use super::sync_message::{LedgerTrust, Summary, SyncMessage};
 use super::turn::Turn;
@@ -39,9 +40,11 @@ struct Peer {
     /// With none, it is asked at once.
     next_at: Option<Instant>,
     answered: Ticket,
-    /// This node then had all the peer's records and withdrawals.
+    /// These three are as in [`Quorum`].
     heard: Ticket,
-    /// The peer then also held no file without a number.
+    agreed: Ticket,
+    caught_up: Ticket,
+    /// This node then had all the peer's records, and the peer held no file without a number.
     settled: Ticket,
     /// The peer's disk then had all the records that this node's ledger had when it asked.
     copied: Ticket,
@@ -57,6 +60,7 @@ struct Peer {
     failed: Ticket,
     /// The latest comparison got no answer.
     is_down: bool,
+    revoked: Ticket,
 }
 
 pub struct Peers {
@@ -164,7 +168,7 @@ impl Peers {
 
     /// Whether nothing more is to be had from any of them.
     pub fn are_all_heard_out(&self, ticket: Ticket) -> bool {
-        self.all.iter().all(|peer| peer.heard.max(peer.failed).max(peer.differed.0) >= ticket)
+        self.all.iter().all(|peer| peer.heard.max(peer.failed) >= ticket)
     }
 
     /// Whether none of them has a deposit that this node knows no number for.
@@ -181,10 +185,22 @@ impl Peers {
         self.all.iter().any(|peer| !peer.is_down && peer.answered < ticket)
     }
 
-    /// By name, so that two addresses of one node count once.
-    pub fn heard(&self, ticket: Ticket) -> usize {
-        let heard = self.all.iter().filter(|peer| peer.heard >= ticket);
-        BTreeSet::from_iter(heard.map(|peer| &peer.name)).len()
+    /// For a node that `has_caught_up`, or has not.
+    pub fn quorum(&self, ticket: Ticket, has_caught_up: bool) -> Quorum {
+        // By name, so that two addresses of one node count once.
+        let count = |latest: fn(&Peer) -> Ticket| {
+            let those = self.all.iter().filter(|peer| latest(peer) >= ticket);
+            BTreeSet::from_iter(those.map(|peer| &peer.name)).len()
+        };
+        let is_revoked = |peer: &&Peer| peer.revoked >= ticket && peer.heard < ticket;
+        Quorum {
+            peers: self.count(),
+            revoked: self.all.iter().filter(is_revoked).count(),
+            heard: count(|peer| peer.heard),
+            agreeing: count(|peer| peer.agreed),
+            caught_up: count(|peer| peer.caught_up),
+            has_caught_up,
+        }
     }
 
     /// If every peer has another history: a number from which on none has this node's records.
@@ -255,7 +271,7 @@ impl Peers {
             self.all[id].question.take().expect("only a question is answered");
         self.note_word(&name, round, &state, agreement, own);
         let peer = &mut self.all[id];
-        let SyncMessage { summary: theirs, is_saved, holds_unsettled, .. } = state;
+        let SyncMessage { summary: theirs, is_saved, holds_unsettled, standing, .. } = state;
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
@@ -275,10 +291,15 @@ impl Peers {
         if has_taken_contexts && is_saved {
             peer.copied_contexts = round;
         }
-        match agreement {
-            LedgerAgreement::Includes => peer.heard = round,
-            LedgerAgreement::Lacks => {}
-            LedgerAgreement::Differs(number) => peer.differed = (round, number),
+        if let LedgerAgreement::Differs(number) = agreement {
+            peer.differed = (round, number);
+        }
+        if agreement != LedgerAgreement::Lacks && has_given_contexts && has_taken_contexts {
+            peer.heard = round;
+            if agreement == LedgerAgreement::Includes {
+                peer.agreed = round;
+                peer.caught_up = if standing.has_contexts { round } else { Ticket::default() };
+            }
         }
         if agreement == LedgerAgreement::Includes && !holds_unsettled {
             peer.settled = round;
@@ -327,6 +348,11 @@ impl Peers {
         if standing.has_contexts && own.contexts().held().progress().includes(&theirs.contexts) {
             self.context_leases.note(name.to_owned(), round);
         }
+    }
+
+    pub fn on_revoked(&mut self, id: PeerId) {
+        self.on_failure(id, "its key has been revoked");
+        self.all[id].revoked = self.all[id].failed;
     }
 
     pub fn on_failure(&mut self, id: PeerId, failure: &str) {

@@ -131,6 +131,8 @@ pub enum Event {
     Published(Result<(), DirectoryError>),
     /// With the name on the peer's certificate, or else why there was no answer.
     Compared(PeerId, Result<(String, SyncMessage), String>),
+    /// The node at the peer's address has a key that is revoked.
+    PeerRevoked(PeerId),
     Hurried(PeerId, Result<(String, SyncMessage), String>),
     Offered {
         peer: PeerId,
@@ -183,7 +185,7 @@ pub enum Action {
     Record(Era, NewDeposit, RecordBasis),
     /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
     Publish(Era, u32),
-    /// Ends in [`Event::Compared`].
+    /// Ends in [`Event::Compared`] or [`Event::PeerRevoked`].
     Compare(PeerId, SyncMessage),
     /// A second comparison beside a late one, for searches alone. It ends in [`Event::Hurried`].
     Hurry(PeerId, SyncMessage),

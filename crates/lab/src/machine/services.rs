@@ -22,10 +22,14 @@ pub struct Services {
 }
 
 impl Services {
+    /// See [`quorum`](super::quorum).
+    pub fn has_caught_up(&self) -> bool {
+        self.reconciler.is_reconciled() && self.mirror.has_read()
+    }
+
     pub fn standing(&self) -> LedgerTrust {
-        let (standing, contexts) = (self.reconciler.standing(), self.inventory.ledger().contexts());
         let has_contexts =
-            standing.is_reconciled && self.mirror.has_read() && contexts.lacking().is_empty();
-        LedgerTrust { has_contexts, ..standing }
+            self.has_caught_up() && self.inventory.ledger().contexts().lacking().is_empty();
+        LedgerTrust { has_contexts, ..self.reconciler.standing() }
     }
 }

@@ -80,6 +80,8 @@ pub enum LinkError {
     Busy,
     #[error("{0} is not another node of this lab; correct the list of peers")]
     Stranger(String),
+    #[error("{0} has been revoked")]
+    Revoked(String),
     #[error("the peer sent an unexpected message")]
     Unexpected,
     #[error("the deposit may have been withdrawn, or too many are waiting for the directory")]

@@ -62,8 +62,11 @@ impl Peer {
             }
         }
         let connection = self.endpoint.dial(&self.address, Service::Replication).await;
-        let mut link =
-            PeerLink::new(connection.map_err(LinkError::connection)?, self.endpoint.identity())?;
+        let connection = connection.map_err(|error| match error {
+            net::NetError::Revoked(peer) => LinkError::Revoked(peer),
+            other => LinkError::connection(other),
+        });
+        let mut link = PeerLink::new(connection?, self.endpoint.identity())?;
         let answer = link.request(question).await?;
         Ok((link, answer))
     }
@@ -77,7 +80,7 @@ impl Peer {
     }
 
     /// Returns the name on the peer's certificate, and its answer.
-    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), String> {
+    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), LinkError> {
         let Storage { names, memory, .. } = &*self.storage;
         let question = Message::Compare(Box::new(own), names.own_key, memory.capacity());
         let error = match self.request(question).await {
@@ -92,7 +95,7 @@ impl Peer {
             Err(error) => error,
         };
         memory.note_peer(&self.address, None);
-        Err(format!("{}: {error}", self.address))
+        Err(error)
     }
 
     /// Returns once the deposit is durable on the peer's disk, with the provenance of that copy.

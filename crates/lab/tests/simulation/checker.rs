@@ -172,19 +172,18 @@ impl World {
         self.labs[lab].iter().filter(|&&node| test(&self.nodes[node].disk)).count()
     }
 
-    /// A promise is lost only if the directory lacks it, a disk was lost, and too few disks are left
-    /// that have it: none, or in a lab of three nodes fewer than two. All others still hold, and so
-    /// do those that are made afterwards.
+    /// A promise is lost only if the directory lacks it, a disk was lost, and no disk is left that has
+    /// it. All others still hold, and so do those that are made afterwards.
     pub fn drop_lost_promises(&mut self, lab: usize) {
         let page = self.directory.page(lab);
         if !self.promises[lab].has_lost_a_disk || page == Err(DirectoryError::Left) {
             return;
         }
+        self.drop_lost_contexts(lab);
         let mut promises = std::mem::take(&mut self.promises[lab]);
         let Promises { receipts, withdrawals, left_at, losses, .. } = &mut promises;
-        let (page, needed) = (page.unwrap_or_default(), self.labs[lab].len().div_ceil(2));
-        let is_held =
-            |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) >= needed;
+        let page = page.unwrap_or_default();
+        let is_held = |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) > 0;
         let recorded = |number: &u32| page.deposits.get(*number as usize - 1).map(|it| it.digest);
         let before = (receipts.len(), withdrawals.len(), *left_at);
         let history = &self.directory.histories[lab];
@@ -197,7 +196,7 @@ impl World {
             let is_disputed = self.disks_with(lab, disputes) > 0
                 && self.disks_with(lab, |disk| disk.remembers(deposits)) < 2;
             recorded(&number) == Some(digest)
-                || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) >= needed
+                || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) > 0
         });
         withdrawals.retain(|(digest, _)| {
             page.withdrawn.iter().any(|number| recorded(number) == Some(*digest))

@@ -4,7 +4,7 @@
 //! change that had ended before that one began, whether with success or not. That is stricter than
 //! the ten seconds which are promised.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,6 +35,7 @@ pub struct ContextModel {
     pub is_planned: bool,
     /// By lab and file. The first stands for no context at all.
     changes: BTreeMap<(usize, Digest), Vec<Change>>,
+    lost: BTreeSet<(usize, Digest)>,
 }
 
 /// Only the node that has encrypted a context can decrypt it.
@@ -69,18 +70,34 @@ impl World {
         }
     }
 
-    /// Nothing is promised once both the directory and one of the lab's disks have gone back.
-    fn may_have_lost_contexts(&self, lab: usize) -> bool {
-        self.promises[lab].has_lost_a_disk && self.directory.restores > 0
+    /// A confirmed context is lost only if the directory lacks it, a disk was lost, and no disk is left
+    /// that has it. Nothing is promised of that deposit's context from then on.
+    pub fn drop_lost_contexts(&mut self, lab: usize) {
+        let records = self.directory.page(lab).unwrap_or_default().deposits;
+        let is_held = |digest: &Digest| {
+            let possible = self.possible_contexts(lab, digest, self.now + Duration::from_nanos(1));
+            self.labs[lab].iter().any(|&node| {
+                let recorded =
+                    records.iter().find(|it| it.digest == *digest).and_then(|it| opened(node, it));
+                let mut held = recorded.iter().chain(self.nodes[node].disk.context_of(digest));
+                held.any(|it| possible.contains(&&it.context))
+            })
+        };
+        let files =
+            self.contexts.changes.keys().filter(|(of, digest)| *of == lab && !is_held(digest));
+        let lost = Vec::from_iter(files.copied().filter(|_| self.directory.restores > 0));
+        self.contexts.lost.extend(lost);
     }
 
     /// As an operator does. Any other lab must recover without that.
     pub fn give_lost_contexts_again(&mut self, lab: usize) {
         for node in self.labs[lab].clone() {
             let listed = self.nodes[node].running.as_ref().unwrap().machine.list();
-            let listed = listed.ok().filter(|_| self.may_have_lost_contexts(lab));
             for lost in listed.into_iter().flatten().filter(|row| row.context.is_none()) {
                 let RecordedDeposit { number, digest, .. } = lost.record;
+                if !self.contexts.lost.contains(&(lab, digest)) {
+                    continue;
+                }
                 let subject = ContextOf::Deposit(DepositName { number, digest: Some(digest) });
                 self.count("contexts given again");
                 self.at_node(node, move |world, node| {
@@ -173,7 +190,7 @@ impl World {
     /// What a batch that was sent `at` that time may take for the deposit's context.
     fn possible_contexts(&self, lab: usize, digest: &Digest, at: Instant) -> Vec<&DepositContext> {
         let has_lost_a_disk = self.promises[lab].has_lost_a_disk;
-        let is_lost = self.may_have_lost_contexts(lab);
+        let is_lost = self.contexts.lost.contains(&(lab, *digest));
         let changes = self.contexts.changes[&(lab, *digest)].iter();
         let changes = changes.skip(usize::from(!has_lost_a_disk));
         let stands = |it: &&Change| is_lost || it.outranked_at.is_none_or(|time| at <= time);
@@ -201,15 +218,12 @@ impl World {
     pub fn fault_in_contexts(&self, lab: usize) -> Option<&'static str> {
         let page = self.directory.page(lab).ok().filter(|_| self.contexts.is_planned)?;
         for node in self.labs[lab].iter().map(|&node| &self.nodes[node]) {
-            let (running, facts) = (node.running.as_ref().unwrap(), &node.disk.synced_ledger);
+            let running = node.running.as_ref().unwrap();
             if running.machine.lease().contexts_heard.is_none() {
                 return Some("a node lacks a context");
             }
             for record in &page.deposits {
-                let saved = facts.iter().rev().find_map(|fact| match fact {
-                    Fact::Context(it) if it.digest == record.digest => Some(it),
-                    _ => None,
-                });
+                let saved = node.disk.context_of(&record.digest);
                 let searched = running.status.contexts.get(record.number);
                 if page.withdrawn.contains(&record.number) {
                     if saved.is_some() || !searched.is_empty() || !record.name.0.is_empty() {

@@ -6,7 +6,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::Decisions;
 use spectra::Provenance;
-use spectramesh_lab::machine::{Fact, IndexContents};
+use spectramesh_lab::machine::{Fact, IndexContents, VersionedContext};
 
 #[derive(Clone, Copy)]
 pub struct StoredFile {
@@ -96,6 +96,13 @@ impl Disk {
     pub fn records(&self) -> impl Iterator<Item = (usize, &Digest)> {
         self.synced_ledger.iter().filter_map(|fact| match fact {
             Fact::Recorded(record) => Some((record.number as usize - 1, &record.digest)),
+            _ => None,
+        })
+    }
+
+    pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
+        self.synced_ledger.iter().rev().find_map(|fact| match fact {
+            Fact::Context(it) if it.digest == *digest => Some(it),
             _ => None,
         })
     }

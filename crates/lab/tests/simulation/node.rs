@@ -214,9 +214,6 @@ impl World {
             );
         }
         for action in actions {
-            if matches!(action, Action::ReadNames { .. }) && !self.contexts.is_planned {
-                continue;
-            }
             if self.nodes[id].run != run {
                 return;
             }

@@ -293,22 +293,65 @@ fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
     }
 }
 
+impl World {
+    /// File 1 gets the first number, and only the first node is told. The other two will record file 2
+    /// first, once they can.
+    fn record_at_the_first_node_alone(&mut self) {
+        let cut = [1, 2].map(|node| ((Host::Node(node), Host::Directory), self.now + ms(2000)));
+        self.cuts.extend(cut);
+        self.deposit(1, digest(2));
+        self.run_for(ms(300));
+        self.deposit(0, digest(1));
+        self.run_until(|world| !world.directory.present_history(0).is_empty());
+    }
+}
+
+#[test]
+fn two_nodes_that_have_just_started_give_no_number_without_the_third() {
+    for mut world in labs_of_three() {
+        world.record_at_the_first_node_alone();
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
+        world.go_back(EMPTY, None);
+        (1..3).for_each(|node| world.start_node(node));
+        world.run_for(ms(20_000));
+        assert!(world.directory.present_history(0).is_empty());
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.directory.begin_era();
+        world.start_lab();
+        world.await_recovery();
+    }
+}
+
+#[test]
+fn two_nodes_that_have_caught_up_confirm_their_lab_without_the_third() {
+    for mut world in labs_of_three() {
+        world.stop_node(2, false);
+        world.save([1]);
+        world.stop_node(1, true);
+        world.start_node(1);
+        world.run_for(ms(5000));
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
+        world.run_for(ms(10_000));
+        world.save([2]);
+        assert_eq!(world.directory.present_history(0), [1, 2].map(digest));
+    }
+}
+
 /// A known issue: nothing is lost, but the lab waits for `lab settle`.
 #[test]
 #[should_panic(expected = "an ordinary restore needs an operator")]
 fn two_numbers_that_were_never_published_need_no_operator() {
     for mut world in labs_of_three() {
-        // The other two will record this file first, once they can.
-        let cut = [1, 2].map(|node| ((Host::Node(node), Host::Directory), world.now + ms(2000)));
-        world.cuts.extend(cut);
-        world.deposit(1, digest(2));
-        world.run_for(ms(300));
-        world.deposit(0, digest(1));
-        world.run_until(|world| !world.directory.present_history(0).is_empty());
-        (1..3).for_each(|node| world.stop_node(node, false));
+        world.record_at_the_first_node_alone();
+        for (one, other) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+            world.cuts.insert((Host::Node(one), Host::Node(other)), world.now + ms(2000));
+        }
         world.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
-        world.go_back(EMPTY, None);
-        (1..3).for_each(|node| world.start_node(node));
+        world.stop_node(0, false);
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
         world.run_until(|world| !world.directory.present_history(0).is_empty());
         (1..3).for_each(|node| world.stop_node(node, false));
         world.directory.begin_era();

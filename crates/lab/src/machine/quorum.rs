@@ -1,0 +1,34 @@
+//! Whom a node must have heard before it tells a restarted directory that nothing is missing there.
+//!
+//! All that a curator was told is safe is in the directory and on two of the lab's disks. The
+//! directory may now be a backup, and no node can tell that it was started on an old or empty disk.
+//! But a node has *caught up* once this run of it has read a confirmed directory's records and
+//! contexts. From then on it knows all that it has ever saved, whatever its disk had.
+//!
+//! - All nodes but one include one of any two. So they will do if each of them has caught up.
+//! - Otherwise all must be heard. Nothing is then lost while one disk has it.
+//!
+//! A node whose key is revoked can never be heard, so the second rule does without it.
+
+/// What one round of comparisons has shown. A peer is *heard* once this node has all its withdrawals,
+/// and each of the two has the other's contexts.
+pub struct Quorum {
+    pub peers: usize,
+    pub revoked: usize,
+    pub heard: usize,
+    /// Those of the heard whose records are all in this node's ledger.
+    pub agreeing: usize,
+    /// Those of the agreeing that have caught up.
+    pub caught_up: usize,
+    /// This node has.
+    pub has_caught_up: bool,
+}
+
+impl Quorum {
+    pub fn may_confirm(&self) -> bool {
+        let all_but_one = self.peers.saturating_sub(1);
+        let are_all_heard = self.heard + self.revoked >= self.peers
+            && self.agreeing >= all_but_one.max(self.peers.min(1));
+        are_all_heard || self.has_caught_up && self.caught_up >= all_but_one
+    }
+}
