@@ -5,7 +5,7 @@ Found by the lab's simulation, in seeds 23,049,780, 23,136,823 and 23,794,224. I
 ## How it shows
 
 1. A deposit gets number N, which one node saves. Before it is published, the directory is restored from an earlier backup, and that node is away.
-2. The lab's other nodes confirm the lab, and give N to another file. Before that is published, the directory restarts.
+2. The lab's other nodes, which have kept running, confirm the lab, and give N to another file. Before that is published, the directory restarts.
 3. The first node returns. Its ledger and the directory differ at N, and it is `damaged` until a peer confirms the lab or an operator runs `lab settle`.
 
 No disk was lost, neither file has a receipt, and nothing is lost or wrong. Either choice is right. We traced the first two seeds. The third fails the same assertion, and we only saw that it has a restore and a restart. So do 25,076,433 and 25,324,715, which we did not trace.

@@ -439,6 +439,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F762 | [`admin retire` and a lab's first block reported plain success across a total cut](F762-commands-hide-a-total-cut.md) |
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
+| K2, F1430 | [`lab settle` dropped a deposit that had a receipt](K2-settling-drops-a-receipt.md) |
+| K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
+| K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F830 | [A column of q-values with an unusual name was passed over](F830-q-values-of-another-name-are-passed-over.md) |

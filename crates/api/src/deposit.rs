@@ -70,6 +70,14 @@ pub struct SettledDeposit {
     pub digest: String,
 }
 
+/// The lab goes on without what it has lost in a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AcceptedLoss {
+    pub lab: String,
+    /// What has been given up, in words. It is null if no loss was known.
+    pub lost: Option<String>,
+}
+
 /// A majority of the directory has recorded that the lab has left the mesh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {

@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, settle, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -251,6 +251,17 @@ fn withdraw_file() {}
     )
 )]
 fn settle() {}
+
+/// Go on without what the lab has lost in a restore.
+///
+/// A lab that lacks a deposit or a removal which a gateway has seen is `damaged`, until it has that back
+/// or this is sent. Other files may then get the lost numbers. It is safe to retry.
+#[utoipa::path(delete, path = "/v1/losses", tag = "lab", responses(
+    (status = 200, description = "No known loss keeps the lab out of answers.", body = crate::AcceptedLoss),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn accept_loss() {}
 
 /// Take the lab out of the mesh, for good.
 ///

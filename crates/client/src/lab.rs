@@ -176,6 +176,11 @@ impl Lab {
         self.ask(&Method::PUT, &format!("/v1/deposits/{deposit}/digest/{digest}")).await
     }
 
+    /// Lets the lab go on without what it is known to have lost in a restore.
+    pub async fn accept_loss(&self) -> Result<api::AcceptedLoss, Error> {
+        self.ask(&Method::DELETE, "/v1/losses").await
+    }
+
     /// Takes the lab out of the mesh, for good.
     pub async fn leave(&self) -> Result<Departure, Error> {
         self.ask(&Method::DELETE, "/v1/membership").await

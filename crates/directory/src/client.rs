@@ -2,6 +2,7 @@
 
 mod administering;
 mod glancing;
+mod losses;
 mod own_lab;
 mod registering;
 pub mod spreading;
@@ -184,17 +185,6 @@ impl DirectoryClient {
     /// Tells the administrator, through `spectramesh status`, that the directory has gone back.
     pub async fn report_loss(&self) -> Result<(), DirectoryError> {
         self.call(Request::ReportLoss).await.map(drop)
-    }
-
-    /// Says which deposits the labs once had. It fails if one of them has not confirmed its records.
-    pub(crate) async fn report_histories(
-        &self,
-        seen: &[(spectra::LabId, spectra::History)],
-    ) -> Result<(), DirectoryError> {
-        for some in seen.chunks(crate::state::MAX_MEMBERS_AT_ONCE) {
-            self.call(Request::ReportHistories(some.to_vec())).await?;
-        }
-        Ok(())
     }
 
     /// The first page of what [`ledger`](Self::ledger) gives.

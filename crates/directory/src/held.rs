@@ -12,7 +12,7 @@ use spectra::LabId;
 
 use crate::revocation::{Seal, expiry_of, in_force, level_of};
 use crate::storage::file;
-use crate::{Era, Exclusion, Hearing, Replicas, Revocation, SealedRevocation};
+use crate::{Era, Exclusion, Hearing, Loss, Losses, Replicas, Revocation, SealedRevocation};
 
 /// A slower write goes on by itself, so that the node still hears of the next revocation in time.
 const WAIT_FOR_THE_DISK: Duration = Duration::from_secs(1);
@@ -126,6 +126,10 @@ impl HeldRevocations {
     /// Whether such an exclusion has been made and not lifted.
     pub fn excludes(&self, subject: &Exclusion) -> bool {
         !in_force(&self.contents().seals, subject).is_empty()
+    }
+
+    pub(crate) fn losses(&self) -> Losses {
+        self.contents().seals.keys().filter_map(Loss::read).collect()
     }
 
     /// Those that `listed` lacks. Liftings come first, so that no lifted exclusion takes effect.

@@ -14,6 +14,7 @@ pub mod fuzzing;
 mod glance;
 mod hearing;
 mod held;
+mod loss;
 mod notice;
 mod notice_board;
 mod numbering;
@@ -36,6 +37,7 @@ mod storage;
 mod tests;
 pub mod tree;
 mod vitals;
+mod witness;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
@@ -46,6 +48,7 @@ pub use error::DirectoryError;
 pub use glance::Census;
 pub use hearing::Hearing;
 pub use held::HeldRevocations;
+pub use loss::{Loss, LossMark, Losses, Sighting};
 pub use notice::RetirementNotice;
 pub use notice_board::{NoticeBoard, PostedNotice};
 pub use numbering::{Dispute, Numbering, Settlement, Side};
@@ -57,7 +60,10 @@ pub use replicas::{OwnAddresses, Replicas};
 pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
-pub use seen_histories::SeenHistories;
+pub use seen_histories::{SeenHistories, Withheld};
 pub use state::researchers::{MAX_ENTRANTS, check_entrants};
-pub use state::{Amendment, Command, LabChange, RecordBasis, State, VOLUME, check_name};
+pub use state::{
+    Amendment, Command, Comparison, LabChange, RecordBasis, State, VOLUME, check_name,
+};
 pub use vitals::{Cause, Ending, LabFigures, OwnLab, Symptom, Vitals, unix_time};
+pub use witness::Witness;

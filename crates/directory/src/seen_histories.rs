@@ -1,93 +1,132 @@
-//! Which deposits a gateway has seen at each lab, since a lab may go back together with the directory.
+//! Gives a gateway's [`Witness`] its file and its calls of the directory.
 //!
-//! Whenever the gateway begins to read the directory anew, it has that compare them with the lab's
-//! records. They are on its disk, so it may restart before, during or after a restore.
+//! What it has seen is on its disk, so it may restart before, during or after a restore.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use spectra::{History, LabId};
+use spectra::LabId;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::storage::file;
-use crate::{DirectoryClient, LabUpdate};
+use crate::{
+    Delta, DirectoryClient, DirectoryError, HeldRevocations, Loss, LossMark, Sighting, Witness,
+};
 
-/// Between two writes, and between two tries to tell the directory.
+/// Between two writes, and between two calls about the same labs.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A page waits for so long for the verdicts on its labs, which are missing from answers until then.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct SeenHistories(watch::Sender<Seen>);
 
-#[derive(Default)]
 struct Seen {
-    latest: BTreeMap<LabId, History>,
-    /// From before the gateway began to read anew, until the directory has compared them.
-    earlier: BTreeSet<(LabId, History)>,
-    confirmed: BTreeSet<LabId>,
+    witness: Witness,
+    /// The labs that are in doubt and can be judged, as of the last complete page.
+    due: BTreeSet<LabId>,
+}
+
+/// The labs that must not be covered.
+pub struct Withheld {
+    pub unproven: BTreeSet<LabId>,
+    pub damaged: BTreeSet<LabId>,
 }
 
 impl SeenHistories {
     /// Neither a damaged file nor a disk that fails stops the gateway.
-    pub fn start(data_dir: &Path, directory: DirectoryClient) -> SeenHistories {
+    pub fn start(
+        data_dir: &Path,
+        directory: DirectoryClient,
+        held: &HeldRevocations,
+    ) -> SeenHistories {
         let path = data_dir.join("histories");
         let bytes = file::read_if_present(&path).unwrap_or_default();
-        let earlier = file::body(&bytes).ok().and_then(|(_, mut it)| file::take_record(&mut it));
-        let seen =
-            watch::Sender::new(Seen { earlier: earlier.unwrap_or_default(), ..Seen::default() });
+        let mut records = file::body(&bytes).map(|(_, body)| body).unwrap_or_default();
+        // Release 0.3.0 reads and writes only the first.
+        let histories = file::take_record(&mut records).unwrap_or_default();
+        let removals = file::take_record(&mut records).unwrap_or_default();
+        let witness = Witness::new((histories, removals), held.losses());
+        let seen = watch::Sender::new(Seen { witness, due: BTreeSet::new() });
         tokio::spawn(keep_saved(path, seen.subscribe()));
-        tokio::spawn(keep_telling(directory, seen.clone()));
+        tokio::spawn(keep_asking(directory, seen.clone()));
         SeenHistories(seen)
     }
 
     pub fn on_rewind(&self) {
         self.0.send_modify(|seen| {
-            seen.earlier.extend(std::mem::take(&mut seen.latest));
-            seen.confirmed.clear();
+            seen.witness.on_rewind();
+            seen.due.clear();
         });
     }
 
-    pub fn on_page(&self, labs: &[LabUpdate]) {
-        self.0.send_if_modified(|seen| {
-            for lab in labs {
-                seen.latest.insert(lab.id, lab.history);
-                match lab.is_confirmed {
-                    true => seen.confirmed.insert(lab.id),
-                    false => seen.confirmed.remove(&lab.id),
-                };
+    /// The `unplaced` labs are not judged, since a retirement of theirs is still being given back.
+    pub async fn on_page(&self, page: &mut Delta, unplaced: BTreeSet<LabId>) -> Withheld {
+        let mut new = BTreeSet::new();
+        self.0.send_if_modified(|Seen { witness, due }| {
+            witness.on_page(page);
+            if page.complete {
+                let before =
+                    std::mem::replace(due, &BTreeSet::from_iter(witness.doubted()) - &unplaced);
+                new = &*due - &before;
             }
-            !labs.is_empty()
+            !(page.labs.is_empty() && page.revocations.is_empty() && new.is_empty())
         });
+        if !new.is_empty() {
+            let are_judged = |seen: &Seen| !seen.witness.doubted().any(|lab| new.contains(&lab));
+            let _ = timeout(PATIENCE, self.0.subscribe().wait_for(are_judged)).await;
+        }
+        let witness = &self.0.borrow().witness;
+        Withheld {
+            unproven: witness.doubted().chain(unplaced).collect(),
+            damaged: witness.damaged().collect(),
+        }
     }
 }
 
-/// A lab that has not confirmed its records may still give back what the directory lacks.
-async fn keep_telling(directory: DirectoryClient, seen: watch::Sender<Seen>) {
+async fn keep_asking(directory: DirectoryClient, seen: watch::Sender<Seen>) {
     let mut changes = seen.subscribe();
     loop {
-        let due = {
-            let Seen { earlier, confirmed, .. } = &*changes.borrow_and_update();
-            Vec::from_iter(earlier.iter().copied().filter(|(lab, _)| confirmed.contains(lab)))
+        let (mut asked, due) = {
+            let Seen { witness, due } = &*changes.borrow_and_update();
+            (witness.questions(), due.clone())
         };
-        if due.is_empty() {
+        asked.retain(|(loss, mark)| *mark != LossMark::Suspected || due.contains(&loss.lab));
+        if asked.is_empty() {
             let _ = changes.changed().await;
-        } else if directory.report_histories(&due).await.is_ok() {
-            seen.send_modify(|seen| due.iter().for_each(|told| _ = seen.earlier.remove(told)));
-        } else {
-            sleep(PAUSE).await;
+            continue;
         }
+        if let Ok(reply) = ask(&directory, &asked).await {
+            seen.send_modify(|seen| seen.witness.on_verdicts(&asked, &reply));
+        }
+        let _ = timeout(PAUSE, changes.wait_for(|seen| !seen.due.is_subset(&due))).await;
+    }
+}
+
+/// A replica of release 0.3.0 keeps no losses, and only notes that numbers were given anew.
+async fn ask(
+    directory: &DirectoryClient,
+    asked: &[(Loss, LossMark)],
+) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
+    match directory.review_losses(asked).await {
+        Err(DirectoryError::Forbidden(_)) => {
+            let histories = Vec::from_iter(asked.iter().filter_map(|(loss, _)| match loss.what {
+                Sighting::Deposits(history) => Some((loss.lab, history)),
+                Sighting::Removal(_) => None,
+            }));
+            directory.report_histories(&histories).await.map(|()| Vec::new())
+        }
+        reply => reply,
     }
 }
 
 async fn keep_saved(path: PathBuf, mut changes: watch::Receiver<Seen>) {
     while changes.changed().await.is_ok() {
-        let mut bytes = file::header();
-        {
-            let Seen { latest, earlier, .. } = &*changes.borrow_and_update();
-            let latest = latest.iter().map(|(lab, history)| (*lab, *history));
-            let all = BTreeSet::from_iter(latest.chain(earlier.iter().copied()));
-            file::push_record(&mut bytes, &all);
-        }
+        let (mut bytes, (histories, removals)) =
+            (file::header(), changes.borrow_and_update().witness.memories());
+        file::push_record(&mut bytes, &histories);
+        file::push_record(&mut bytes, &removals);
         let path = path.clone();
         let write = move || file::replace(&path, &bytes);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {

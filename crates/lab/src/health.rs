@@ -73,6 +73,9 @@ impl Monitored for LabMonitor {
         if let Some(dispute) = status.dispute {
             return Some(damaged_by(dispute));
         }
+        if let Some(complaint) = self.lab.losses.complaint().borrow().clone() {
+            return Some(complaint);
+        }
         if !lost.is_empty() {
             let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
             return Some(format!(

@@ -109,7 +109,16 @@ pub async fn run(
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
-    let lab = Lab::new(id, config, driver.clone(), board, access.clone(), searches.clone());
+    let losses = chores::losses::LossWatch::start(id, directory.clone());
+    let lab = Lab::new(
+        id,
+        config,
+        driver.clone(),
+        board,
+        access.clone(),
+        searches.clone(),
+        losses.clone(),
+    );
     tokio::spawn(lab.clone().follow_notices());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
     let settled = chores::old_uploads::watch(driver.clone(), data_dir);
@@ -122,7 +131,8 @@ pub async fn run(
         settled,
         directory.clone(),
     );
-    let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
+    let router =
+        curators::router(api.clone(), losses, net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
     let reporting = tokio::spawn(report::report_forever(

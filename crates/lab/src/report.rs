@@ -31,15 +31,18 @@ pub async fn report_forever(
     let report_changed = || {
         let reported = summary(&driver.status().borrow());
         let mut warning = driver.storage().memory.warning();
+        let mut loss = lab.losses.complaint();
         async move {
             tokio::select! {
                 () = driver.until(move |status| summary(status) != reported) => {}
                 _ = warning.changed() => {}
+                _ = loss.changed() => {}
             }
         }
     };
     let on_reply = |news: &News| {
         lab.notices.hear_directory(news);
+        lab.losses.hear(news);
         tree.hear(&news.tree);
         let News { cursor, withdrawn, retired, has_left, .. } = *news;
         driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
@@ -58,7 +61,8 @@ pub async fn report_forever(
 fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
     let (driver, storage) = (&lab.driver, lab.driver.storage());
     let hangs = storage.watch.check().err().map(|_| (Cause::DiskHangs, DISK_HANGS.to_owned()));
-    let problem = hangs.or_else(|| summary(&driver.status().borrow())).or_else(|| {
+    let loss = lab.losses.complaint().borrow().clone().map(|text| (Cause::Damaged, text));
+    let problem = hangs.or(loss).or_else(|| summary(&driver.status().borrow())).or_else(|| {
         let unsaved = driver.query(LabMachine::report).cannot_save_policy;
         unsaved.map(|_| (Cause::PolicyUnsaved, "it cannot save its policy".to_owned()))
     });

@@ -119,10 +119,10 @@ fn a_lab_cannot_fill_the_gateway_with_retirements() {
 #[test]
 fn a_lab_with_an_unplaced_retirement_is_missing_whatever_it_would_say() {
     let mut mesh = Mesh::new(10, []);
-    mesh.view.set_unplaced([LAB]);
+    mesh.view.set_withheld([(LAB, Reason::Unproven)]);
     assert_eq!(mesh.answer(mesh.route(Work::Search, None)).missing[&0], Reason::Unproven);
     assert!(!mesh.ask(Work::Search, Some(5)));
-    mesh.view.set_unplaced([]);
+    mesh.view.set_withheld([]);
     assert!(mesh.ask(Work::Search, None));
 }
 

@@ -100,7 +100,8 @@ fn advice(cause: Cause) -> &'static str {
         }
         Cause::Damaged => {
             "At the lab, `spectramesh lab deposits` names the files to deposit again. If no copy of \
-             one is left, the administrator gives it up with `spectramesh admin retire`."
+             one is left, the administrator gives it up with `spectramesh admin retire`. After a \
+             restore, the lab's `/healthz` says whether it needs `spectramesh lab settle`."
         }
         Cause::DiskHangs | Cause::PolicyUnsaved => {
             "Check the node's disk, and that the node may write to its folders."

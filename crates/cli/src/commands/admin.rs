@@ -110,6 +110,8 @@ enum Task {
     SuspendLab(LabToRemove),
     /// End a lab's suspension.
     ReinstateLab { name: String },
+    /// Do what `lab settle --accept-loss` does, for a lab whose release lacks that.
+    AcceptLoss { name: String },
     /// Remove a lab from the mesh permanently, with all its nodes.
     RevokeLab(LabToRemove),
     /// Shut one node out permanently, and cancel any invitation in its name.
@@ -276,6 +278,13 @@ async fn carry_out(
         Task::ReinstateLab { name } => {
             directory().await?.set_suspended(&name, false).await?;
             println!("Reinstated {name}.");
+        }
+        Task::AcceptLoss { name } => {
+            let directory = directory().await?;
+            let lab = directory.roster().await?.labs.into_iter().find(|lab| lab.name == name);
+            let lab = lab.ok_or_else(|| anyhow::anyhow!("no lab is named {name}"))?;
+            let lost = directory.accept_losses(lab.id).await?.describe();
+            println!("{}", super::lab::settle::after_accepting(&name, lost));
         }
         Task::RevokeLab(LabToRemove { name, forgotten }) => {
             folder()?.recall_lab(&name, forgotten).await?;

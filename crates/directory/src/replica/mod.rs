@@ -13,6 +13,7 @@ mod keeping_up;
 mod leader;
 mod levels;
 mod listener;
+mod losses;
 mod membership;
 pub(crate) mod network;
 mod peer_service;

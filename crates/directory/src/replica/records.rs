@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use spectra::{History, LabId};
+use spectra::LabId;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::Core;
 use crate::protocol::TIMEOUT;
 use crate::state::{
-    Command, Comparison, LabChange, Lookup, MAX_NAMES_AT_ONCE, Outcome, RecordsChange, VOLUME,
-    Volume, VolumeId,
+    Command, LabChange, Lookup, MAX_NAMES_AT_ONCE, Outcome, RecordsChange, VOLUME, Volume, VolumeId,
 };
 use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
@@ -67,6 +66,7 @@ impl Core {
         if let Some(number) = self.machine.read().state.trim(lab, era, &mut change) {
             return Ok(number);
         }
+        self.machine.read().state.refuse_lost_number(lab, &change)?;
         match change {
             LabChange::Publish(_) | LabChange::Leave | LabChange::Start => {
                 self.write(Command::ForLab { lab, era, change }).await
@@ -133,34 +133,6 @@ impl Core {
         let lab = self.machine.read().state.id_of(lab)?;
         let change = RecordsChange::RetireByDigest(number, digits.to_ascii_lowercase());
         self.change_records(lab, change).await
-    }
-
-    /// Marks the labs whose records no longer begin with what a gateway has `seen`.
-    pub async fn compare_histories(
-        self: &Arc<Core>,
-        seen: &[(LabId, History)],
-    ) -> Result<(), DirectoryError> {
-        self.ensure_seal_key().await?;
-        self.catch_up().await?;
-        // One lab that cannot be judged yet does not hold up the others.
-        let (mut renumbered, mut outcome) = (Vec::new(), Ok(()));
-        for &(lab, seen) in seen {
-            match self.has_lost(lab, seen).await {
-                Ok(has_lost) => renumbered.extend(has_lost.then_some(Revocation::Renumbered(lab))),
-                Err(error) => outcome = Err(error),
-            }
-        }
-        self.revoke_again(renumbered).await.and(outcome)
-    }
-
-    async fn has_lost(&self, lab: LabId, seen: History) -> Result<bool, DirectoryError> {
-        let comparison = self.machine.read().state.compare_history(lab, seen)?;
-        match comparison {
-            Comparison::Known { has_lost } => Ok(has_lost),
-            Comparison::InVolume(id, bounds) => {
-                Ok(bounds.history_within(&self.volume(id).await?, seen.deposits) != seen)
-            }
-        }
     }
 
     pub async fn revoke_again(self: &Arc<Core>, all: Vec<Revocation>) -> Outcome {

@@ -11,7 +11,7 @@ use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
 use crate::state::{Amendment, Command};
-use crate::{Cursor, Delta, DirectoryError, Ending, NewLab, SealedRevocation};
+use crate::{Cursor, Delta, DirectoryError, Ending, Loss, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
@@ -108,6 +108,11 @@ impl Core {
                 | Command::ForLab { .. }
                 | Command::ChangeRecords { .. },
             ) => Err(DirectoryError::Forbidden("act in a lab's name".into())),
+            Request::Administer(Command::RevokeAgain(all))
+                if all.first().and_then(Loss::read).is_some() =>
+            {
+                self.review_losses(caller, &all).await.map(Reply::Delta)
+            }
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
                 self.obey(caller, command).await.map(|()| Reply::Done)

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use net::Identity;
 
 use super::{State, Subject};
-use crate::{Cursor, Delta, LabUpdate, News, ResearcherUpdate};
+use crate::{Cursor, Delta, LabUpdate, Loss, News, ResearcherUpdate};
 
 /// What an update weighs without its bins and its lists, roughly.
 const UPDATE_BYTES: usize = 128;
@@ -72,8 +72,10 @@ impl State {
         News {
             tree: Default::default(),
             cursor: Cursor { revision: self.revision.max(seen), ..self.cursor() },
-            revocations: self
-                .sealed_in((Excluded(after), Unbounded), |one| one.concerns(node.role)),
+            revocations: self.sealed_in((Excluded(after), Unbounded), |one| {
+                one.concerns(node.role)
+                    || Loss::read(one).is_some_and(|(loss, _)| Some(loss.lab) == node.lab_id())
+            }),
             has_gone_back,
             withdrawn: lab.map_or(0, |lab| lab.withdrawn.len() as u32),
             retired: lab.map_or(0, |lab| lab.retired.len() as u32),

@@ -8,28 +8,38 @@ use spectra::{History, LabId};
 use super::deposits::{Bounds, volume_of};
 use super::rules::require;
 use super::{State, VolumeId};
-use crate::{DirectoryError, Revocation};
+use crate::{DirectoryError, Revocation, Sighting};
 
 pub enum Comparison {
     Known {
         has_lost: bool,
     },
     /// The history ends inside this sealed volume, so only that can tell.
-    InVolume(VolumeId, Bounds),
+    InVolume(History, VolumeId, Bounds),
 }
 
 impl State {
-    /// Whether the lab's records begin with what a gateway has `seen`, however long ago.
-    pub fn compare_history(&self, id: LabId, seen: History) -> Result<Comparison, DirectoryError> {
+    /// Whether the lab's records have what a gateway has `seen`, however long ago.
+    pub fn compare_sighting(
+        &self,
+        id: LabId,
+        seen: Sighting,
+    ) -> Result<Comparison, DirectoryError> {
         let lab = self.labs.get(&id).filter(|lab| lab.confirmed_at.is_some()).ok_or_else(|| {
             DirectoryError::unavailable("a lab may still give some of its records back")
         })?;
+        let seen = match seen {
+            Sighting::Deposits(history) => history,
+            Sighting::Removal(number) => {
+                return Ok(Comparison::Known { has_lost: !lab.retired_set.contains(&number) });
+            }
+        };
         if lab.count() < seen.deposits {
             return Ok(Comparison::Known { has_lost: true });
         }
         let (own, index) = (lab.deposits.history_with(seen.deposits), volume_of(seen.deposits));
         Ok(match lab.deposits.bounds(index).filter(|_| own.deposits != seen.deposits) {
-            Some(bounds) => Comparison::InVolume(VolumeId { lab: id, index }, bounds),
+            Some(bounds) => Comparison::InVolume(seen, VolumeId { lab: id, index }, bounds),
             None => Comparison::Known { has_lost: own != seen },
         })
     }

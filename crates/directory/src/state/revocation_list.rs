@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
+use spectra::LabId;
 
 use crate::revocation::{expiry_of, in_force, level_of};
-use crate::{Exclusion, Revocation, Stamp};
+use crate::{Exclusion, Loss, LossMark, Revocation, Stamp};
 
 /// A snapshot holds only the order, and the index is made again from that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,6 +59,10 @@ impl RevocationList {
 
     pub fn level(&self) -> u16 {
         level_of(&self.revisions)
+    }
+
+    pub fn losses_of(&self, lab: LabId) -> Vec<(Loss, LossMark)> {
+        Loss::of_lab(&self.revisions, lab)
     }
 
     pub fn expiry_of(&self, token: [u8; 32]) -> Option<u64> {

@@ -82,6 +82,10 @@ impl State {
         genuine.filter(|revocation| !self.holds(revocation)).collect()
     }
 
+    pub(crate) fn sealed(&self, record: &Revocation) -> Option<SealedRevocation> {
+        Some(self.seal_key?.seal(record))
+    }
+
     pub(super) fn sealed_in(
         &self,
         revisions: impl RangeBounds<u64>,

@@ -12,6 +12,7 @@ mod false_revocations;
 mod glances;
 mod levels;
 mod limits;
+mod losses;
 mod lost_files;
 mod members;
 mod notices;

@@ -6,7 +6,7 @@ use spectra::{History, LabId};
 use super::cluster::*;
 use crate::*;
 
-fn history_of(seeds: impl IntoIterator<Item = u32>) -> History {
+pub fn history_of(seeds: impl IntoIterator<Item = u32>) -> History {
     let extend =
         |(deposits, hash), seed| (deposits + 1, extend_running_hash(&hash, &deposit(seed).digest));
     let (deposits, hash) = seeds.into_iter().fold((0, [0; 32]), extend);

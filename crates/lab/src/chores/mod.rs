@@ -2,6 +2,7 @@
 
 pub mod index;
 pub mod log_scrub;
+pub mod losses;
 pub mod lost_records;
 pub mod names;
 pub mod old_uploads;

@@ -23,20 +23,22 @@ mod upload_places;
 use std::sync::Arc;
 
 use api::Problem;
-use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{delete, get, put};
+use axum::{Extension, Router};
 
 use self::context::CuratorApi;
+use crate::chores::losses::LossWatch;
 
 /// `status` serves `/healthz` and `/metrics`.
-pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
+pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> Router {
     Router::new()
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
         .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))
         .route("/v1/deposits/{number}/context", put(corrections::correct))
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
+        .route("/v1/losses", delete(settlement::accept_loss).layer(Extension(losses)))
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))

@@ -1,14 +1,16 @@
-//! `PUT /v1/deposits/{number}/digest/{digest}`: which of two files has a disputed number.
+//! What only a curator can decide after a restore: which of two files has a disputed number, and
+//! that the lab goes on without what it has lost.
 
 use std::sync::Arc;
 
-use api::{Problem, SettledDeposit};
-use axum::Json;
+use api::{AcceptedLoss, Problem, SettledDeposit};
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
+use axum::{Extension, Json};
 
 use super::context::CuratorApi;
-use crate::machine::Request;
+use crate::chores::losses::LossWatch;
+use crate::machine::{Refusal, Request};
 
 pub async fn settle(
     State(api): State<Arc<CuratorApi>>,
@@ -22,4 +24,14 @@ pub async fn settle(
     let settling = api.driver.request(Request::Settle { number, keep });
     api.driver.storage().unless_hung(0, settling).await??;
     Ok(Json(SettledDeposit { lab: api.lab.clone(), deposit: number, digest: library::hex(&keep) }))
+}
+
+pub async fn accept_loss(
+    State(api): State<Arc<CuratorApi>>,
+    Extension(losses): Extension<Arc<LossWatch>>,
+    headers: HeaderMap,
+) -> Result<Json<AcceptedLoss>, Problem> {
+    api.authorize(&headers)?;
+    let lost = losses.accept().await.map_err(Refusal::NotRecorded)?.describe();
+    Ok(Json(AcceptedLoss { lab: api.lab.clone(), lost }))
 }

@@ -19,7 +19,7 @@ use super::directory_read::{
     DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, earlier_eras, note_agreement,
     report_loss,
 };
-use super::dispute::{log_readings, undecided};
+use super::dispute::{log_readings, rescue_losers, undecided};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
@@ -43,6 +43,8 @@ enum Stage {
     Reading(DirectoryRead),
     Hearing(DepositPage, Ticket),
     Copying(DepositPage, LedgerCopies),
+    /// An operator's word waits until the records that it will drop are safe in the ledger.
+    Rescuing(Era, Settlement, LedgerCopies),
     Describing(DepositPage),
     /// The `records` are new to the ledger, if the directory takes them.
     Restoring {
@@ -295,6 +297,16 @@ impl DirectoryReconciler {
     ) {
         self.hear_peers(has_caught_up, inventory, saver, peers, turn);
         self.await_copies(inventory, saver, peers, turn);
+        if let Stage::Rescuing(era, word, copies) = self.stage {
+            match copies.outcome(inventory.ledger(), saver, peers, turn) {
+                None => {}
+                Some(Ok(())) => {
+                    self.stage = Stage::Preparing;
+                    turn.act(Action::Change(DirectoryChange::Settle(era, word)));
+                }
+                Some(Err(why)) => self.fail(DirectoryError::Unavailable(why.to_string()), turn),
+            }
+        }
     }
 
     fn hear_peers(
@@ -306,7 +318,14 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         let &mut Stage::Hearing(ref mut page, ticket) = &mut self.stage else { return };
-        if peers.quorum(ticket, has_caught_up).may_confirm() {
+        if let Some(number) = peers.outranked_at(ticket) {
+            let ledger = inventory.ledger();
+            if agreed_count(page).max(ledger.published()) < number && number <= ledger.count() {
+                inventory.truncate(number - 1, turn);
+            }
+            let reason = "another of the lab's nodes has later records";
+            self.fail(DirectoryError::Unavailable(reason.into()), turn);
+        } else if peers.quorum(ticket, has_caught_up).may_confirm() {
             let mut page = std::mem::take(page);
             if let Some(dispute) = undecided(inventory.ledger(), &page) {
                 if dispute.number > self.count_before_read {
@@ -317,7 +336,11 @@ impl DirectoryReconciler {
                 if self.dispute != Some(dispute) {
                     log_readings(dispute, inventory.ledger(), &page);
                 }
-                return self.on_dispute(dispute, page.era, turn);
+                let Some(word) = self.on_dispute(dispute, turn) else { return };
+                rescue_losers(word, &page, inventory, turn);
+                let copies =
+                    LedgerCopies::begin(Needed::Records, inventory.ledger(), saver, peers, turn);
+                return self.stage = Stage::Rescuing(page.era, word, copies);
             }
             self.dispute = None;
             if !adopt_doubted(&mut page, inventory, turn) {
@@ -346,18 +369,19 @@ impl DirectoryReconciler {
         }
     }
 
-    /// The node believes neither side, and so searches nothing and changes nothing.
-    fn on_dispute(&mut self, dispute: Dispute, era: Era, turn: &mut Turn) {
+    /// The node believes neither side, and so searches nothing and changes nothing. The pass fails,
+    /// unless an operator has spoken.
+    fn on_dispute(&mut self, dispute: Dispute, turn: &mut Turn) -> Option<Settlement> {
         (self.standing, self.era, self.histories_differ) = (LedgerTrust::default(), None, true);
         if self.dispute.replace(dispute) != Some(dispute) {
             tracing::error!(deposit = dispute.number, "the lab is damaged: a number is in dispute");
             report_loss(turn);
         }
-        if let Some(word) = self.settlement.take().filter(|word| word.dispute == dispute) {
-            self.stage = Stage::Preparing;
-            return turn.act(Action::Change(DirectoryChange::Settle(era, word)));
+        let word = self.settlement.take().filter(|word| word.dispute == dispute);
+        if word.is_none() {
+            self.fail(DirectoryError::Unavailable(Refusal::Disputed(dispute).to_string()), turn);
         }
-        self.fail(DirectoryError::Unavailable(Refusal::Disputed(dispute).to_string()), turn);
+        word
     }
 
     fn drop_unpublished(&mut self, era: Era, turn: &mut Turn) {

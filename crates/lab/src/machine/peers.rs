@@ -11,7 +11,7 @@ use super::ledger::{Ledger, absent_from};
 use super::merging::LedgerAgreement;
 use super::policy::PolicyKeeper;
 use super::protocol::{Action, PeerId};
-use super::quorum::Quorum;
+use super::quorum::{Claim, Quorum};
 use super::rounds::Ticket;
 use super::sync_message::{LedgerTrust, Summary, SyncMessage};
 use super::turn::Turn;
@@ -56,6 +56,8 @@ struct Peer {
     copied_contexts: Ticket,
     /// The two gave some number up to this one to different files.
     differed: (Ticket, u32),
+    /// Whether the peer's record then outranked this node's, if either did.
+    has_outranked: Option<bool>,
     /// It gave no answer, or could not write to its disk.
     failed: Ticket,
     /// The latest comparison got no answer.
@@ -203,10 +205,21 @@ impl Peers {
         }
     }
 
-    /// If every peer has another history: a number from which on none has this node's records.
+    /// If every peer has another history, and this node's outranks none: a number from which on none
+    /// has this node's records.
     pub fn alone_from(&self, ticket: Ticket) -> Option<u32> {
-        let differs_at = |peer: &Peer| (peer.differed.0 >= ticket).then_some(peer.differed.1);
+        let differs_at = |peer: &Peer| {
+            (peer.differed.0 >= ticket && peer.has_outranked != Some(false))
+                .then_some(peer.differed.1)
+        };
         self.all.iter().map(differs_at).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// A number at which a peer's record outranks this node's.
+    pub fn outranked_at(&self, ticket: Ticket) -> Option<u32> {
+        let winners =
+            self.all.iter().filter(|it| it.differed.0 >= ticket && it.has_outranked == Some(true));
+        winners.map(|peer| peer.differed.1).min()
     }
 
     /// The policy that each last said it had saved, unless one has not been heard yet.
@@ -271,7 +284,9 @@ impl Peers {
             self.all[id].question.take().expect("only a question is answered");
         self.note_word(&name, round, &state, agreement, own);
         let peer = &mut self.all[id];
-        let SyncMessage { summary: theirs, is_saved, holds_unsettled, standing, .. } = state;
+        let SyncMessage {
+            summary: theirs, is_saved, holds_unsettled, standing, agreements, ..
+        } = state;
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
@@ -293,12 +308,18 @@ impl Peers {
         }
         if let LedgerAgreement::Differs(number) = agreement {
             peer.differed = (round, number);
+            let its = Claim { published: theirs.published, agreements: &agreements };
+            let ours = Claim { published: own.published(), agreements: own.agreements() };
+            let (wins, loses) = (its.outranks(ours, number), ours.outranks(its, number));
+            peer.has_outranked = (wins != loses).then_some(wins);
         }
         if agreement != LedgerAgreement::Lacks && has_given_contexts && has_taken_contexts {
             peer.heard = round;
             if agreement == LedgerAgreement::Includes {
                 peer.agreed = round;
                 peer.caught_up = if standing.has_contexts { round } else { Ticket::default() };
+            } else if peer.has_outranked == Some(false) {
+                peer.agreed = round;
             }
         }
         if agreement == LedgerAgreement::Includes && !holds_unsettled {

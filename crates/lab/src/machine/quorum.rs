@@ -9,6 +9,11 @@
 //! - Otherwise all must be heard. Nothing is then lost while one disk has it.
 //!
 //! A node whose key is revoked can never be heard, so the second rule does without it.
+//!
+//! An emptied node takes the records of whichever peer it meets first. So two nodes that agree may
+//! be wrong, and they give way to a third whose record [outranks](Claim::outranks) theirs.
+
+use super::agreements::Agreement;
 
 /// What one round of comparisons has shown. A peer is *heard* once this node has all its withdrawals,
 /// and each of the two has the other's contexts.
@@ -16,9 +21,9 @@ pub struct Quorum {
     pub peers: usize,
     pub revoked: usize,
     pub heard: usize,
-    /// Those of the heard whose records are all in this node's ledger.
+    /// Those of the heard whose records are all in this node's ledger, or are outranked by it.
     pub agreeing: usize,
-    /// Those of the agreeing that have caught up.
+    /// Those of the first kind that have caught up.
     pub caught_up: usize,
     /// This node has.
     pub has_caught_up: bool,
@@ -30,5 +35,28 @@ impl Quorum {
         let are_all_heard = self.heard + self.revoked >= self.peers
             && self.agreeing >= all_but_one.max(self.peers.min(1));
         are_all_heard || self.has_caught_up && self.caught_up >= all_but_one
+    }
+}
+
+/// What speaks for one node's records.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub published: u32,
+    pub agreements: &'a [Agreement],
+}
+
+impl<'a> Claim<'a> {
+    /// For two ledgers that differ at this number or before. A record that is not known to be published
+    /// gives way to one that is, and to one of a later era.
+    pub fn outranks(self, other: Claim, number: u32) -> bool {
+        let is_later =
+            |own: &Agreement| other.agreed(number).all(|it| own.earlier.contains(&it.era));
+        other.published < number
+            && (self.published >= number
+                || other.agreed(number).next().is_some() && self.agreed(number).any(is_later))
+    }
+
+    fn agreed(self, number: u32) -> impl Iterator<Item = &'a Agreement> {
+        self.agreements.iter().filter(move |it| it.through >= number)
     }
 }

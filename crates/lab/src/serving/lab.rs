@@ -12,6 +12,7 @@ use super::link_health::LinkHealth;
 use super::peaks_service::PeaksService;
 use super::search_threads::SearchThreads;
 use crate::access::AccessStore;
+use crate::chores::losses::LossWatch;
 use crate::config::LabConfig;
 use crate::driver::Driver;
 use crate::machine::Event;
@@ -25,6 +26,7 @@ pub struct Lab {
     pub notices: Arc<NoticeBoard>,
     pub access: Arc<AccessStore>,
     pub searches: Arc<SearchLog>,
+    pub losses: Arc<LossWatch>,
     pub search_threads: Arc<SearchThreads>,
     pub peaks_service: PeaksService,
     pub link_health: LinkHealth,
@@ -41,6 +43,7 @@ impl Lab {
         notices: Arc<NoticeBoard>,
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
+        losses: Arc<LossWatch>,
     ) -> Arc<Lab> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Lab {
@@ -50,6 +53,7 @@ impl Lab {
             notices,
             access,
             searches,
+            losses,
             search_threads: SearchThreads::new(config.search_threads.unwrap_or(cores.min(16))),
             peaks_service: PeaksService::new(if config.public {
                 u32::MAX

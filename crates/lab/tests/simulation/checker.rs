@@ -33,6 +33,8 @@ pub struct Sent {
 #[derive(Default)]
 pub struct Promises {
     pub receipts: Vec<(u32, Digest, Instant)>,
+    /// These have had receipts, whose numbers an operator has given to other files.
+    pub renumbered: Vec<Digest>,
     pub withdrawals: Vec<(Digest, Instant)>,
     pub left_at: Option<Instant>,
     /// Ada is blocked, at every node or in the end.
@@ -82,7 +84,7 @@ impl Promises {
         }
     }
 
-    fn may_be_retired(&self, digest: &Digest) -> bool {
+    pub fn may_be_retired(&self, digest: &Digest) -> bool {
         self.asked_to_withdraw.contains(digest) || self.asked_to_retire.contains(digest)
     }
 
@@ -190,9 +192,14 @@ impl World {
         receipts.retain(|&(number, digest, _)| {
             let is_its = |it: &&Vec<Digest>| it.get(number as usize - 1) == Some(&digest);
             let deposits = &history.iter().rfind(is_its).unwrap()[..number as usize];
-            // Nobody can tell a disk from before an earlier restore from one that is right.
-            let disputes =
-                |disk: &Disk| (disk.is_from_backup || *losses > 0) && disk.disputes(deposits);
+            // Nobody can tell a disk from before an earlier restore from one that is right. Nor can
+            // anybody order two eras of which neither descends from the other.
+            let is_older = |disk: &Disk| {
+                self.disks_with(lab, |it| it.remembers(deposits) && it.descends_from(disk)) > 0
+            };
+            let disputes = |disk: &Disk| {
+                disk.disputes(deposits) && (disk.is_from_backup || *losses > 0 || !is_older(disk))
+            };
             let is_disputed = self.disks_with(lab, disputes) > 0
                 && self.disks_with(lab, |disk| disk.remembers(deposits)) < 2;
             recorded(&number) == Some(digest)

@@ -6,7 +6,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::Decisions;
 use spectra::Provenance;
-use spectramesh_lab::machine::{Fact, IndexContents, VersionedContext};
+use spectramesh_lab::machine::{Agreement, Fact, IndexContents, VersionedContext};
 
 #[derive(Clone, Copy)]
 pub struct StoredFile {
@@ -110,6 +110,27 @@ impl Disk {
     /// Whether the ledger file begins with these deposits.
     pub fn remembers(&self, deposits: &[Digest]) -> bool {
         deposits.iter().enumerate().all(|deposit| self.records().any(|record| record == deposit))
+    }
+
+    /// Whether its last record's era descends from each in which the other's last record was agreed.
+    pub fn descends_from(&self, other: &Disk) -> bool {
+        let mut own = self.last_agreements();
+        own.any(|own| {
+            other.last_agreements().all(|it| {
+                self.agreements().any(|line| line.era == own.era && line.earlier.contains(&it.era))
+            })
+        })
+    }
+
+    fn agreements(&self) -> impl Iterator<Item = &Agreement> {
+        self.synced_ledger.iter().filter_map(|fact| match fact {
+            Fact::Agreed(it) => Some(it),
+            _ => None,
+        })
+    }
+
+    fn last_agreements(&self) -> impl Iterator<Item = &Agreement> {
+        self.agreements().filter(|it| it.through as usize >= self.records().count())
     }
 
     /// Whether it gives one of their numbers to another file.

@@ -56,6 +56,10 @@ impl World {
                     host,
                     move |world| {
                         let change = LabChange::RecordSince(basis, deposit);
+                        world
+                            .directory
+                            .state
+                            .refuse_lost_number(spectra::LabId(lab as u32), &change)?;
                         world.log_in_tail(lab, era, &change);
                         world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                     },

@@ -84,6 +84,7 @@ impl World {
     pub fn restart_gateway(&mut self, id: usize) {
         self.gateways[id] = Gateway::new(self.gateways[id].run + 1);
         self.link_gateway(id);
+        self.restart_witness(id);
         self.read_if_due(id);
         self.count_ticks(id);
         self.refresh_leases(id);
@@ -155,7 +156,8 @@ impl World {
         self.take_in(id, delta, read);
     }
 
-    fn take_in(&mut self, id: usize, delta: Delta, read: Read<Instant>) {
+    fn take_in(&mut self, id: usize, mut delta: Delta, read: Read<Instant>) {
+        let withheld = self.witness_page(id, &mut delta, self.gateways[id].reader.starts_over);
         let (now, era) = (self.now, EraId(delta.cursor.era.number()));
         let Gateway { view, freshness, reader, coordinator, .. } = &mut self.gateways[id];
         let members = delta.labs.into_iter().map(|lab| {
@@ -166,7 +168,7 @@ impl World {
             (Member { id, name, contact, deposits, history, retired, is_confirmed }, lab.revoked)
         });
         let (members, starts_over) = (members.collect(), std::mem::take(&mut reader.starts_over));
-        let page = Page { era, members, unplaced: [].into(), read: Some(read), starts_over };
+        let page = Page { era, members, withheld, read: Some(read), starts_over };
         let hints = page.members.iter().filter_map(|(member, _)| view.hint_ahead(era, member));
         let hints = hints.inspect(|hint| coordinator.hint_ahead(hint, now)).count();
         let due = freshness.note_page(&page, now).max(reader.settled_at.unwrap_or(now));
@@ -286,6 +288,7 @@ impl World {
         let own = searches.extract_if(.., |_, search| search.id == Some(batch)).next();
         let Some((_, Search { sent, .. })) = own else { return };
         self.check_answer(&sent, &answer);
+        self.check_against_witness(id, &sent, &answer);
         self.gateways[id].last_answer = Some(self.answers.len());
         self.answers.push((sent, answer));
     }

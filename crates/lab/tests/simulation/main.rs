@@ -23,6 +23,7 @@ mod recovery;
 mod search_links;
 mod tails;
 mod two_histories;
+mod witnesses;
 mod world;
 
 use std::collections::BTreeMap;
@@ -173,6 +174,12 @@ fn they_do_so_too_if_runs_are_replaced() {
     {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }
+}
+
+#[test]
+fn gateways_cover_no_lab_that_has_lost_what_they_have_seen() {
+    let total = run_all(|seed| run_with(seed, World::plan_witnesses).tally);
+    assert!(seeds() != USUAL_SEEDS || total.get("losses accepted after a lost disk") > Some(&100));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use directory::{Dispute, Side};
 use spectramesh_lab::machine::{Health, Request, name_of_side};
 
+use crate::checker::Promises;
 use crate::world::{World, trace};
 
 impl World {
@@ -22,32 +23,30 @@ impl World {
                 may_be_f783 || promises.has_lost_a_disk || self.directory.tails.was_any_restored(),
                 "an ordinary restore needs an operator"
             );
-            // A choice can keep only what the directory or a ledger still has.
-            let mut held = vec![self.directory.present_history(lab).to_vec()];
-            held.extend(self.labs[lab].iter().map(|&node| {
-                let machine = &self.nodes[node].running.as_ref().unwrap().machine;
-                machine.records().map(|record| record.digest).collect()
-            }));
-            // The choice holds for the later numbers too, so it goes by all the receipts.
-            let receipts_kept = |digest| {
-                let its = held.iter().filter(|it| it.get(number as usize - 1) == Some(&digest));
-                let kept = its.map(|history| {
-                    let receipts = promises.receipts.iter();
-                    receipts.filter(|it| history.get(it.0 as usize - 1) == Some(&it.1)).count()
-                });
-                kept.max()
-            };
+            // A real operator is shown only the first number that differs.
+            let has_receipt =
+                |file| promises.receipts.iter().any(|it| (it.0, it.1) == (number, file));
             let is_directorys = match in_directory == in_ledger {
                 true => self.does_directory_keep_more(node),
-                false => receipts_kept(in_directory) > receipts_kept(in_ledger),
+                false => has_receipt(in_directory),
             };
             let keep =
                 name_of_side(dispute, if is_directorys { Side::Directory } else { Side::Ledger });
+            let machine = &self.nodes[node].running.as_ref().unwrap().machine;
+            let kept = match is_directorys {
+                false => machine.records().map(|record| record.digest).collect(),
+                true => self.directory.present_history(lab).to_vec(),
+            };
             trace!(self, "operator: deposit {number} is {}", crate::files::name(&keep));
             self.count(match promises.has_lost_a_disk {
                 true => "settlements after a lost disk",
                 false => "settlements with all disks kept",
             });
+            let Promises { receipts, renumbered, .. } = &mut self.promises[lab];
+            let moved = receipts
+                .extract_if(.., |it| it.0 > number && kept.get(it.0 as usize - 1) != Some(&it.1));
+            renumbered.extend(moved.map(|(_, file, _)| file));
+            self.release_witnesses(lab);
             return self.at_node(node, move |world, node| {
                 world.request(node, Request::Settle { number, keep }, |_, _| ());
             });

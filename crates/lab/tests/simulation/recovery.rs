@@ -40,6 +40,7 @@ impl World {
                 (0..self.labs.len()).for_each(|lab| self.give_lost_contexts_again(lab));
             }
             (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab));
+            (0..self.labs.len()).for_each(|lab| self.accept_losses(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
             trace!(self, "recovery: {fault}");
@@ -94,6 +95,9 @@ impl World {
         let is_kept =
             |(number, digest, _): &(u32, _, _)| history.get(*number as usize - 1) == Some(digest);
         require(receipts.iter().all(is_kept), "a saved deposit is lost")?;
+        let promises = &self.promises[lab];
+        let is_named = |file| history.contains(file) || promises.may_be_retired(file);
+        require(promises.renumbered.iter().all(is_named), "a settlement has dropped a receipt")?;
         let is_live =
             |(number, digest)| withdrawn.contains(digest) && !page.withdrawn.contains(&number);
         require(!(1..).zip(history).any(is_live), "a withdrawn deposit is back")?;

@@ -107,13 +107,15 @@ impl World {
 
         self.promises[0].receipts.retain(|receipt| receipt.1 == keep);
         // The directory's file is on no disk.
-        self.promises[0].has_lost_a_disk |= keep == in_directory;
+        self.promises[0].has_lost_a_disk = true;
         self.request(0, Request::Settle { number: 1, keep }, |_, _| ());
         self.run_for(ms(15_000));
         assert!(self.directory.page(0).unwrap().is_confirmed);
         self.await_recovery();
         let history = self.directory.present_history(0);
-        assert!(history[0] == keep && history.contains(&in_ledger));
+        assert!(
+            history[0] == keep && history.contains(&in_ledger) && history.contains(&in_directory)
+        );
     }
 }
 
@@ -191,7 +193,7 @@ fn an_operator_chooses_between_histories_of_which_neither_knows_the_other() {
 
 /// Both histories gave file 3 the same number, but the abandoned disks were copied before that.
 #[test]
-fn an_operator_counts_no_receipt_for_a_side_that_has_forgotten_it() {
+fn a_receipt_of_the_side_that_the_operator_gives_up_gets_a_new_number() {
     for mut world in worlds() {
         world.directory.begin_era();
         world.run_for(ms(5000));
@@ -209,7 +211,7 @@ fn an_operator_counts_no_receipt_for_a_side_that_has_forgotten_it() {
         world.start_lab();
         world.await_recovery();
         assert!(world.tally.contains_key("settlements after a lost disk"));
-        assert_eq!(world.directory.present_history(0)[..3], [2, 3, 1].map(digest));
+        assert_eq!(world.directory.present_history(0)[..3], [1, 2, 3].map(digest));
     }
 }
 
@@ -304,6 +306,18 @@ impl World {
         self.deposit(0, digest(1));
         self.run_until(|world| !world.directory.present_history(0).is_empty());
     }
+
+    /// That node then stops, and the directory goes back. The other two keep running.
+    fn lose_the_first_nodes_record(&mut self) {
+        self.record_at_the_first_node_alone();
+        for (one, other) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+            self.cuts.insert((Host::Node(one), Host::Node(other)), self.now + ms(2000));
+        }
+        self.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
+        self.stop_node(0, false);
+        self.directory.restore(EMPTY);
+        self.directory.begin_era();
+    }
 }
 
 #[test]
@@ -339,19 +353,40 @@ fn two_nodes_that_have_caught_up_confirm_their_lab_without_the_third() {
     }
 }
 
+/// The emptied node meets the stale one first, and takes its record.
+#[test]
+fn an_emptied_node_and_a_stale_one_do_not_outvote_a_receipt() {
+    for restarts_the_holder in [false, true] {
+        for mut world in labs_of_three() {
+            world.lose_the_first_nodes_record();
+            world.run_for(ms(12_000));
+            world.deposit(1, digest(2));
+            world.run_until(|world| !world.promises[0].receipts.is_empty());
+            let receipts = world.promises[0].receipts.clone();
+            world.stop_node(2, false);
+            (world.nodes[2].disk, world.promises[0].has_lost_a_disk) = (Disk::default(), true);
+            match restarts_the_holder {
+                true => world.stop_node(1, false),
+                false => world.nodes[1].paused_until = world.now + ms(5000),
+            }
+            world.directory.restore(EMPTY);
+            world.directory.begin_era();
+            [0, 2].into_iter().for_each(|node| world.start_node(node));
+            world.run_for(ms(5000));
+            assert!(world.nodes[2].disk.remembers(&[digest(1)]));
+            world.start_lab();
+            world.await_recovery();
+            assert!(world.promises[0].receipts.starts_with(&receipts));
+        }
+    }
+}
+
 /// A known issue: nothing is lost, but the lab waits for `lab settle`.
 #[test]
 #[should_panic(expected = "an ordinary restore needs an operator")]
 fn two_numbers_that_were_never_published_need_no_operator() {
     for mut world in labs_of_three() {
-        world.record_at_the_first_node_alone();
-        for (one, other) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
-            world.cuts.insert((Host::Node(one), Host::Node(other)), world.now + ms(2000));
-        }
-        world.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
-        world.stop_node(0, false);
-        world.directory.restore(EMPTY);
-        world.directory.begin_era();
+        world.lose_the_first_nodes_record();
         world.run_until(|world| !world.directory.present_history(0).is_empty());
         (1..3).for_each(|node| world.stop_node(node, false));
         world.directory.begin_era();

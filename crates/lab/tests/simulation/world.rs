@@ -62,6 +62,7 @@ pub struct World {
     /// By lab.
     pub promises: Vec<Promises>,
     pub contexts: ContextModel,
+    pub witnesses: crate::witnesses::Witnesses,
     pub readings: ReadingModel,
     pub lines: LineModel,
     pub answers: Vec<(Sent, Answer)>,
@@ -105,6 +106,7 @@ impl World {
             tier: Tier::default(),
             promises: labs.iter().map(|_| Promises::default()).collect(),
             contexts: ContextModel::default(),
+            witnesses: Default::default(),
             readings: ReadingModel::default(),
             lines: LineModel::default(),
             answers: Vec::new(),

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 use compact_str::CompactString;
 use directory::{
     Census, ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations,
+    Withheld,
 };
 use net::{DualClockInstant, Endpoint};
-use search::{EraId, Freshness, Member, POLL, Page, Retirements, View};
+use search::{EraId, Freshness, Member, POLL, Page, Reason, Retirements, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
@@ -125,7 +126,7 @@ pub(super) async fn follow(
     let mut reader = Reader::new(ChangeFeed::new(directory.clone(), held.clone()), connect);
     let (mut starts_over, mut has_warned) = (false, false);
     loop {
-        let (read, delta) = match reader.next_page(&gateway).await {
+        let (read, mut delta) = match reader.next_page(&gateway).await {
             Ok(page) => page,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
@@ -147,7 +148,8 @@ pub(super) async fn follow(
             }
         };
         has_warned = false;
-        seen.on_page(&delta.labs);
+        let Withheld { unproven, damaged } =
+            seen.on_page(&mut delta, reader.feed.unplaced_labs()).await;
         let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
         gateway.latest_era.send_if_modified(note_era);
 
@@ -157,9 +159,11 @@ pub(super) async fn follow(
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
         hint_ahead(&gateway, era, &members);
-        let (starts_over, unplaced) =
-            (std::mem::take(&mut starts_over), reader.feed.unplaced_labs());
-        let page = Page { era, members, unplaced, read, starts_over };
+        let starts_over = std::mem::take(&mut starts_over);
+        let unproven = unproven.into_iter().map(|lab| (lab, Reason::Unproven));
+        let withheld =
+            unproven.chain(damaged.into_iter().map(|lab| (lab, Reason::Damaged))).collect();
+        let page = Page { era, members, withheld, read, starts_over };
         let due = gateway.directory_cache.write().freshness.note_page(&page, Instant::now());
         gateway.directory_reads.pages.send_replace(());
         if queue.send((page, due, reader.feed.census())).await.is_err() {

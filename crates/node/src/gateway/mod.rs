@@ -121,6 +121,7 @@ pub async fn run(
         SeenHistories::start(
             &node.data_dir,
             DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
+            &revocations,
         ),
     ));
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));

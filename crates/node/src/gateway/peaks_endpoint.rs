@@ -25,16 +25,16 @@ pub(super) async fn peaks(
     let Query(PeaksRequest { lab, deposit, index }) = request.map_err(|error| {
         Problem::bad_request(format!("{error}; give a hit's lab, deposit and index"))
     })?;
-    let (member, is_unplaced) = {
+    let (member, is_withheld) = {
         let view = &gateway.directory_cache.read().view;
         let member = (view.roster().iter().find(|member| *member.name == lab))
             .ok_or_else(|| Problem::not_found("no member lab has that name"))?;
-        (member.clone(), view.is_unplaced(member.id))
+        (member.clone(), view.withheld(member.id).is_some())
     };
     if gateway.directory_cache.read().view.is_suspended(member.id) {
         return Err(Problem::forbidden(format!("the administrator has suspended {lab}")));
     }
-    if is_unplaced {
+    if is_withheld {
         return Err(Problem::unavailable(format!(
             "the directory cannot yet say which deposits of {lab} are retired; try again later"
         )));

@@ -3,7 +3,7 @@
 //! No clock can tell that a view is current, since any machines may have been frozen with their
 //! clocks. Only a [read](super::reads) shows that. Clocks tell when a view is too old.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Sub;
 use std::time::{Duration, Instant};
 
@@ -43,7 +43,7 @@ pub struct Page<Time> {
     /// Each with whether it has been revoked.
     pub members: Vec<(Member, bool)>,
     /// The labs that must not be searched from this page on.
-    pub unplaced: BTreeSet<LabId>,
+    pub withheld: BTreeMap<LabId, Reason>,
     /// Set on the last page of a read.
     pub read: Option<Read<Time>>,
     /// Set on the first page after the directory went back.
@@ -125,7 +125,7 @@ impl<Time: Moment> Freshness<Time> {
     pub fn settle(&mut self, page: Page<Time>, view: &mut View, now: Time) {
         self.is_mid_read = page.read.is_none();
         view.set_era(page.era);
-        view.set_unplaced(page.unplaced);
+        view.set_withheld(page.withheld);
         if page.starts_over {
             view.doubt_all();
         }
@@ -179,8 +179,8 @@ mod tests {
     /// Of a gateway that has read the directory at this time.
     fn read_at(now: Instant) -> Freshness<Instant> {
         let mut freshness = Freshness::default();
-        let (read, (era, members, unplaced)) = (freshness.reads.begin(now), Default::default());
-        let page = Page { era, members, unplaced, read: Some(read), starts_over: false };
+        let (read, (era, members, withheld)) = (freshness.reads.begin(now), Default::default());
+        let page = Page { era, members, withheld, read: Some(read), starts_over: false };
         freshness.settle(page, &mut View::default(), now);
         freshness
     }

@@ -114,8 +114,7 @@ pub struct View {
     recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
     suspended: FxHashSet<LabId>,
-    /// The labs that have a retired deposit whose number the directory cannot find yet.
-    unplaced: FxHashSet<LabId>,
+    withheld: FxHashMap<LabId, Reason>,
 }
 
 impl View {
@@ -141,13 +140,13 @@ impl View {
         self.suspended.contains(&lab)
     }
 
-    /// These labs have retirements that their members lack, so they are missing from every answer.
-    pub fn set_unplaced(&mut self, labs: impl IntoIterator<Item = LabId>) {
-        self.unplaced = labs.into_iter().collect();
+    /// These labs' members may lack a deposit or a retirement, so they are missing from every answer.
+    pub fn set_withheld(&mut self, labs: impl IntoIterator<Item = (LabId, Reason)>) {
+        self.withheld = labs.into_iter().collect();
     }
 
-    pub fn is_unplaced(&self, lab: LabId) -> bool {
-        self.unplaced.contains(&lab)
+    pub fn withheld(&self, lab: LabId) -> Option<Reason> {
+        self.withheld.get(&lab).copied()
     }
 
     /// Whether a lab of this name is a member, or ever was.
@@ -335,8 +334,8 @@ impl View {
         if self.is_suspended(member.id) {
             return Err(Reason::Suspended);
         }
-        if self.is_unplaced(member.id) {
-            return Err(Reason::Unproven);
+        if let Some(reason) = self.withheld(member.id) {
+            return Err(reason);
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);

@@ -18,7 +18,7 @@ pub enum Command {
     Context(Box<deposit_context::Arguments>),
     /// List who searched a lab.
     Log(log::Arguments),
-    /// Say which of two files keeps a number that is in dispute after a restore.
+    /// After a restore, say which of two files keeps a number, or accept a loss.
     Settle(settle::Arguments),
     /// Deposit the files that appear in a folder.
     Watch(Box<watch::Arguments>),

@@ -1,0 +1,55 @@
+//! The calls by which a lab's [losses](crate::Loss) are found, mended and accepted.
+
+use spectra::{History, LabId};
+
+use super::{DirectoryClient, out_of_turn};
+use crate::protocol::{Reply, Request};
+use crate::state::MAX_MEMBERS_AT_ONCE;
+use crate::{Command, DirectoryError, Loss, LossMark, Losses};
+
+impl DirectoryClient {
+    /// Has these judged. Returns every record of their labs, and the suspicions that got no verdict.
+    /// A replica of release 0.3.0 answers a gateway or a lab with `Forbidden`.
+    pub(crate) async fn review_losses(
+        &self,
+        asked: &[(Loss, LossMark)],
+    ) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
+        let mut all = Vec::new();
+        for some in asked.chunks(MAX_MEMBERS_AT_ONCE) {
+            let records = some.iter().map(|(loss, mark)| loss.record(*mark)).collect();
+            match self.call(Request::Administer(Command::RevokeAgain(records))).await? {
+                Reply::Delta(delta) => all.extend(Loss::among(&delta.revocations)),
+                _ => return Err(out_of_turn()),
+            }
+        }
+        Ok(all)
+    }
+
+    /// All that such a replica can be told. It fails if one of the labs has not confirmed its records.
+    pub(crate) async fn report_histories(
+        &self,
+        seen: &[(LabId, History)],
+    ) -> Result<(), DirectoryError> {
+        for some in seen.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.call(Request::ReportHistories(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// A lab's losses, once those that it has made good are closed. For that lab and administrators.
+    pub async fn losses_of(&self, lab: LabId) -> Result<Losses, DirectoryError> {
+        let recorded = Losses::from_iter(self.review_losses(&[Loss::enquiry(lab)]).await?);
+        self.mark_open(&recorded, LossMark::Found).await
+    }
+
+    /// Lets the lab go on without all that it is known to have lost, and returns that. Likewise.
+    pub async fn accept_losses(&self, lab: LabId) -> Result<Losses, DirectoryError> {
+        let losses = self.losses_of(lab).await?;
+        self.mark_open(&losses, LossMark::Accepted).await.map(|_| losses)
+    }
+
+    async fn mark_open(&self, losses: &Losses, mark: LossMark) -> Result<Losses, DirectoryError> {
+        let asked = Vec::from_iter(losses.open().map(|loss| (loss, mark)));
+        self.review_losses(&asked).await.map(Losses::from_iter)
+    }
+}

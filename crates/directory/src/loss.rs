@@ -1,0 +1,177 @@
+//! What a lab has lost by going back together with the directory, as only a gateway can tell.
+//!
+//! The directory keeps each loss among its sealed records, so that it outlasts further restores.
+//! Level 15 has no kind of record for that. So it is written as a [taken name](Revocation::TakenName)
+//! that no researcher can have, which older nodes keep and pass on without acting on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spectra::{History, LabId};
+
+use crate::{Era, Revocation, SealedRevocation};
+
+/// No member's name has a space.
+const PREFIX: &str = "loss ";
+const REMOVAL: &str = "removal";
+/// How many removals a message names.
+const MAX_NAMED: usize = 5;
+
+/// Something that a gateway has seen at a lab.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sighting {
+    /// The lab's published deposits began with these.
+    Deposits(History),
+    /// The deposit of this number was withdrawn or retired.
+    Removal(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Loss {
+    pub lab: LabId,
+    /// The one in which it was found, since the same thing can be lost twice.
+    pub era: Era,
+    pub what: Sighting,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum LossMark {
+    /// It has not been compared with the lab's records. Only requests and replies have this mark.
+    Suspected,
+    Found,
+    /// The lab has it back.
+    Mended,
+    /// The lab's curator or the administrator has given it up.
+    Accepted,
+}
+
+impl Loss {
+    pub fn suspected(lab: LabId, what: Sighting) -> (Loss, LossMark) {
+        (Loss { lab, era: Era::default(), what }, LossMark::Suspected)
+    }
+
+    /// No lab can lack this, so it only asks for the lab's records of losses.
+    pub(crate) fn enquiry(lab: LabId) -> (Loss, LossMark) {
+        Loss::suspected(lab, Sighting::Deposits(History::default()))
+    }
+
+    pub fn record(self, mark: LossMark) -> Revocation {
+        let (number, kind) = match self.what {
+            Sighting::Deposits(it) => (it.deposits, u64::from_be_bytes(it.hash).to_string()),
+            Sighting::Removal(number) => (number, REMOVAL.to_owned()),
+        };
+        let (lab, era) = (self.lab.0, self.era.number());
+        Revocation::TakenName(format!("{PREFIX}{lab} {era} {number} {kind} {mark}"))
+    }
+
+    pub fn read(record: &Revocation) -> Option<(Loss, LossMark)> {
+        let Revocation::TakenName(text) = record else { return None };
+        let words = Vec::from_iter(text.strip_prefix(PREFIX)?.split(' '));
+        let [lab, era, number, kind, mark] = words[..] else { return None };
+        let what = match (number.parse().ok()?, kind) {
+            (number, REMOVAL) => Sighting::Removal(number),
+            (deposits, hash) => Sighting::Deposits(History {
+                deposits,
+                hash: hash.parse::<u64>().ok()?.to_be_bytes(),
+            }),
+        };
+        let (lab, era) = (LabId(lab.parse().ok()?), Era::numbered(era.parse().ok()?));
+        Some((Loss { lab, era, what }, mark.parse().ok()?))
+    }
+
+    pub fn among(all: &[SealedRevocation]) -> impl Iterator<Item = (Loss, LossMark)> {
+        all.iter().filter_map(|sealed| Loss::read(&sealed.revocation))
+    }
+
+    pub(crate) fn of_lab<T>(all: &BTreeMap<Revocation, T>, lab: LabId) -> Vec<(Loss, LossMark)> {
+        // The exclamation mark follows the space.
+        let [from, to] =
+            [' ', '!'].map(|end| Revocation::TakenName(format!("{PREFIX}{}{end}", lab.0)));
+        all.range(from..to).filter_map(|(record, _)| Loss::read(record)).collect()
+    }
+}
+
+/// Records of losses, which may come in any order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Losses {
+    open: BTreeSet<Loss>,
+    closed: BTreeSet<Loss>,
+}
+
+impl Extend<(Loss, LossMark)> for Losses {
+    fn extend<T: IntoIterator<Item = (Loss, LossMark)>>(&mut self, records: T) {
+        for (loss, mark) in records {
+            match mark {
+                LossMark::Suspected => {}
+                LossMark::Found => self.open.extend((!self.closed.contains(&loss)).then_some(loss)),
+                LossMark::Mended | LossMark::Accepted => {
+                    self.open.remove(&loss);
+                    self.closed.insert(loss);
+                }
+            }
+        }
+    }
+}
+
+impl FromIterator<(Loss, LossMark)> for Losses {
+    fn from_iter<T: IntoIterator<Item = (Loss, LossMark)>>(records: T) -> Losses {
+        let mut losses = Losses::default();
+        losses.extend(records);
+        losses
+    }
+}
+
+impl Losses {
+    /// Those that are neither mended nor accepted.
+    pub fn open(&self) -> impl Iterator<Item = Loss> {
+        self.open.iter().copied()
+    }
+
+    /// What one lab has lost, in words, if any loss is open.
+    pub fn describe(&self) -> Option<String> {
+        let (mut highest, mut removals) = (None, BTreeSet::new());
+        for loss in self.open() {
+            match loss.what {
+                Sighting::Deposits(history) => highest = highest.max(Some(history.deposits)),
+                Sighting::Removal(number) => removals.extend([number]),
+            }
+        }
+        let mut named = Vec::from_iter(removals.iter().take(MAX_NAMED).map(u32::to_string));
+        named.extend((removals.len() > MAX_NAMED).then(|| "...".to_owned()));
+        let parts = [
+            highest.map(|number| format!("deposits with numbers up to {number}")),
+            (!named.is_empty()).then(|| format!("the removal of deposit {}", named.join(", "))),
+        ];
+        parts.into_iter().flatten().reduce(|first, second| format!("{first}, and {second}"))
+    }
+
+    /// What the lab's operator is told.
+    pub fn complaint(&self) -> Option<String> {
+        self.describe().map(|lost| {
+            format!(
+                "the lab is damaged: in a restore it has lost {lost}. Start it on a later copy of its \
+                 `data_dir`, or run `spectramesh lab settle --accept-loss` and repeat what was lost"
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Logs and snapshots hold these texts.
+    #[test]
+    fn a_record_keeps_its_text_and_belongs_to_one_lab() {
+        let texts = [
+            "loss 1 7 2 258 found",
+            "loss 1 7 3 removal accepted",
+            "loss 10 7 3 removal mended",
+            "loss",
+        ];
+        let records = texts.map(|text| Revocation::TakenName(text.into()));
+        let own = Loss::of_lab(&BTreeMap::from(records.clone().map(|it| (it, ()))), LabId(1));
+        assert_eq!(Vec::from_iter(own.iter().map(|(it, mark)| it.record(*mark))), records[..2]);
+        assert!(crate::check_name(texts[0]).is_err());
+    }
+}

@@ -1,0 +1,72 @@
+//! What follows from a lab's [losses](crate::Loss). No entry's outcome depends on any of it.
+
+use spectra::{History, LabId};
+
+use super::{LabChange, State};
+use crate::{DirectoryError, Loss, LossMark, Losses, Revocation, Sighting, extend_running_hash};
+
+impl State {
+    pub fn losses_of(&self, id: LabId) -> Vec<(Loss, LossMark)> {
+        self.revocations.losses_of(id)
+    }
+
+    pub(crate) fn has_found(&self, loss: Loss) -> bool {
+        self.holds(&loss.record(LossMark::Found))
+    }
+
+    /// What to record of a loss that was asked about, now that the lab is known to lack it or not.
+    pub fn verdict_on(&self, (loss, mark): (Loss, LossMark), is_lacking: bool) -> Vec<Revocation> {
+        let new = Loss { era: self.eras.current, ..loss };
+        let (loss, mark) = match (mark, is_lacking) {
+            (LossMark::Suspected, true) if !self.has_accepted_as_much(new) => {
+                (new, LossMark::Found)
+            }
+            (LossMark::Suspected, _) => return Vec::new(),
+            (LossMark::Accepted, _) => (loss, mark),
+            (_, false) if self.has_published(loss) => (loss, LossMark::Mended),
+            _ => (loss, LossMark::Found),
+        };
+        let is_renumbered = mark == LossMark::Found && matches!(loss.what, Sighting::Deposits(_));
+        let all =
+            [Some(loss.record(mark)), is_renumbered.then_some(Revocation::Renumbered(loss.lab))];
+        all.into_iter().flatten().filter(|record| !self.holds(record)).collect()
+    }
+
+    /// Until then, gateways would cover the lab without the deposits that it has recorded again.
+    fn has_published(&self, loss: Loss) -> bool {
+        let Sighting::Deposits(seen) = loss.what else { return true };
+        self.labs.get(&loss.lab).is_some_and(|lab| lab.published >= seen.deposits)
+    }
+
+    /// A gateway that was away may tell of a part of the same loss, after it has been accepted.
+    fn has_accepted_as_much(&self, loss: Loss) -> bool {
+        let Sighting::Deposits(seen) = loss.what else { return false };
+        self.losses_of(loss.lab).into_iter().any(|(other, mark)| {
+            let is_as_long =
+                matches!(other.what, Sighting::Deposits(it) if it.deposits >= seen.deposits);
+            mark == LossMark::Accepted && other.era == loss.era && is_as_long
+        })
+    }
+
+    /// A number that a receipt may have goes to no other file, until its loss is accepted. Only the
+    /// last of the lost files can be recognised, since a gateway keeps one hash of them all.
+    pub fn refuse_lost_number(&self, id: LabId, change: &LabChange) -> Result<(), DirectoryError> {
+        let (LabChange::RecordSince(_, deposit), Some(lab)) = (change, self.labs.get(&id)) else {
+            return Ok(());
+        };
+        let losses = Losses::from_iter(self.losses_of(id));
+        let awaited = Vec::from_iter(losses.open().filter_map(|loss| match loss.what {
+            Sighting::Deposits(seen) if seen.deposits > lab.count() => Some(seen.hash),
+            _ => None,
+        }));
+        let is_awaited = || {
+            let next = extend_running_hash(&lab.deposits.running_hash, &deposit.digest);
+            awaited.contains(&History::shorten(&next))
+        };
+        if awaited.is_empty() || lab.number_of(&deposit.digest).is_some() || is_awaited() {
+            return Ok(());
+        }
+        let complaint = losses.complaint().unwrap_or_default();
+        Err(DirectoryError::Unavailable(format!("it gives no new number, since {complaint}")))
+    }
+}

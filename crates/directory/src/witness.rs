@@ -1,0 +1,141 @@
+//! What a gateway has seen of each lab, and whether the directory still has it. No I/O and no clock.
+//!
+//! Whenever the gateway begins to read the directory anew, all that it has seen is *in doubt*. Most
+//! doubts end with the lab's next update. The directory judges the others once the lab has confirmed
+//! its records, and until then the gateway does not go by those records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spectra::{History, LabId};
+
+use crate::{Delta, LabUpdate, Loss, LossMark, Losses, Sighting};
+
+/// What the gateway's file holds: histories, and the removed numbers of each lab in their order.
+pub type Memories = (BTreeSet<(LabId, History)>, Vec<(LabId, Vec<u32>)>);
+
+#[derive(Default)]
+struct Seen {
+    histories: BTreeSet<History>,
+    /// In order of retirement.
+    removals: Vec<u32>,
+}
+
+impl Seen {
+    fn add(&mut self, histories: impl IntoIterator<Item = History>, mut removals: Vec<u32>) {
+        self.histories.extend(histories);
+        remove_all(&mut removals, &self.removals);
+        self.removals.extend(removals);
+    }
+
+    fn sightings(&self) -> impl Iterator<Item = Sighting> {
+        let removals = self.removals.iter().copied().map(Sighting::Removal);
+        self.histories.iter().copied().map(Sighting::Deposits).chain(removals)
+    }
+}
+
+fn remove_all(numbers: &mut Vec<u32>, unwanted: &[u32]) {
+    if !numbers.is_empty() {
+        let unwanted = BTreeSet::from_iter(unwanted);
+        numbers.retain(|number| !unwanted.contains(number));
+    }
+}
+
+#[derive(Default)]
+pub struct Witness {
+    latest: BTreeMap<LabId, Seen>,
+    doubts: BTreeMap<LabId, Seen>,
+    confirmed: BTreeSet<LabId>,
+    losses: Losses,
+}
+
+impl Witness {
+    pub fn new((histories, removals): Memories, losses: Losses) -> Witness {
+        let mut doubts = BTreeMap::<_, Seen>::new();
+        histories
+            .into_iter()
+            .for_each(|(lab, it)| doubts.entry(lab).or_default().add([it], vec![]));
+        removals.into_iter().for_each(|(lab, all)| doubts.entry(lab).or_default().add([], all));
+        Witness { doubts, losses, ..Witness::default() }
+    }
+
+    pub fn memories(&self) -> Memories {
+        let all = || self.doubts.iter().chain(&self.latest);
+        let histories = all().flat_map(|(lab, seen)| seen.histories.iter().map(|it| (*lab, *it)));
+        (histories.collect(), all().map(|(lab, seen)| (*lab, seen.removals.clone())).collect())
+    }
+
+    pub fn on_rewind(&mut self) {
+        for (lab, seen) in std::mem::take(&mut self.latest) {
+            self.doubts.entry(lab).or_default().add(seen.histories, seen.removals);
+        }
+        self.confirmed.clear();
+    }
+
+    /// A lab that is not confirmed must vouch for its counts, so it is pinned to what was seen.
+    pub fn on_page(&mut self, page: &mut Delta) {
+        self.losses.extend(Loss::among(&page.revocations));
+        for lab in &mut page.labs {
+            self.note(lab);
+            let Some(doubts) = self.doubts.get_mut(&lab.id) else { continue };
+            let shown = &self.latest[&lab.id];
+            doubts.histories.retain(|it| it.deposits > 0 && !shown.histories.contains(it));
+            remove_all(&mut doubts.removals, &shown.removals);
+            if doubts.sightings().next().is_none() {
+                self.doubts.remove(&lab.id);
+            } else if !lab.is_confirmed {
+                if let Some(longest) = doubts.histories.last() {
+                    (lab.deposits, lab.history) = (longest.deposits, *longest);
+                }
+                let mut removals = doubts.removals.clone();
+                remove_all(&mut removals, &lab.retired);
+                lab.retired.extend(removals);
+            }
+        }
+    }
+
+    /// An ordinary restore may lose what is not published, so that is left out.
+    fn note(&mut self, lab: &LabUpdate) {
+        let seen = self.latest.entry(lab.id).or_default();
+        if lab.history.deposits == lab.deposits {
+            seen.histories = [lab.history].into();
+        }
+        seen.removals = lab.retired.iter().copied().filter(|&it| it <= lab.deposits).collect();
+        match lab.is_confirmed && !lab.revoked {
+            true => self.confirmed.insert(lab.id),
+            false => self.confirmed.remove(&lab.id),
+        };
+    }
+
+    /// The confirmed labs that must not be covered until the directory has judged them.
+    pub fn doubted(&self) -> impl Iterator<Item = LabId> {
+        self.doubts.keys().copied().filter(|lab| self.confirmed.contains(lab))
+    }
+
+    /// The labs that have a loss which is neither mended nor accepted.
+    pub fn damaged(&self) -> impl Iterator<Item = LabId> {
+        self.losses.open().map(|loss| loss.lab)
+    }
+
+    /// What the directory should judge now. An open loss may have been mended.
+    pub fn questions(&self) -> Vec<(Loss, LossMark)> {
+        let of_lab = |lab| self.doubts[&lab].sightings().map(move |it| Loss::suspected(lab, it));
+        let open = self.losses.open().filter(|loss| self.confirmed.contains(&loss.lab));
+        self.doubted().flat_map(of_lab).chain(open.map(|loss| (loss, LossMark::Found))).collect()
+    }
+
+    /// A loss ends only by a page, since that brings the lab's mended records too.
+    pub fn on_verdicts(&mut self, asked: &[(Loss, LossMark)], reply: &[(Loss, LossMark)]) {
+        let open = Vec::from_iter(Losses::from_iter(reply.iter().copied()).open());
+        self.losses.extend(open.into_iter().map(|loss| (loss, LossMark::Found)));
+        let suspicions = |all: &[(Loss, LossMark)]| {
+            let all = all.iter().filter(|(_, mark)| *mark == LossMark::Suspected);
+            BTreeSet::from_iter(all.map(|(loss, _)| (loss.lab, loss.what)))
+        };
+        let judged = &suspicions(asked) - &suspicions(reply);
+        self.doubts.retain(|&lab, seen| {
+            seen.histories.retain(|&it| !judged.contains(&(lab, Sighting::Deposits(it))));
+            seen.removals.retain(|&it| !judged.contains(&(lab, Sighting::Removal(it))));
+            seen.sightings().next().is_some()
+        });
+    }
+}

@@ -1,0 +1,164 @@
+//! Gateways remember what they have seen, by the real `Witness`, and operators accept losses.
+//!
+//! Whatever has gone back, a gateway never covers a lab without a deposit or a removal that the
+//! directory has once shown it, unless an operator has spoken since.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use directory::{Command, Comparison, Delta, Loss, LossMark, Losses, Witness, extend_running_hash};
+use rand::Rng;
+use search::{Answer, Member, Reason};
+use spectra::{History, LabId};
+
+use crate::checker::{Sent, covered_in};
+use crate::world::{Host, World, ms, trace};
+
+struct Shown {
+    gateway: usize,
+    at: Instant,
+    history: History,
+    retired: Vec<u32>,
+}
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// By gateway. Without any, gateways are as good as new after each restore.
+    all: Vec<Witness>,
+    shown: BTreeMap<LabId, Vec<Shown>>,
+}
+
+impl World {
+    pub fn plan_witnesses(&mut self, length: Duration) {
+        // A directory keeps no loss until it has a key.
+        for state in self.directory.backups.iter_mut().chain([&mut self.directory.state]) {
+            state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
+        }
+        for id in 0..self.gateways.len() {
+            self.witnesses.all.push(Witness::default());
+            self.ask_for_verdicts(id);
+        }
+        for _ in 0..self.random.random_range(0..3) {
+            let (time, lab) = (
+                length.mul_f64(self.random.random()),
+                self.random.random_range(0..self.labs.len()),
+            );
+            self.after(time, Host::Outside, move |world| world.accept_losses(lab));
+        }
+    }
+
+    pub fn restart_witness(&mut self, id: usize) {
+        if let Some(witness) = self.witnesses.all.get_mut(id) {
+            witness.on_rewind();
+            self.ask_for_verdicts(id);
+        }
+    }
+
+    /// Returns the labs that are withheld.
+    pub fn witness_page(
+        &mut self,
+        id: usize,
+        page: &mut Delta,
+        starts_over: bool,
+    ) -> BTreeMap<LabId, Reason> {
+        let Some(witness) = self.witnesses.all.get_mut(id) else { return BTreeMap::new() };
+        for lab in &page.labs {
+            let retired = lab.retired.iter().copied().filter(|&it| it <= lab.deposits).collect();
+            let shown = Shown { gateway: id, at: self.now, history: lab.history, retired };
+            self.witnesses.shown.entry(lab.id).or_default().push(shown);
+        }
+        if starts_over {
+            witness.on_rewind();
+        }
+        witness.on_page(page);
+        let doubted = witness.doubted().map(|lab| (lab, Reason::Unproven));
+        doubted.chain(witness.damaged().map(|lab| (lab, Reason::Damaged))).collect()
+    }
+
+    fn ask_for_verdicts(&mut self, id: usize) {
+        self.after(ms(1000), Host::Gateway(id), move |world| world.ask_for_verdicts(id));
+        let asked = self.witnesses.all[id].questions();
+        if !asked.is_empty() {
+            let sent = asked.clone();
+            self.call_directory(
+                Host::Gateway(id),
+                move |world| Ok(world.judge(&sent)),
+                move |world, reply| {
+                    reply
+                        .iter()
+                        .for_each(|reply| world.witnesses.all[id].on_verdicts(&asked, reply));
+                },
+            );
+        }
+    }
+
+    fn judge(&mut self, asked: &[(Loss, LossMark)]) -> Vec<(Loss, LossMark)> {
+        let (state, mut reply) = (&mut self.directory.state, Vec::new());
+        for &(loss, mark) in asked {
+            if let Ok(Comparison::Known { has_lost }) = state.compare_sighting(loss.lab, loss.what)
+            {
+                state
+                    .apply(Command::RevokeAgain(state.verdict_on((loss, mark), has_lost)))
+                    .unwrap();
+                reply.extend(state.losses_of(loss.lab));
+            } else {
+                reply.push((loss, mark));
+            }
+        }
+        reply
+    }
+
+    pub fn accept_losses(&mut self, lab: usize) {
+        let losses = Losses::from_iter(self.directory.state.losses_of(LabId(lab as u32)));
+        let records = Vec::from_iter(losses.open().map(|loss| loss.record(LossMark::Accepted)));
+        if self.directory.is_up && !records.is_empty() {
+            trace!(self, "operator: accepts {records:?}");
+            let has_lost_deposits =
+                losses.open().any(|it| matches!(it.what, directory::Sighting::Deposits(_)));
+            assert!(
+                self.promises[lab].has_lost_a_disk || !has_lost_deposits,
+                "an ordinary restore loses a deposit"
+            );
+            self.count(match self.promises[lab].has_lost_a_disk {
+                true => "losses accepted after a lost disk",
+                false => "lost removals accepted with all disks kept",
+            });
+            self.directory.state.apply(Command::RevokeAgain(records)).unwrap();
+            self.release_witnesses(lab);
+        }
+    }
+
+    pub fn release_witnesses(&mut self, lab: usize) {
+        self.witnesses.shown.remove(&LabId(lab as u32));
+    }
+
+    pub fn check_against_witness(&self, id: usize, sent: &Sent, answer: &Answer) {
+        for (_, member) in covered_in(answer) {
+            let shown = self.witnesses.shown.get(&member.id).into_iter().flatten();
+            for shown in shown.filter(|it| it.gateway == id && it.at + ms(10_000) <= sent.at) {
+                assert!(
+                    self.continues(member, shown.history),
+                    "a deposit that was seen is lost in silence"
+                );
+                let is_removed = |number| member.retired.contains(number);
+                assert!(
+                    shown.retired.iter().all(is_removed),
+                    "a removal that was seen is lost in silence"
+                );
+            }
+        }
+    }
+
+    fn continues(&self, member: &Member, seen: History) -> bool {
+        seen.deposits <= member.deposits
+            && self.directory.histories[member.id.0 as usize].iter().any(|files| {
+                let begins_with = |it: History| {
+                    let first = files.iter().take(it.deposits as usize);
+                    History::shorten(
+                        &first.fold([0; 32], |hash, file| extend_running_hash(&hash, file)),
+                    ) == it.hash
+                };
+                begins_with(member.history) && begins_with(seen)
+            })
+    }
+}
