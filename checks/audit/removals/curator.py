@@ -70,7 +70,7 @@ def withdrawal_missed_by_a_paused_node_of_three(stage):
 
 @case(nodes=3)
 def withdrawal_whose_last_record_comes_back_late(stage):
-    """Two nodes that know nothing confirm the directory and take deposits. Then the third returns."""
+    """Two nodes that know nothing meet a restored directory. Then the third returns."""
     (first, second, third), backup = stage.nodes, stage.back_up()
     stage.kill(third)
     stage.withdrawn()
@@ -199,7 +199,7 @@ def number_given_again_behind_a_blind_gateway(stage):
     stage.deposit()
     stage.withdrawn()
     stage.watch(3)
-    stage.record.note("renumbering")
+    stage.allow_renumbering()
     with stage.blind(stage.gateways[0]):
         stage.watch(9)
         stage.put_back(disk, LAB)
@@ -228,7 +228,7 @@ def number_given_again_while_a_node_remembers_the_old_one(stage):
     stage.deposit()
     stage.withdrawn()
     late = stage.back_up(stage.nodes[1])
-    stage.record.note("renumbering")
+    stage.allow_renumbering()
     for disk, node in zip(disks, stage.nodes):
         stage.put_back(disk, node)
     stage.restore(backup)
@@ -257,7 +257,7 @@ def withdrawal_repeated_by_digest(stage):
     disk, backup = stage.back_up(LAB), stage.back_up()
     stage.deposit()
     forgotten_number, digests = stage.secret_number, [each["digest"] for each in stage.load.listing(LAB, 0)]
-    stage.record.note("renumbering")
+    stage.allow_renumbering()
     for digest in digests:
         withdraw(digest)
     stage.put_back(disk, LAB)
@@ -279,7 +279,7 @@ def give_numbers_again(stage, cut):
     for _ in range(5):
         stage.deposit()
     stage.watch(5)
-    stage.record.note("renumbering")
+    stage.allow_renumbering()
     with cut:
         for disk, node in zip(disks, stage.nodes):
             stage.put_back(disk, node)

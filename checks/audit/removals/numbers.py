@@ -49,14 +49,18 @@ def deaf_amid_deposits(stage, numbers):
 
 
 def restore_amid_deposits(stage, numbers, late):
-    """The `late` nodes return only after a new deposit."""
+    """The `late` nodes return only after a new file was sent, which the others must not number alone."""
     backup = stage.back_up()
     with deaf_amid_deposits(stage, numbers) as shown:
         stage.kill(*stage.nodes, *stage.replicas)
     stage.restore(backup)
     stage.start(*(node for node in stage.nodes if node not in late))
-    stage.deposit(node=next(place for place, node in enumerate(stage.nodes) if node not in late))
+    early = next(place for place, node in enumerate(stage.nodes) if node not in late)
+    if late:
+        name = f"{stage.seed}.{LAB}.secret{next(numbers)}.stream.bulk1"
+        stage.expect("D2", "a deposit at two nodes that have just started", stage.load.deposit(LAB, name, early, timeout=4) in (200, 201), False)
     stage.start(*late)
+    stage.deposit(node=early)
     stage.watch(3)
     return shown
 
@@ -83,7 +87,7 @@ def searched_numbers_in_a_lab_of_two(stage):
 
 @case(nodes=3, idle=[LAB])
 def searched_numbers_in_a_lab_of_three(stage):
-    """Each node in turn is away while the other two confirm the lab and take a new deposit."""
+    """Each node in turn is away while the other two start and are sent a new file."""
     keep_searched_numbers(stage, late_nodes=1)
 
 
@@ -131,7 +135,7 @@ def withdrawal_that_names_a_forgotten_digest(stage):
 
     disk, backup = stage.back_up(LAB), stage.back_up()
     old = receipt(stage.deposit())
-    stage.record.note("renumbering")
+    stage.allow_renumbering()
     stage.put_back(disk, LAB)
     stage.restore(backup)
     stage.start(LAB)

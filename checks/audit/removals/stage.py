@@ -7,6 +7,7 @@ of those a witness must not get, and check.py holds the record to that.
 import itertools
 import json
 import shutil
+import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -188,6 +189,15 @@ class Stage(Control):
         self.start(*self.replicas)
         is_back = self.within(30, lambda: not self.mesh.command("admin", "groups").returncode)
         self.expect("D1", "the directory is back", is_back, True)
+
+    def allow_renumbering(self):
+        """The lab is about to go back together with the directory. Its curator accepts each loss as soon as it is known."""
+        def accept():
+            while not self.load.stopping.wait(0.3):
+                request = wire.message("DELETE", "/v1/losses", self.mesh.labs[LAB]["token"])
+                wire.exchange(self.mesh.deposit_urls(LAB)[0], request, 15, self.record.now)
+        self.record.note("renumbering")
+        threading.Thread(target=accept, daemon=True).start()
 
     def forget_outside_the_lab(self, backup):
         """A restore after which no gateway or aggregator remembers anything."""

@@ -6,6 +6,7 @@ from checks.harness.nodes import all_well, health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import PEAKS, peptide_entry
 from checks.harness.verdict import judge, until
+from checks.probes.kits.accepting import keep_accepting_losses
 
 
 def receipt(mesh, file):
@@ -26,6 +27,7 @@ def found_in(mesh, file):
 
 def stage(keeps_the_labs, lab_nodes):
     with staged("--labs", 1, "--lab-replicas", lab_nodes) as mesh:
+        keep_accepting_losses(mesh)
         replicas, lab = mesh.nodes("directory"), mesh.nodes("lab")
 
         def restart(save=None, load=None, of=()):

@@ -8,11 +8,13 @@ from checks.harness.faults import part
 from checks.harness.scene import staged
 from checks.harness.spectra import entry
 from checks.harness.verdict import until
+from checks.probes.kits.accepting import keep_accepting_losses
 
 import threading
 
 is_cut = "no-cut" not in sys.argv
 with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory() as backups:
+    keep_accepting_losses(mesh)
     [lab], replicas = mesh.nodes("lab"), mesh.nodes("directory")
     assert mesh.deposit(0, entry("AEFVEVTK")) == 201
     for node in (lab, replicas[0]):

@@ -92,6 +92,17 @@ impl Curator {
         Http::default().delete(&url, &self.token, TIMEOUT).await.unwrap().status
     }
 
+    /// Accepts each loss as soon as it is known, until the test ends.
+    pub fn keep_accepting_losses(&self) {
+        let client = self.client();
+        tokio::spawn(async move {
+            loop {
+                let _ = client.accept_loss().await;
+                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            }
+        });
+    }
+
     /// Retries as the API's documents advise.
     pub async fn save(&self, query: &str, bytes: Vec<u8>) -> DepositReceipt {
         eventually(async || match self.post(query, bytes.clone()).await {

@@ -21,6 +21,7 @@ async fn a_number_that_was_given_anew_removes_nothing_without_its_digest() {
     lab.mesh.kill(LAB);
     lab.restore_directory(backup);
     lab.reboot(LAB, wipe);
+    curator.keep_accepting_losses();
     let first = curator.save("name=2.mgf", file(2)).await;
     let second = curator.save("name=3.mgf", file(3)).await;
     assert_eq!([first.deposit, second.deposit], [1, 2]);

@@ -295,6 +295,7 @@ async fn a_gateway_that_remembers_an_old_withdrawal_retires_no_new_deposit_of_th
     lab.mesh.kill(LAB);
     lab.restore_directory(old_directory);
     lab.reboot(LAB, old_disk);
+    curator.keep_accepting_losses();
     assert_eq!(curator.deposit(3).await, 2);
 
     // Each roll call finds the lab short of a retirement, and is followed by a hint.
@@ -347,6 +348,7 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
     lab.mesh.kill(LAB);
     lab.restore_directory(backup);
     lab.reboot(LAB, wipe);
+    curator.keep_accepting_losses();
     assert_eq!(curator.deposit(2).await, 1);
     assert!(!succeeds(&lab, &withdraw), "a short digest that names nothing records nothing");
     let refusal = curator.client().withdraw(1, Some(&digest)).await;

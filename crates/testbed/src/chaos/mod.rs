@@ -108,12 +108,18 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         let leaving = removals.iter().filter(|(_, who)| matches!(who, Subject::LeavingLab { .. }));
         let cuts = leaving.map(|&(after, _)| nemesis.hide_departure(options.seed, after, until));
         let turns = blocking_lab.map(|lab| nemesis.keep_nodes_apart(lab, options.seed, until));
-        let outcome = tokio::try_join!(
-            try_join_all(tracks),
-            nemesis.restore_directory(options.seed, until),
-            try_join_all(cuts),
-            try_join_all(turns),
-        );
+        let all = async {
+            tokio::try_join!(
+                try_join_all(tracks),
+                nemesis.restore_directory(options.seed, until),
+                try_join_all(cuts),
+                try_join_all(turns),
+            )
+        };
+        let outcome = tokio::select! {
+            outcome = all => outcome,
+            () = losses::keep_accepting(&stage) => unreachable!("it never returns"),
+        };
         stage.close();
         outcome
     };

@@ -73,6 +73,10 @@ impl Curator<'_> {
         body_of(reply, &[200]).map(drop)
     }
 
+    pub async fn accept_loss(self, node: usize) -> Result<(), Refusal> {
+        self.call((Method::DELETE, &[200]), node, "losses", Bytes::new()).await.map(drop)
+    }
+
     pub async fn leave(self, node: usize) -> Result<(), Refusal> {
         self.call((Method::DELETE, &[200]), node, "membership", Bytes::new()).await.map(drop)
     }

@@ -58,6 +58,24 @@ impl History {
     }
 }
 
+/// The lab's operator accepts a loss whenever the node asks for that, but only in a lab that may have
+/// forgotten something. Any other lab stays damaged, which fails the run. It never returns.
+pub async fn keep_accepting(stage: &Stage) {
+    loop {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        for lab in &stage.labs {
+            let may_have_lost = stage.history().losses.iter().any(|it| it.lab == lab.listed.name);
+            let asks = |complaint: String| complaint.contains("--accept-loss");
+            if may_have_lost
+                && stage.complaint_of(&lab.nodes[0]).await.is_some_and(asks)
+                && stage.curator(lab).accept_loss(0).await.is_ok()
+            {
+                stage.note(format_args!("{}: its loss is accepted", lab.listed.name));
+            }
+        }
+    }
+}
+
 /// The lab's operator repeats every deposit and withdrawal that the lab may have forgotten. The
 /// newest go first, so that old numbers are given to other files.
 pub async fn repeat_forgotten(stage: &Stage, lab: &Lab) -> Result<(), String> {
