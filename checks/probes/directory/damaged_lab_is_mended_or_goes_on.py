@@ -1,6 +1,7 @@
 """K3: a lab of one node goes back together with the directory, and the gateways have seen more. Every gateway must call it `damaged`, also after
 a restart, until the lab has back what it lost or somebody accepts the loss. Then it must be covered again."""
-import shutil, time
+import shutil
+import time
 from contextlib import contextmanager
 
 from checks.harness.manual_mesh import founded

@@ -108,18 +108,12 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         let leaving = removals.iter().filter(|(_, who)| matches!(who, Subject::LeavingLab { .. }));
         let cuts = leaving.map(|&(after, _)| nemesis.hide_departure(options.seed, after, until));
         let turns = blocking_lab.map(|lab| nemesis.keep_nodes_apart(lab, options.seed, until));
-        let all = async {
-            tokio::try_join!(
-                try_join_all(tracks),
-                nemesis.restore_directory(options.seed, until),
-                try_join_all(cuts),
-                try_join_all(turns),
-            )
-        };
-        let outcome = tokio::select! {
-            outcome = all => outcome,
-            () = losses::keep_accepting(&stage) => unreachable!("it never returns"),
-        };
+        let outcome = tokio::try_join!(
+            try_join_all(tracks),
+            nemesis.restore_directory(options.seed, until),
+            try_join_all(cuts),
+            try_join_all(turns),
+        );
         stage.close();
         outcome
     };
@@ -132,7 +126,7 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     let policies = guarded_labs.iter().map(|lab| access::exercise(&stage, lab, options.seed));
     let blocks = blocking_lab.map(|lab| access::blocks::keep_blocking(&stage, lab, options.seed));
     let removals = removals.iter().map(|&(after, who)| removals::exercise(&stage, after, who));
-    tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
+    let users = losses::accepting_during(&stage, async {
         let changes =
             async { tokio::join!(join_all(policies), join_all(blocks), join_all(removals)) };
         Ok(tokio::join!(
@@ -142,13 +136,14 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
             join_all(withdrawals),
             changes
         ))
-    })?;
+    });
+    tokio::try_join!(faults, nemesis.hiccup(options.seed, until), users)?;
 
     let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());
     stage.note(format_args!("hostile nodes sent leaves {bytes} bytes and {lies} forged replies"));
     drop((flood, liar));
 
-    if let Err(lack) = check_healing(&stage).await {
+    if let Err(lack) = losses::accepting_during(&stage, check_healing(&stage)).await {
         stage.fail(format!("the mesh did not heal: {lack}"));
     }
     access::check_final_policies(&stage).await;

@@ -59,8 +59,15 @@ impl History {
 }
 
 /// The lab's operator accepts a loss whenever the node asks for that, but only in a lab that may have
-/// forgotten something. Any other lab stays damaged, which fails the run. It never returns.
-pub async fn keep_accepting(stage: &Stage) {
+/// forgotten something. Any other lab stays damaged, which fails the run.
+pub async fn accepting_during<T>(stage: &Stage, work: impl Future<Output = T>) -> T {
+    tokio::select! {
+        outcome = work => outcome,
+        never = keep_accepting(stage) => never,
+    }
+}
+
+async fn keep_accepting(stage: &Stage) -> ! {
     loop {
         tokio::time::sleep(Duration::from_millis(200)).await;
         for lab in &stage.labs {
