@@ -51,12 +51,12 @@ def is_broken(scene, mesh, pool):
     time.sleep(2)
     part(mesh, (peers, replicas), ([first], ["*"]))
     time.sleep(0.2)
-    stop(mesh, *replicas, *nodes * (scene == "dead"))
+    stop(mesh, *replicas, *[first] * (scene == "dead"))
     for replica in replicas * (not is_control):
         shutil.rmtree(replica["data_dir"])
         shutil.copytree(mesh.folder / "backup", replica["data_dir"])
     part(mesh, ([first], ["*"]))
-    for node in replicas + peers * (scene == "dead"):
+    for node in replicas:
         mesh.restart(node)
     receipt = is_control or until("a receipt for the other reading", send_other, 40)
     print(f"{scene}: the receipt is for {is_control or receipt['spectra']} spectra, and the nodes' files have {sizes()} bytes" if not is_control else scene)
