@@ -38,4 +38,7 @@ A lab of three with a dead node stays out if another node restarts together with
 - A file that arrives between the lab's confirmation and the first gateway's report can still get a lost number. The lab is then `damaged` all the same. Closing that gap needs an era that opens only when gateways have spoken.
 - Nothing shows a loss that no gateway had read from the directory, or had saved before it stopped.
 - If one disk has the receipt, a second has a stale record for its number, and neither era descends from the other, the emptied third still decides. That takes two restores. Gateways then report the loss.
+- Of 12,000 new schedules with gateways' memories, 5 still fail that test. In seeds 201786 and 208130 the lab had outgrown the count that a gateway had seen, with other files, and was covered. By reading, that gateway had only the lab's word then.
+  In 205063, 205701 and 211018 a lab confirmed a record without publishing it again, which the directory does not count as a loss.
+- A withdrawal that gateways had seen, and that no curator was told is safe, counts as lost too. With all disks kept, 15 acceptances were needed in those schedules. Repeating the withdrawal ends that as well.
 - The first rule holds once all the lab's nodes are upgraded, and the second once the replicas and the gateways are.
