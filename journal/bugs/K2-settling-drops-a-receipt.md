@@ -13,7 +13,7 @@ Keeping the ledger's file made the directory drop every record from that number 
 
 ## Fix
 
-Before the directory is told, the node appends the records that will be dropped to its ledger, under new numbers, and waits until two disks have them (`rescue_losers` in `lab/machine/dispute.rs`).
+Before the directory is told, the node appends the records that will be dropped to its ledger, under new numbers, and waits until two disks have them (`rescue_losers` in `lab/machine/directory_read.rs`).
 They go back to the directory with the others. One whose file the lab lacks is a lost deposit, so `lab deposits` names it and the lab is `damaged` until it is sent again or removed.
 Records that were not published are kept too, since a backup may have been taken just before the receipt.
 

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use directory::{DepositPage, Dispute, Era, RecordedDeposit, Side, extend_running_hash};
+use directory::{
+    DepositPage, Dispute, Era, RecordedDeposit, Settlement, Side, extend_running_hash,
+};
 use library::Digest;
 
 use super::directory_gaps::{final_count, unrecorded_withdrawals, up_to};
@@ -163,6 +165,25 @@ pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &m
     ledger.note_published(page.published);
     note_agreement(page, ledger.count(), ledger);
     true
+}
+
+/// Any record that the `word` makes the directory drop may have a receipt. So it gets a new number
+/// after the ledger's, and is a lost deposit unless the lab has its file.
+pub fn rescue_losers(
+    word: Settlement,
+    page: &DepositPage,
+    inventory: &mut Inventory,
+    turn: &mut Turn,
+) {
+    for record in page.deposits.iter().filter(|_| word.keep == Side::Ledger) {
+        let ledger = inventory.ledger();
+        let is_removed =
+            ledger.is_withdrawn(&record.digest) || page.retired.contains(&record.number);
+        if !is_removed && ledger.number_of(&record.digest).is_none() {
+            inventory
+                .append(RecordedDeposit { number: ledger.count() + 1, ..record.clone() }, turn);
+        }
+    }
 }
 
 pub fn report_loss(turn: &mut Turn) {

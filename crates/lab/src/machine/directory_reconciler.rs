@@ -17,9 +17,9 @@ use library::Digest;
 use super::directory_gaps;
 use super::directory_read::{
     DirectoryRead, DirectoryVerdict, adopt_doubted, agreed_count, earlier_eras, note_agreement,
-    report_loss,
+    report_loss, rescue_losers,
 };
-use super::dispute::{log_readings, rescue_losers, undecided};
+use super::dispute::{log_readings, undecided};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};

@@ -5,12 +5,10 @@
 //! may be from a deposed leader's tail. For that reason the ledger's is also the later within one era.
 //! Eras have random names, and are ordered only where one is known to descend from another.
 
-use directory::{DepositPage, Dispute, RecordedDeposit, Settlement, Side};
+use directory::{DepositPage, Dispute, RecordedDeposit, Side};
 use library::Digest;
 
-use super::inventory::Inventory;
 use super::ledger::Ledger;
-use super::turn::Turn;
 
 /// The first of these records of the directory for which the ledger has another file, or another
 /// reading of the same one.
@@ -61,23 +59,4 @@ pub fn judge(dispute: Dispute, ledger: &Ledger, page: &DepositPage) -> Option<Si
 /// What stands in the way of the records in doubt, if nothing decides it.
 pub fn undecided(ledger: &Ledger, page: &DepositPage) -> Option<Dispute> {
     first_dispute(ledger, &page.deposits).filter(|&it| judge(it, ledger, page).is_none())
-}
-
-/// Any record that the `word` makes the directory drop may have a receipt. So it gets a new number
-/// after the ledger's, and is a lost deposit unless the lab has its file.
-pub fn rescue_losers(
-    word: Settlement,
-    page: &DepositPage,
-    inventory: &mut Inventory,
-    turn: &mut Turn,
-) {
-    for record in page.deposits.iter().filter(|_| word.keep == Side::Ledger) {
-        let ledger = inventory.ledger();
-        let is_removed =
-            ledger.is_withdrawn(&record.digest) || page.retired.contains(&record.number);
-        if !is_removed && ledger.number_of(&record.digest).is_none() {
-            inventory
-                .append(RecordedDeposit { number: ledger.count() + 1, ..record.clone() }, turn);
-        }
-    }
 }
