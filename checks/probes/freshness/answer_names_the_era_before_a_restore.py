@@ -15,6 +15,7 @@ from checks.harness.nodes import paused
 from checks.harness.scene import crash, staged, start
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.verdict import need, unstaged, within
+from checks.probes.kits.accepting import keep_accepting_losses
 
 IS_CONTROL, TRIES, LAB, NEW = "control" in sys.argv, 6, "lab-0000", peptide_number(3)
 
@@ -23,6 +24,7 @@ def play(scratch):
     """Whether the bug shows, or None if the restore took so long that the gateways' views expired."""
     (profile := scratch / "wan.toml").write_text("within_region_ms = [30, 30]\n")
     with staged("--labs", 1, "--wan", profile, "--gateways-per-region", 6) as mesh:
+        keep_accepting_losses(mesh)
         restored, lines = [*mesh.nodes("directory"), *mesh.nodes("lab")], [connection_to(url, 30) for url in mesh.layout["gateways"]]
 
         def deposit(number):

@@ -17,6 +17,7 @@ from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number
 from checks.harness.verdict import need, until
+from checks.probes.kits.accepting import keep_accepting_losses
 
 is_control = "control" in sys.argv
 OLD, LOST, NEW = map(peptide_number, range(3))
@@ -83,6 +84,7 @@ def is_broken(scene, mesh):
 broken = []
 for scene in ("blind", "healed"):
     with staged("--labs", 2, "--network-faults") as mesh:
+        keep_accepting_losses(mesh)
         broken += [scene] * is_broken(scene, mesh)
 print("broken:" if broken else "holds", *broken)
 sys.exit(bool(broken))

@@ -15,10 +15,12 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.users import await_count
 from checks.harness.verdict import need, until, within
+from checks.probes.kits.accepting import keep_accepting_losses
 
 LAB, NEW = "lab-0000", peptide_number(3)
 
 with staged("--labs", 1, "--network-faults") as mesh:
+    keep_accepting_losses(mesh)
     (near, far), restored = mesh.nodes("gateway"), [*mesh.nodes("directory"), *mesh.nodes("lab")]
 
     def deposit(number):

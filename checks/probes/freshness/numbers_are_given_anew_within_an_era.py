@@ -14,10 +14,12 @@ from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number
 from checks.harness.verdict import need, until
+from checks.probes.kits.accepting import keep_accepting_losses
 
 OLD, LOST, NEW = map(peptide_number, range(3))
 
 with staged("--labs", 1, "--network-faults") as mesh:
+    keep_accepting_losses(mesh)
     (lab,), replicas, folder = mesh.nodes("lab"), mesh.nodes("directory"), mesh.folder
     (folder / "run.mgf").write_text(mgf(NEW, TITLE="new"))
 

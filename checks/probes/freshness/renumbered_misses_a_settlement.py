@@ -12,10 +12,12 @@ from checks.harness.nodes import all_well, health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
 from checks.harness.verdict import need, until
+from checks.probes.kits.accepting import keep_accepting_losses
 
 LAB, WANTED = "lab-0000", peptide_number(1)
 
 with staged("--labs", 1) as mesh:
+    keep_accepting_losses(mesh)
     replicas, lab = mesh.nodes("directory"), mesh.node(LAB)
     (query := mesh.folder / "unknown.mgf").write_text(mgf(WANTED, TITLE="unknown"))
 
@@ -53,6 +55,7 @@ with staged("--labs", 1) as mesh:
     until("the number is in dispute", lambda: "the number 1 " in health(lab)[1])
     time.sleep(5)
     until("it is settled", lambda: mesh.run("lab", "settle", 1, "--keep", kept["digest"], "--lab", LAB).returncode == 0)
+    deposit(2)  # It is now a lost deposit with a new number.
     now = until(
         "deposit 1 is the kept file", lambda: (answer := complete_answer()) and [hit["deposit"] for hit in answer["results"][0]["hits"]] == [1] and answer
     )

@@ -13,6 +13,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
 from checks.harness.users import listed
 from checks.harness.verdict import unstaged, until, within
+from checks.probes.kits.accepting import keep_accepting_losses
 
 CONTROL, CHOSEN = "control" in sys.argv, set(sys.argv[1:]) - {"control"}
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
@@ -25,6 +26,7 @@ def receipt(mesh, number):
 
 def play(scene):
     with staged("--labs", 1) as mesh:
+        keep_accepting_losses(mesh)
         core, gateways = mesh.nodes("directory") + mesh.nodes("lab"), mesh.nodes("gateway")
         going_back = core + gateways * (scene == "every_disk_goes_back")
         time.sleep(2)
