@@ -1,7 +1,9 @@
 """upgrading.md: "you upgrade one node at a time, and the mesh keeps serving." withdrawal.md: a withdrawn number is in `coverage.retired`.
 
-One replica is down while a lab of over 1,024 deposits corrects the context of an old one, and withdraws it. First the other two run 0.3.0 and it returns upgraded. Then they are upgraded and it
-returns with 0.3.0. Whichever replica `status` asks must count both withdrawals, and all must be well once all are upgraded. With the argument `control` no replica is down meanwhile."""
+One replica is down while a lab of over 1,024 deposits corrects the context of an old one, and withdraws it. First the other two run 0.3.0 and it returns
+upgraded. Then they are upgraded and it
+returns with 0.3.0. Whichever replica `status` asks must count both withdrawals, and all must be well once all are upgraded. With the argument `control` no
+replica is down meanwhile."""
 import json
 import os
 import sys

@@ -1,7 +1,9 @@
 """directory.md, "When the replicas differ": a replica in doubt says so, nobody is told to empty one, and the steps there heal the directory.
 
-A mesh of 0.3.0 is split: a replica skips a withdrawal and leads, so the gateways miss another lab's deposit. A researcher and a gateway are revoked. The mesh is then upgraded, and healed by the guide.
-Every receipt must be searched, and every removal must hold, also meanwhile. That is played twice. The second time, the operator has obeyed 0.3.0 and emptied a sound replica, so the majority is wrong.
+A mesh of 0.3.0 is split: a replica skips a withdrawal and leads, so the gateways miss another lab's deposit. A researcher and a gateway are revoked. The mesh
+is then upgraded, and healed by the guide.
+Every receipt must be searched, and every removal must hold, also meanwhile. That is played twice. The second time, the operator has obeyed 0.3.0 and emptied
+a sound replica, so the majority is wrong.
 With the argument `control` no replica skips anything, and none may be in doubt."""
 import json
 import os
@@ -24,7 +26,9 @@ IS_CONTROL = "control" in sys.argv
 def search(mesh, gateway, researcher):
     body = json.dumps({"spectra": [query_of("PEPTIDEWWK"), query_of("AEFVEVTK")]}).encode()
     status, answer = call(gateway["status_url"] + "/v1/search", mesh.token(researcher), body)
-    return (answer["status"], {hit["peptide"] for result in answer["results"] for hit in result["hits"]} & {"PEPTIDEWWK", "AEFVEVTK"}) if status == 200 else (status, set())
+    if status != 200:
+        return status, set()
+    return answer["status"], {hit["peptide"] for result in answer["results"] for hit in result["hits"]} & {"PEPTIDEWWK", "AEFVEVTK"}
 
 
 def split(mesh, is_majority_wrong):

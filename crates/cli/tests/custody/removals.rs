@@ -187,6 +187,42 @@ async fn the_disk_of_one_aggregator_gives_a_revoked_lab_back() {
     await_roster(&lab, |roster| roster.labs[0].revoked).await;
 }
 
+/// An open bug, T12. A node that starts is told of revocations without their seals.
+#[tokio::test]
+#[should_panic(expected = "the revocation is lost")]
+async fn a_revocation_that_an_aggregator_saved_at_its_start_is_given_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    let leaf = lab.mesh.plan.nodes[lab.mesh.plan.nodes_of(0)[0].leaves[0]].name.clone();
+    let backup = lab.back_up_directory();
+    // The return of this one will show that the leaf has given back all that it can.
+    admin(&lab, &format!("revoke-certificate {GATEWAY}")).await;
+    await_saved(&lab, &leaf, GATEWAY).await;
+    lab.mesh.kill(&leaf);
+    admin(&lab, "revoke-lab lab-0000").await;
+    kill_all(&mut lab);
+
+    // One of these two has the revocation, and they elect no leader without the third.
+    DIRECTORY[..2].iter().for_each(|node| lab.mesh.restart(node).unwrap());
+    let file = lab.data(&leaf).join("revocations");
+    let before = fs::read(&file).unwrap();
+    let directory = lab.mesh.directory().unwrap();
+    eventually(async || match directory.status().await.iter().flatten().count() {
+        2 => Ok(()),
+        count => Err(format!("{count} replicas answer")),
+    })
+    .await;
+    lab.mesh.restart(&leaf).unwrap();
+    let has_saved = || (fs::read(&file).unwrap() != before).then_some(());
+    eventually(async || has_saved().ok_or("the leaf has saved nothing new".to_owned())).await;
+
+    lab.mesh.kill(&leaf);
+    lab.restore_directory(backup);
+    lab.mesh.restart(&leaf).unwrap();
+    await_roster(&lab, |roster| !roster.revoked_certificates.is_empty()).await;
+    let roster = eventually(async || directory.roster().await.map_err(|it| it.to_string())).await;
+    assert!(roster.labs[0].revoked, "the revocation is lost");
+}
+
 #[tokio::test]
 async fn a_lab_that_everyone_has_forgotten_can_be_revoked() {
     let mut lab = Lab::of_nodes(1).await;
