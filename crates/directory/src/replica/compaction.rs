@@ -52,6 +52,7 @@ impl Core {
         // They count towards the limit of bytes, and must stay well within its older half.
         let (entries, bytes) = (self.snapshot_every as usize, self.most_bytes() / 4);
         self.log.make_room_for_spare_entries(SpareRoom { entries, bytes });
+        let never_sent = self.end_of_what_0_3_0_may_have_misapplied();
         loop {
             let raft = self.instance().raft;
             let snapshot = self.metrics(|metrics| metrics.snapshot);
@@ -59,7 +60,7 @@ impl Core {
             let by_count = snapshot.and_then(|end| end.index.checked_sub(self.snapshot_every / 4));
             let stragglers_have = self.network.stragglers.last_index_that_all_have();
             let by_count = by_count.map(|last| last.min(stragglers_have));
-            if let Some(last) = by_count.max(self.last_index_of_older_half()) {
+            if let Some(last) = by_count.max(self.last_index_of_older_half()).max(never_sent) {
                 if snapshot.is_none_or(|end| end.index < last) {
                     let _ = raft.trigger().snapshot().await;
                 }
@@ -70,6 +71,14 @@ impl Core {
             let next_snapshot = wait.metrics(|metrics| metrics.snapshot != snapshot, "a snapshot");
             let _ = tokio::join!(next_snapshot, sleep(LOOK_EVERY / 50));
         }
+    }
+
+    /// If all replicas of 0.3.0 skipped a withdrawal alike, they agree. One that replayed those entries
+    /// now would not, so it must get the snapshot that they led to.
+    fn end_of_what_0_3_0_may_have_misapplied(&self) -> Option<u64> {
+        let is_at_risk =
+            self.log.commands().any(|command| command.has_lost_a_sealed_records_name());
+        self.machine.saved_through().filter(|_| is_at_risk).map(|end| end.index)
     }
 
     fn most_bytes(&self) -> usize {

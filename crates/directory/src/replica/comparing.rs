@@ -2,79 +2,28 @@
 //!
 //! States differ only by a fault, such as the one by which 0.3.0 could skip a withdrawal. The majority
 //! may then be the wrong side, so nothing is overwritten. A replica whose state is *in doubt* goes on
-//! storing the log and voting, but answers nothing from its state, and does not stay the leader.
+//! storing the log and voting, but answers nothing from its state, sends it to no other replica, and
+//! does not stay the leader.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Core;
+use super::findings::{Finding, Verdict};
 use super::peers::{PEER_TIMEOUT, StateReport};
 use crate::raft::Incarnation;
-use crate::state::Fingerprint;
+use crate::storage::blocking;
 use crate::{DirectoryError, Phase};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const UNTIL_COMPARED: Duration = Duration::from_millis(40);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Finding {
-    /// Or its release cannot tell.
-    Agrees,
-    Differs {
-        own: Fingerprint,
-        theirs: Fingerprint,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Verdict {
-    /// Too few of the others have been heard since this replica started.
-    Uncompared,
-    Sound,
-    InDoubt,
-}
-
-/// The latest finding for each other slot. It stands while that slot is silent.
-#[derive(Default)]
-pub struct Findings(BTreeMap<usize, Finding>);
-
-pub type Comparisons = watch::Sender<Findings>;
-
-impl Findings {
-    /// A state is sound if a majority has it, and no other is known to hold more.
-    fn verdict(&self, slots: usize) -> Verdict {
-        let holders = 1 + self.0.values().filter(|it| **it == Finding::Agrees).count();
-        let is_outdone = self.differences().any(|(_, own, theirs)| theirs.has_more_than(own));
-        match self.differences().next() {
-            _ if 2 * holders > slots && !is_outdone => Verdict::Sound,
-            Some(_) => Verdict::InDoubt,
-            None => Verdict::Uncompared,
-        }
-    }
-
-    fn differences(&self) -> impl Iterator<Item = (usize, &Fingerprint, &Fingerprint)> {
-        self.0.iter().filter_map(|(slot, finding)| match finding {
-            Finding::Differs { own, theirs } => Some((*slot, own, theirs)),
-            Finding::Agrees => None,
-        })
-    }
-
-    fn describe(&self) -> String {
-        let each = self.differences().map(|(slot, own, theirs)| {
-            format!("slot {slot} (revision {} here, {} there)", own.revision, theirs.revision)
-        });
-        Vec::from_iter(each).join(" and ")
-    }
-}
-
 impl Core {
     pub fn verdict(&self) -> Verdict {
-        self.comparisons.borrow().verdict(self.peers.slots())
+        self.network.findings.borrow().verdict()
     }
 
     /// For operators.
@@ -87,7 +36,7 @@ impl Core {
             Verdict::InDoubt => Some(format!(
                 "the operator, since its state differs from that of {}; either may be right, so keep \
                  every `data_dir`, and follow \"When the replicas differ\" in docs/design/directory.md",
-                self.comparisons.borrow().describe()
+                self.network.findings.borrow().describe()
             )),
         }
     }
@@ -107,8 +56,8 @@ impl Core {
             return Ok(());
         }
         self.require_ready()?;
-        let (mut findings, slots) = (self.comparisons.subscribe(), self.peers.slots());
-        let compared = findings.wait_for(|it| it.verdict(slots) != Verdict::Uncompared);
+        let mut findings = self.network.findings.subscribe();
+        let compared = findings.wait_for(|it| it.verdict() != Verdict::Uncompared);
         if timeout(PEER_TIMEOUT, compared).await.is_err() {
             return Err(DirectoryError::unavailable("the replica has not compared its state yet"));
         }
@@ -123,8 +72,8 @@ impl Core {
     /// The slots whose states are not known to equal this replica's.
     pub async fn slots_not_in_agreement(&self) -> Vec<usize> {
         join_all(self.other_slots().map(|slot| self.compare_with(slot))).await;
-        let findings = self.comparisons.borrow();
-        self.other_slots().filter(|slot| findings.0.get(slot) != Some(&Finding::Agrees)).collect()
+        let findings = self.network.findings.borrow();
+        self.other_slots().filter(|slot| !findings.agrees(*slot)).collect()
     }
 
     /// Never returns.
@@ -137,7 +86,20 @@ impl Core {
                 sleep(if is_urgent { UNTIL_COMPARED } else { COMPARE_EVERY }).await;
             }
         }));
-        tokio::join!(with_each, self.take_checkpoints_at_rest());
+        tokio::join!(self.save_rivals(), with_each, self.take_checkpoints_at_rest());
+    }
+
+    async fn save_rivals(&self) {
+        let mut findings = self.network.findings.subscribe();
+        let mut saved = findings.borrow().rivals();
+        while findings.wait_for(|now| now.rivals() != saved).await.is_ok() {
+            let (rivals, folder) = (findings.borrow().rivals(), self.folder.clone());
+            match blocking(move || rivals.save(&folder).map(|()| rivals)).await {
+                Ok(rivals) => saved = rivals,
+                Err(error) => tracing::error!(%error, "cannot save that the states differ"),
+            }
+            sleep(COMPARE_EVERY).await;
+        }
     }
 
     fn other_slots(&self) -> impl Iterator<Item = usize> {
@@ -150,11 +112,11 @@ impl Core {
         let finding = match report.as_ref().map(pair) {
             Some(None) => return,
             Some(Some((own, theirs))) if own != theirs => Finding::Differs { own, theirs },
-            _ => Finding::Agrees,
+            Some(Some(_)) => Finding::Agrees,
+            None => Finding::CannotTell,
         };
-        self.comparisons.send_modify(|findings| {
-            let before = findings.0.insert(slot, finding).unwrap_or(Finding::Agrees);
-            if before == Finding::Agrees && finding != Finding::Agrees {
+        self.network.findings.send_modify(|findings| {
+            if findings.note(slot, finding) {
                 tracing::error!(
                     "this replica's state differs from that of {}",
                     findings.describe()
@@ -180,33 +142,5 @@ impl Core {
             sleep(COMPARE_EVERY / 2).await;
             last.inspect(|entry| self.machine.checkpoint_at_rest(*entry));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The verdict of the first of these replicas, each of which has a revision and a digest.
-    fn verdict(slots: usize, states: &[(u64, u8)]) -> Verdict {
-        let of = |(revision, digit)| Fingerprint { revision, revocations: 0, digest: [digit; 16] };
-        let finding = |state: &(u64, u8)| match *state == states[0] {
-            true => Finding::Agrees,
-            false => Finding::Differs { own: of(states[0]), theirs: of(*state) },
-        };
-        Findings(states.iter().map(finding).enumerate().skip(1).collect()).verdict(slots)
-    }
-
-    #[test]
-    fn a_state_needs_a_majority_and_no_rival_that_holds_more() {
-        let (whole, short, reordered) = ((9, 1), (8, 2), (9, 3));
-        assert_eq!(verdict(1, &[whole]), Verdict::Sound);
-        assert_eq!(verdict(3, &[whole, whole]), Verdict::Sound);
-        assert_eq!(verdict(5, &[whole, whole]), Verdict::Uncompared);
-        assert_eq!(verdict(3, &[whole, whole, short]), Verdict::Sound);
-        assert_eq!(verdict(3, &[whole, whole, reordered]), Verdict::Sound);
-        assert_eq!(verdict(3, &[reordered, whole, whole]), Verdict::InDoubt);
-        assert_eq!(verdict(3, &[short, short, whole]), Verdict::InDoubt);
-        assert_eq!(verdict(3, &[whole, short, short]), Verdict::InDoubt);
     }
 }

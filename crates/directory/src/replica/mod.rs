@@ -6,6 +6,7 @@ mod check_ins;
 mod compaction;
 mod comparing;
 mod erasing;
+mod findings;
 mod glances;
 mod history;
 mod installing;
@@ -27,7 +28,7 @@ mod service;
 mod signed_notices;
 mod volumes;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -35,10 +36,10 @@ use futures::future::BoxFuture;
 use net::{Endpoint, Listener};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use self::check_ins::CheckIns;
-use self::comparing::{Comparisons, Verdict};
+use self::findings::{Findings, Verdict};
 use self::installing::IncomingSnapshot;
 use self::membership::Notes;
 use self::network::Network;
@@ -128,7 +129,8 @@ impl Replica {
         hearing.doubting(revoked_on_disk.clone()).before_serving(|| async {});
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config);
-        let network = Network { peers: peers.clone(), stragglers: Arc::default() };
+        let findings = watch::Sender::new(Findings::open(data_dir, config.slot, config.slots)?);
+        let network = Network { peers: peers.clone(), stragglers: Arc::default(), findings };
         let raft_config = Arc::new(raft_config(config.snapshot_every));
         let id = Incarnation::fresh(config.slot);
         #[cfg(test)]
@@ -155,7 +157,7 @@ impl Replica {
             registry: Mutex::default(),
             probation: Default::default(),
             current_as_of: Mutex::new(Instant::now().into()),
-            comparisons: Comparisons::default(),
+            folder: data_dir.to_owned(),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -284,7 +286,7 @@ struct Core {
     registry: Mutex<Registry>,
     probation: probation::Probation,
     current_as_of: Mutex<tokio::time::Instant>,
-    comparisons: Comparisons,
+    folder: PathBuf,
 }
 
 impl Core {

@@ -11,8 +11,10 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::watch;
 
 use super::compaction::Stragglers;
+use super::findings::{Findings, Verdict};
 use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, Peers, RaftMessage};
 use crate::raft::{Incarnation, Snapshot, Types, Vote, weight};
 
@@ -27,6 +29,7 @@ const LARGE: usize = 64 << 10;
 pub struct Network {
     pub peers: Peers,
     pub stragglers: Arc<Stragglers>,
+    pub findings: watch::Sender<Findings>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -96,6 +99,9 @@ impl Peer {
     ) -> Result<Vote, Unreachable<Types>> {
         let (transfer, Snapshot { meta, snapshot }) = (rand::random(), whole);
         self.require_alive().await?;
+        if self.network.findings.borrow().verdict() == Verdict::InDoubt {
+            return Err(Unreachable::from_string("this leader's state is in doubt"));
+        }
         let (stragglers, target) = (self.network.stragglers.clone(), self.target);
         let end = meta.last_log_id.map_or(0, |last| last.index);
         stragglers.keep_log_after(target, end);

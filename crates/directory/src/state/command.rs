@@ -159,6 +159,13 @@ impl Command {
         erased.for_each(|(_, name)| *name = SealedName::default());
     }
 
+    /// Whether it gave a sealed record a name that has been erased since.
+    pub fn has_lost_a_sealed_records_name(&self) -> bool {
+        let Command::ChangeRecords { lookup, change, .. } = self else { return false };
+        let RecordsChange::ByLab(_, LabChange::Name(names)) = change else { return false };
+        !lookup.found.is_empty() && names.iter().any(|(_, name)| name.0.is_empty())
+    }
+
     /// Roughly its size, encoded or in memory, for the limits on bytes in flight and in the log.
     pub fn weight(&self) -> usize {
         ENTRY_BYTES

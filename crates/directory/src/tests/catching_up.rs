@@ -70,6 +70,30 @@ async fn a_replica_catches_up_though_the_leader_takes_several_snapshots_while_on
     }
 }
 
+#[tokio::test]
+async fn a_follower_that_hears_heartbeats_and_lags_is_unwell_until_it_has_caught_up() {
+    let cluster = Cluster::start(3, SNAPSHOT_EVERY).await;
+    let leader = cluster.healed().await;
+    let (slow, admin) = ((leader + 1) % 3, Identity::node(Role::Admin, "admin"));
+    let admin =
+        DirectoryClient::new(cluster.endpoint(&admin), vec![cluster.addresses[leader].clone()]);
+    let researcher = |number| NewResearcher { name: format!("r-{number}"), token_hash: [1; 32] };
+    let lab = cluster.lab_through(&[slow]);
+    let check_in = || lab.check_in(NodeStatus::default(), Cursor::default(), Duration::ZERO);
+    persist(check_in).await;
+
+    cluster.inlets[slow].bytes_per_second.store(20_000, Relaxed);
+    persist(|| admin.add_researchers((0..40_000).map(researcher).collect())).await;
+    sleep(Duration::from_secs(4)).await;
+    for _ in 0..3 {
+        assert!(!cluster.status(slow).phase.is_serving() && check_in().await.is_err());
+    }
+    cluster.inlets[slow].bytes_per_second.store(0, Relaxed);
+    cluster.healed().await;
+    assert_eq!(cluster.status(slow).revision, cluster.status(leader).revision);
+    persist(check_in).await;
+}
+
 /// It would travel on the connection that the successor's snapshot needs.
 #[tokio::test]
 async fn no_snapshot_is_sent_to_an_incarnation_that_has_ended() {
@@ -79,7 +103,8 @@ async fn no_snapshot_is_sent_to_an_incarnation_that_has_ended() {
 
     let endpoint = cluster.endpoint(&Identity::node(Role::Directory, "directory-1"));
     let peers = Peers::new(&endpoint, &crate::ReplicaConfig::new(0, cluster.routes[0].clone()));
-    let mut network = Network { peers, stragglers: Default::default() };
+    let mut network =
+        Network { peers, stragglers: Default::default(), findings: Default::default() };
     let mut bytes = storage::file::header();
     storage::file::push_encoded(&mut bytes, &vec![0; 1 << 20]);
     let snapshot = Snapshot { meta: Default::default(), snapshot: bytes.into() };

@@ -106,4 +106,22 @@ async fn a_replica_that_gets_a_renaming_without_its_name_applies_the_withdrawal_
     cluster.boot(away).await;
     let through = cluster.lab_through(&[away]);
     assert_eq!(persist(|| through.ledger(0)).await.withdrawn, [1]);
+
+    // Under 0.3.0, all might have skipped it. So after a start, nobody is given those entries.
+    let has_saved = || cluster.copy_disk(leader).0.remove("snapshot");
+    eventually("a snapshot has the withdrawal", has_saved).await;
+    assert_eq!(cluster.purged(leader), None);
+    cluster.restart(&[(leader, None)]).await;
+    eventually("they have left the log", || cluster.purged(leader)).await;
+}
+
+#[tokio::test]
+async fn a_leader_in_doubt_fills_no_empty_disk() {
+    let mut cluster = Cluster::start(3, 4).await;
+    let [one, whole, other] = split(&cluster, &[1]).await;
+    tokio::join!(assert_in_doubt(&cluster, one), assert_in_doubt(&cluster, whole));
+    eventually("the logs are cut", || cluster.purged(one).and(cluster.purged(whole))).await;
+    cluster.restart(&[(other, Some(&Disk::default()))]).await;
+    assert_in_doubt(&cluster, one).await;
+    assert_eq!(cluster.status(other).revision, 0);
 }
