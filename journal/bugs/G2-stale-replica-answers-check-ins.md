@@ -24,7 +24,7 @@ An admitted replica has all that was committed before it was born, so its birth 
 
 ## Tests
 
-`the_last_follower_of_a_leader_without_a_majority_answers_no_check_in`, in `crates/directory/src/tests/partial_cuts.rs`. The three scenes are probes.
+`the_last_follower_of_a_leader_without_a_majority_answers_no_check_in`, in `crates/directory/src/tests/partial_cuts.rs`. A tester of the fix found that weaker than the test of `lag.rs`, so `a_follower_that_hears_heartbeats_and_lags_is_unwell_until_it_has_caught_up` was added. The three scenes are probes.
 
 ## Cost
 

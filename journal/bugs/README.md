@@ -57,6 +57,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
 | M10 | [The guide's `/mnt/index` is read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | M4 | [The job `release` fails for every tag](M4-release-job-stops-at-unzip.md) |
+| V4 | [A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
+| T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
+| T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
@@ -117,6 +120,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
+| V1, V2, V3 | [A split of 0.3.0 got past the comparison, or stopped a sound directory](V1-split-gets-past-the-comparison.md) |
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |

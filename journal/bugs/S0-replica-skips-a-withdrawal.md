@@ -34,6 +34,7 @@ The four scenes are probes. `mixed_replicas_skip_a_withdrawal` runs beside the r
 
 ## What is left
 
+- A tester of the fix found [three holes](V1-split-gets-past-the-comparison.md), which are mended, and [V4](V4-gateway-keeps-what-it-missed.md).
 - A replica of 0.3.0 can still skip a withdrawal that 0.3.0 alone has logged. That shows once it is upgraded.
 - The types do not yet forbid the state to read a name. That needs another format of snapshots, and so a level.
 - The promise check does not play this scene yet.

@@ -1,0 +1,14 @@
+# T13: Tests that have failed once, or only on busy cores
+
+It is open. A reader of the project's journal listed them.
+
+| Test | What we know |
+|---|---|
+| `an_approval_covers_neither_other_bytes_nor_a_later_withdrawal` | It failed once, within an hour of being written and while the watcher was being changed. Its output was not kept. It has since passed 800 of 800 runs, 32 at a time on four cores, and 200 of 200 with 8,647 pauses of 0.1 to 5 s among its nodes and watchers. By reading, the state is saved before a question is, and an approval names a time that every withdrawal raises. We found no way to a revival |
+| `short_deadline_calls_a_lab_unproven` | 1 of 80 answers was `unproven` once. By reading, [F391's fix](F391-short-deadline-calls-a-lab-unproven.md) gives a read up after three times its usual length, and one lost packet can take longer. That would be a fault of the gateway, which costs coverage and no hit |
+| `late_lab_makes_an_idle_mesh_refuse`, `a_short_run_of_faults_breaks_no_promise` | They count good batches, so they need cores of their own |
+| `restart_forgets_a_dropped_log` | Its scene needs a log of over 5,000 entries, which it now always makes |
+| `directory_outgrows_any_machine` | It measures a peak of memory that varies, and is near its limit |
+| `a_round_through_a_gateway_that_may_lack_a_member_is_not_complete` | `follow` exited with 0 once, on a machine with twelve runnable threads for each core. The gateway may have been stale for want of CPU, and then taken a reply from before the replicas were paused. That was not traced |
+
+None of these can be made to fail at will, so there is no expected failure.
