@@ -14,9 +14,10 @@ IDS = {1000768: "controllerType=0 controllerNumber=1 scan="} if "control" in sys
 
 
 with staged("--labs", 1) as mesh:
-    need("the library is saved", mesh.deposit(0, library(range(150)).encode()) == 201)
+    need("the library is saved", mesh.deposit(0, library(range(150 * len(IDS))).encode()) == 201)
     await_count(mesh, "lab-0000", 1)
-    runs = {f"{number}.mzML": mzml({f"{prefix}{it}": peptide_number(it) for it in range(1, 150)}, number) for number, prefix in IDS.items()}
+    runs = {f"{number}.mzML": mzml({f"{prefix}{it}": peptide_number(150 * nth + it) for it in range(1, 150)}, number)
+            for nth, (number, prefix) in enumerate(IDS.items())}
     runs["plain.mgf"] = mgf(peptide_number(0))
     for name, text in runs.items():
         (mesh.folder / name).write_text(text)
