@@ -15,6 +15,14 @@
 
 A peer with another history counts as heard, since its withdrawals and contexts are taken in. Otherwise one stale record would stop the lab for good.
 
+These are the seconds from the start of the nodes to the next receipt, in a lab of three without contexts, on one busy machine. The directory's own recovery takes nearly all of that.
+
+| | 0.3.0 | With the new rule |
+|---|---|---|
+| The lab and the directory lose power | 2.5, 2.3, 2.5 | 2.3, 2.3, 2.5 |
+| The directory is restored | 2.3, 2.3, 2.7 | 2.3, 2.3, 2.6 |
+| The directory restarts, and one node is dead | 2.4, 2.3, 2.5 | 2.4, 2.4, 2.3 |
+
 ## Who keeps a loss
 
 | Option | Outcome |
