@@ -53,6 +53,20 @@ The simulation found each of these in our drafts.
 
 A probe found one more. A client chooses the digest of its sources, and ours all began with zeros, so one withdrawal closed every line. Among deposits that begin alike, the chain of digests now chooses.
 
+## The last long run
+
+Of 120,000 schedules from seed 100,000 on, six failed.
+
+| Seeds | Cause |
+|---|---|
+| 166716 | The withdrawing node had not heard of a `Meant` mark, so a rival's file stayed on a disk, unsearched. A withdrawal now closes a withdrawn predecessor too |
+| 219435 | A context whose record was dropped in a restore was never looked at again. It is now |
+| 195877, 215866 | These look like a file that was erased before its withdrawal was on the disk, and then a restore. The eraser does not wait for the ledger. That is open |
+| 193788 | A lost disk lost a `Meant` mark, so withdrawing the replacement left the old deposit. That is open |
+| 168991 | An ordinary restore needed an operator. We did not look for the cause |
+
+The first two causes were read from traces, and the long run was not repeated after their fixes.
+
 ## The cost
 
 A withdrawal adds one mark of 32 bytes to each ledger, and so does each repeat of it. A replacement adds one to three. Nodes send each other the whole set when it differs, so their largest frame grew from 48 MB to 144 MB.

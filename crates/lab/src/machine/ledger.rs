@@ -155,7 +155,7 @@ impl Ledger {
         self.published = self.published.min(count);
         self.agreements.truncate(count);
         self.checked.truncate(count);
-        self.contexts.truncate(count);
+        self.contexts.truncate(count, &dropped);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped

@@ -139,7 +139,8 @@ impl Contexts {
         }
     }
 
-    pub(super) fn truncate(&mut self, count: u32) {
+    pub(super) fn truncate(&mut self, count: u32, dropped: &[Digest]) {
+        self.unnumbered.extend(dropped.iter().filter(|it| self.held.get(it).is_some()));
         Arc::make_mut(&mut self.table).truncate(count);
     }
 

@@ -46,7 +46,9 @@ pub fn withdraw_line(digest: Digest, inventory: &mut Inventory) {
     let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
     let standing = later.iter().copied().chain(own).filter(|it| !ledger.is_withdrawn(&it.digest));
     let mut earlier = Vec::from_iter(standing.flat_map(|it| lines.earlier(it)));
-    let gone = own.into_iter().flat_map(|own| lines.earlier(own));
+    // This node may not have heard of the mark that ties it to its predecessor.
+    let before = own.and_then(|own| lines.predecessor(own));
+    let gone = own.into_iter().flat_map(|own| lines.earlier(own)).chain(before);
     earlier.extend(gone.filter(|it| ledger.is_withdrawn(&it.digest)));
 
     let mut all = Vec::from_iter(readings.chain(later.iter().map(|it| it.digest)));
