@@ -35,3 +35,7 @@ With the first four rules, 5 of 3,000 schedules still failed.
 Then 7 of 60,000 failed, because a restart made a rejected file count again. The log is now told the recorded readings before it is checked at the start.
 Four more met [F783](bugs/F783-unpublished-numbers-need-an-operator.md) with two different files, since these schedules restore the directory amid deposits so often.
 They alone may ask an operator about two different files, and the test bounds how often.
+
+Of 70,000 further schedules, 6 failed. In one, a node had rejected the right reading on the word of a record that was undone. We first blamed a curator's upload, so rule 5 now holds for those too.
+The seed still failed, since the node also told its peer that it lacked the file, which then passed for lost. It now says nothing while its record is in doubt.
+In five, an operator had to choose between two readings after several restores, such as in seeds 112,173 and 126,009. Their traces look like F783, and we did not follow them step by step. The simulation still counts that as a failure.

@@ -335,11 +335,18 @@ impl LabMachine {
     }
 
     /// Whether a peer may have a file, or be told that there is none. A node that has not checked
-    /// its ledger cannot know what was withdrawn.
+    /// its ledger cannot know what was withdrawn. One whose record is in doubt may have rejected the
+    /// right reading, which must not pass for lost.
     pub fn may_send(&self, digest: &Digest) -> bool {
         let Services { inventory, reconciler, .. } = &self.services;
         !inventory.ledger().is_withdrawn(digest)
-            && (reconciler.is_reconciled() || !inventory.holds(digest))
+            && match inventory.holds(digest) {
+                true => reconciler.is_reconciled(),
+                false => {
+                    !reconciler.is_reconciled()
+                        || reconciler.allows_copy(digest, inventory.ledger())
+                }
+            }
     }
 
     /// The lab's records as this node knows them, whatever state it is in.

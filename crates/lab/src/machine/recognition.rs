@@ -25,6 +25,8 @@ pub struct Recognised {
     pub removal: Option<Refusal>,
     /// No node of the lab has its file.
     pub is_lost: bool,
+    /// A restore may have undone the record, and the log may hold the reading that takes its place.
+    pub is_in_doubt: bool,
     /// The digest that a replacement gets.
     pub next: Digest,
 }
@@ -66,6 +68,8 @@ impl LabMachine {
             digest,
             bytes: shorten(&bytes),
             is_known: known.is_some(),
+            is_in_doubt: !inventory.holds(&digest)
+                && !self.services.reconciler.allows_copy(&digest, ledger),
             replaced: self.replaced_record(&digest).map(|old| old.number),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),

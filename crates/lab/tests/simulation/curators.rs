@@ -76,7 +76,8 @@ impl World {
         };
         self.request(node, Request::Admit, move |world, admitted| {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
-            if admitted.is_ok() && machine.recognise(digest, None).removal.is_none() {
+            let found = machine.recognise(digest, None);
+            if admitted.is_ok() && found.removal.is_none() && !found.is_in_doubt {
                 world.give_context(node, digest, move |world| {
                     world.store_file(node, (digest, provenance), save)
                 });

@@ -125,6 +125,7 @@ pub fn judge_upload(
         // Only its record shows whether it replaces the deposit that is named now.
         (false, true, _) if !is_same || named.is_some() => Verdict::FinishFirst,
         (_, true, true) => Verdict::Same,
+        _ if found.is_in_doubt => Verdict::Refuse(Objection::Refusal(Refusal::NotReconciled)),
         (_, false, true) => Verdict::Restores,
         _ if answer.replace.is_some() => Verdict::Replaces(found.digest),
         (_, true, false) if is_earlier || provenance.converted.is_none() => Verdict::Same,

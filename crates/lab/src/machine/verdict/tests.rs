@@ -23,6 +23,7 @@ fn verdict(
         replaced: None,
         removal: None,
         is_lost: false,
+        is_in_doubt: false,
         next: [9; 32],
     };
     judge_upload(&Answer { replace, ..Answer::default() }, CONVERTED, &found, evidence)
