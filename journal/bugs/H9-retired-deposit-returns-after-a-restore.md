@@ -12,7 +12,7 @@ The retirement is given back by its digest alone, which has no number in the res
 
 ## Leads
 
-Without the gateway's restart, the lab is `behind`. This is not [F395](F395-retirement-misses-a-cut-off-lab.md), since the gateway reads the directory all along.
+The tester restarted the gateway on its own disk. Since the fix of [K3](K3-forgetful-lab-is-covered.md), such a gateway remembers the lab, and lists it as `behind`. The cause remains, so the probe now empties that disk. This is not [F395](F395-retirement-misses-a-cut-off-lab.md), since the gateway reads the directory all along.
 
 ## Tests
 

@@ -1,7 +1,8 @@
 """"Every removal outlasts any restore that leaves one record of it." "`admin retire` exits 0 only if the hits have stopped everywhere."
 
 A lab is cut off, and the administrator retires its deposit 2 (exit 0). The directory is restored from before that deposit, and the gateways give the
-retirement back. One gateway restarts on its own disk. The lab then reaches its leaves, but not yet the directory. No answer may have a hit of deposit 2.
+retirement back. One gateway restarts on an empty disk, or with `own_disk` on its own.
+The lab then reaches its leaves, but not yet the directory. No answer may have a hit of deposit 2.
 With `control` the backup is taken after the deposit, and still before the retirement."""
 import shutil
 import sys
@@ -44,6 +45,8 @@ with staged("--labs", 1, "--network-faults") as mesh:
     all_well(replicas)
     until("the new era", lambda: (answer := search()) and answer["coverage"]["era"] != era)
     stop(mesh, gateway)
+    if "own_disk" not in sys.argv:
+        shutil.rmtree(gateway["data_dir"])
     mesh.restart(gateway)
     until("the gateway answers", search)
     cut_off(mesh, [lab], replicas)

@@ -302,7 +302,8 @@ fn copy_folder(from: &Path, to: &Path) {
         let copy = to.join(path.file_name().unwrap());
         match path.is_dir() {
             true => copy_folder(&path, &copy),
-            false => drop(fs::copy(&path, copy).unwrap()),
+            // A running node may have renamed a draft meanwhile.
+            false => assert!(fs::copy(&path, copy).is_ok() || !path.exists(), "{path:?}"),
         }
     }
 }
