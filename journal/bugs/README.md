@@ -20,6 +20,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S3, N2, S9, H6 | [`--replace` loses the context, or brings back an earlier one](S3-replacement-takes-the-wrong-context.md) |
 | S4, O2, P12 | [After a new key, a lost disk loses contexts or names](S4-new-key-loses-contexts-and-names.md) |
 | S11 | [Files that got a receipt by their conversion are not replaced, and come back](S11-second-sources-are-not-recorded.md) |
+| K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
+| S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K4, K5, K6, K10 | [A copy of a run is saved as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
@@ -30,6 +32,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
 | H5 | [`remove-from-group` says "Removed" for a group that does not exist](H5-misspelt-group-is-called-removed.md) |
+| P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
+| P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
 | K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
@@ -539,9 +543,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
-| S1 | [An unfinished `--replace` brought a withdrawn run back (also N3)](S1-unfinished-replacement-revives-a-run.md) |
+| S1, N3 | [An unfinished `--replace` brought a withdrawn run back](S1-unfinished-replacement-revives-a-run.md) |
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
-| K9 | [An interrupted `--replace` left two readings searched (also S6 and N4)](K9-interrupted-replacement-stays-double.md) |
+| K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |

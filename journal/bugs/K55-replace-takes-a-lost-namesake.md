@@ -1,0 +1,19 @@
+# K55: `--replace=N` withdraws a lost run of 0.2.0 that has only the same name
+
+It was found by reading, as what the fix of [K13](K13-replace-withdraws-another-run.md) left. It is open.
+
+## How it shows
+
+A deposit of 0.2.0 is lost. Another run with its file name is sent with its number in `--replace`. The lost one is withdrawn for good, with no question.
+
+## Suspected cause
+
+A lost deposit of 0.2.0 has no spectra to compare, so its name is the only evidence.
+
+## Leads
+
+The command could show its name and size, and ask as `withdraw` does.
+
+## Tests
+
+`checks/probes/upgrades/replace_takes_a_lost_namesake.py` is expected to fail, and its control to pass.
