@@ -9,10 +9,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | K1 | [After a restore, a bare number withdraws another deposit for good](K1-bare-number-removes-another-deposit.md) |
+| K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
 | S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
 | O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
+| P5 | [A ledger that gives way forgets a retirement, and the file is searched under a new number](P5-retired-file-gets-a-new-number.md) |
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | U1, U2, K7, K8 | [`lab watch` revives a withdrawn run, or sends a declined one](U1-watch-revives-a-withdrawn-run.md) |
@@ -29,6 +31,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
+| K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
 | H5 | [`remove-from-group` says "Removed" for a group that does not exist](H5-misspelt-group-is-called-removed.md) |

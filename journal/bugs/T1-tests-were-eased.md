@@ -7,8 +7,8 @@ They were found by an independent reader of [the changed tests](../changed-tests
 | Id | What is too lenient |
 |---|---|
 | T1 | `a_load_that_began_during_a_fault_is_let_in_soon_after_it` gives labs 20 times the capacity. That hid F1030 and F1240 |
-| T2 | The simulated operator was changed twice after a seed lost a receipt, and knows more than a real one |
-| T3 | `may_have_lost_contexts` excuses lost and stale contexts after any restore and lost disk, in any order |
+| T2 | The simulated operator was changed twice after a seed lost a receipt, and knew more than a real one. Since the fix of [K2](K2-settling-drops-a-receipt.md) it knows only the disputed number, which somebody else must still check |
+| T3 | `may_have_lost_contexts` excused lost and stale contexts after any restore and lost disk. The fix of [K16](K16-context-goes-back.md) narrowed that, which somebody else must still check |
 | T4 | The watcher's probes of F364, F431, F570, F571, F605, F610, F611 and B4 approve the file. Four would pass a watcher that held everything |
 | T5 | Most tests of tables skip the check of ions. No test has one run in two lost readings |
 | T6 | `whole_runs.rs` counts from 10 and 20 s, not 8. `congested_lines.rs` has wider lines, and asks for a quarter, not three quarters |
