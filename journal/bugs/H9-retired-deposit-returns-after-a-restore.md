@@ -17,3 +17,5 @@ The tester restarted the gateway on its own disk. Since the fix of [K3](K3-forge
 ## Tests
 
 `checks/probes/removals/retired_deposit_returns_after_a_restore.py` is expected to fail, and its control to pass.
+
+It failed on 0.3.0, and has passed in three runs since the fix of [K3](K3-forgetful-lab-is-covered.md), with the lab as `behind`. Nobody has traced whether that mends the cause or only hides it, so the bug stays open.

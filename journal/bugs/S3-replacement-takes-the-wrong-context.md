@@ -24,3 +24,5 @@ These probes in `checks/probes` are expected to fail, and their controls to pass
 - `storage/replacement_takes_a_stale_context.py`
 - `storage/repeated_replace_loses_a_correction.py`
 - `storage/replace_ignores_an_emptied_field.py`
+
+The probe of S9, `repeated_replace_loses_a_correction.py`, passes since the fix of [K9](K9-interrupted-replacement-stays-double.md), because the lab finishes the replacement before the correction comes. A correction during the replacement has not been staged, so S9 stays open.

@@ -28,3 +28,5 @@ These probes in `checks/probes` are expected to fail, and their controls to pass
 - `floods/costly_searches_hold_up_a_shared_machine.py`
 
 `labs_that_spend_their_rations_together_do_not_fill_the_uplink` in `crates/search/tests/long_texts.rs` is expected to fail.
+
+The tester saw the probe of X6, with the changing filters, fail in both runs. It passed in both of ours, and we do not know why. The probe of N8 needs four cores.
