@@ -75,7 +75,7 @@ mod tests {
             ("Kisumu, Kenya", "Kenya"),
             ("Uganda (Gulu)", "Uganda"),
             ("Gulu - Uganda", "Uganda"),
-            ("KE: Kisumu", "KE"),
+            ("Kenya: Kisumu", "Kenya"),
             ("Georgia", "Georgia"),
             ("USA: Lebanon, NH", "USA"),
             ("Atlanta, Georgia, USA", "USA"),

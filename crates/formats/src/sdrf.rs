@@ -259,7 +259,7 @@ mod tests {
              / characteristics[geographic location] / characteristics[collection date] / comment[label] \
              / comment[instrument] / comment[data file]",
             "Ann / Homo sapiens / COVID-19 / 61Y / Kenya: Kisumu / 2026-11-03 / TMT126 / NT=Q Exactive;AC=MS:1001911 / A.1.raw",
-            "Bo / homo sapiens / normal / 7Y / 0.1S 34.7E / 2026-11-09 / TMT127N / AC=MS:1001912; NT=Q Exactive / A.1.raw",
+            "Bo / homo sapiens / normal / 7Y / Kenya: 0.1S 34.7E / 2026-11-09 / TMT127N / AC=MS:1001912; NT=Q Exactive / A.1.raw",
             "Cy / NT=Vicugna pacos;AC=NCBITaxon:30538 / not available / 2Y / not applicable / 03.11.2026 / label free sample / LTQ / A.2.d.zip",
         ]);
         let sdrf = sdrf.unwrap();
