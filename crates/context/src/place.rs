@@ -13,6 +13,13 @@ const AMBIGUOUS: [&str; 8] =
 /// A part that has only such words goes on with a name, as in `China, Republic of`.
 const QUALIFIERS: &str = "american bissau british dem democratic dr dutch equatorial french new \
     north northern peoples rep republic south";
+/// Many of these have a town with a country's name, such as `Peru, Indiana`. Without blanks.
+const STATES: &str = "alabama alaska arizona arkansas california colorado connecticut delaware \
+    florida georgia hawaii idaho illinois indiana iowa kansas kentucky louisiana maine maryland \
+    massachusetts michigan minnesota mississippi missouri montana nebraska nevada newhampshire \
+    newjersey newmexico newyork northcarolina northdakota ohio oklahoma oregon pennsylvania \
+    rhodeisland southcarolina southdakota tennessee texas utah vermont virginia washington \
+    westvirginia wisconsin wyoming";
 
 /// The country of one sample, by all the cells that give its place. A pool has several, as in
 /// `Kenya | Uganda`. The error says why there is none.
@@ -41,28 +48,43 @@ fn country(name: &str) -> Option<&str> {
     long_known_name_of(Country, name).map(|_| name).or_else(|| name_of(Country, name))
 }
 
+/// The country that a part of a place names, unless it may as well name something else there.
+fn clear_country(part: &str) -> Option<&str> {
+    let word = words_of(part).concat();
+    let is_code = word.len() <= 3 && !PLAIN_CODES.contains(&word.as_str());
+    country(part).filter(|_| !is_code && !AMBIGUOUS.contains(&word.as_str()))
+}
+
+/// One part must clearly name a country, and no other may speak against it.
 fn country_in(place: &str) -> Option<&str> {
     // Sequence archives write `USA: Georgia`, with the country first.
-    if let Some(found) = place.split(':').next().and_then(country) {
-        return Some(found);
+    let (head, rest) = match place.split_once(':') {
+        None if country(place).is_some() => return country(place),
+        Some((head, rest)) if clear_country(head).is_some() => (clear_country(head), rest),
+        _ => (None, place),
+    };
+    // No town or region is called so.
+    if head.is_some_and(|head| PLAIN_CODES.iter().any(|code| is_same(code, head))) {
+        return head;
     }
-    let mut found = None;
-    for part in place.split([',', ':', ';', '/', '(', ')']).flat_map(|part| part.split(" - ")) {
-        let is_qualifier = |word: &String| QUALIFIERS.split(' ').any(|it| it == word);
-        match &words_of(part)[..] {
-            [] => continue,
-            words if words.iter().all(is_qualifier) => return None,
-            [word] if word.len() <= 3 && !PLAIN_CODES.contains(&word.as_str()) => continue,
-            [word] if AMBIGUOUS.contains(&word.as_str()) => continue,
-            _ => {}
-        }
-        if let Some(named) = country(part)
-            && !is_same(found.get_or_insert(named), named)
-        {
-            return None;
-        }
-    }
-    found
+    let parts = || rest.split([',', ':', ';', '/', '(', ')']).flat_map(|part| part.split(" - "));
+    let found = head.or_else(|| parts().find_map(clear_country))?;
+    let is_american = is_same(found, "us");
+    let objects = |part: &str| {
+        let words = words_of(part);
+        let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
+        !words.is_empty() && words.iter().all(|word| is_in(QUALIFIERS, word))
+            || !is_american && is_in(STATES, &words.concat())
+            || clear_country(part).is_some_and(|other| !is_same(other, found))
+    };
+    // What follows a name may be the larger place, as in `Lebanon, NH` or `China (ROC)`.
+    let is_other_code = |part: &str| {
+        let letters = part.matches(char::is_alphabetic).count();
+        (letters == 2 || letters == 3 && !part.contains(char::is_lowercase))
+            && !is_same(part.trim(), found)
+    };
+    let mut following = parts().skip_while(|part| clear_country(part).is_none());
+    (!parts().any(objects) && (is_american || !following.any(is_other_code))).then_some(found)
 }
 
 #[cfg(test)]
@@ -104,5 +126,34 @@ mod tests {
         }
         let error = countries_of(&["Kenya", "Gulu, Uganda"]).unwrap_err();
         assert!(error.contains("Kenya") && error.contains("Uganda"));
+    }
+
+    #[test]
+    fn no_part_of_a_place_may_speak_against_its_country() {
+        for place in [
+            "CA: San Diego",
+            "Georgia: Atlanta",
+            "Niger: Nigeria",
+            "Congo: Kinshasa",
+            "Sudan: South",
+            "Lebanon, NH",
+            "Lebanon, N.H. 03766",
+            "Peru, Indiana",
+            "China (ROC)",
+        ] {
+            assert_eq!(country_in(place), None, "{place}");
+        }
+        for (place, wanted) in [
+            ("CA: San Diego, USA", "USA"),
+            ("Georgia: Atlanta, USA", "USA"),
+            ("USA, Boston, MA", "USA"),
+            ("Canada: Toronto, ON", "Canada"),
+            ("Toronto, ON, Canada", "Canada"),
+            ("Kenya (KE)", "Kenya"),
+            ("Nigeria, Jos", "Nigeria"),
+            ("Tanzania, United Republic of: Moshi", "TZ"),
+        ] {
+            assert_eq!(country_in(place), Some(wanted), "{place}");
+        }
     }
 }

@@ -36,9 +36,11 @@ const NO_VALUES: [&str; 8] =
 const WITHHELD: [&str; 6] =
     ["anonymized", "anonymised", "withheld", "redacted", "confidential", "restrictedaccess"];
 const MAX_ENDINGS: usize = 5;
-const ENDINGS: [&str; 21] = [
-    ".gz", ".zip", ".tar", ".7z", ".rar", ".bz2", ".zst", ".raw", ".d", ".wiff", ".wiff2", ".scan",
-    ".baf", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt", ".blib", ".dlib", ".elib",
+/// These follow the ending of a format.
+const WRAPPERS: [&str; 8] = [".gz", ".zip", ".tar", ".7z", ".rar", ".bz2", ".zst", ".scan"];
+const FORMATS: [&str; 13] = [
+    ".raw", ".d", ".wiff", ".wiff2", ".baf", ".mzml", ".mzxml", ".mgf", ".msp", ".sptxt", ".blib",
+    ".dlib", ".elib",
 ];
 
 /// What some rows say of one field.
@@ -72,6 +74,8 @@ pub struct ListedContext {
 #[derive(Default)]
 pub struct Sdrf {
     runs: BTreeMap<String, Values>,
+    /// The data files, by their [`unwrapped`] names.
+    files: BTreeSet<String>,
     all: Values,
 }
 
@@ -94,8 +98,12 @@ impl Sdrf {
         // One published file in seven has no line break at its end.
         let last = sheet.header.folded.len() - 1;
         if data_file == Some(last) {
-            sheet.is_whole =
-                |name| ENDINGS.iter().any(|it| name.to_ascii_lowercase().ends_with(it.as_bytes()));
+            sheet.is_whole = |name| {
+                FORMATS
+                    .iter()
+                    .chain(&WRAPPERS)
+                    .any(|it| name.to_ascii_lowercase().ends_with(it.as_bytes()))
+            };
         } else if columns.values().flatten().all(|(column, _)| *column != last) {
             sheet.is_whole = |_| true;
         }
@@ -104,8 +112,14 @@ impl Sdrf {
         let mut sdrf = Sdrf::default();
         while let Some(row) = sheet.next().map_err(faulty)? {
             let Some(run) = row.text(data_file) else { continue };
-            let of_run = sdrf.runs.entry(stems_of(&run).pop().unwrap_or_default()).or_default();
-            let tag_at = |&place| tag_named(term_in(&row.text(Some(place))?).0);
+            let name = unwrapped(&run);
+            let of_run = sdrf.runs.entry(run_of(&name).to_owned()).or_default();
+            sdrf.files.insert(name);
+            let tag_at = |&place| {
+                let cell = row.text(Some(place))?;
+                let (name, accession) = term_in(&cell);
+                tag_named(name).or_else(|| tag_named(accession?))
+            };
             let tags = Vec::from_iter(modifications.iter().filter_map(tag_at));
             for (&field, columns) in &columns {
                 let found = values_in(&row, field, columns);
@@ -125,7 +139,14 @@ impl Sdrf {
 
     /// By the rows whose data file has this name, whatever its ending.
     pub fn context_of(&self, file_name: &str) -> Option<ListedContext> {
-        stems_of(file_name).iter().find_map(|stem| self.runs.get(stem)).map(context_from)
+        let name = unwrapped(file_name);
+        let run = run_of(&name);
+        // A converter may add its ending to a data file's whole name, as in `run.raw.mgf`.
+        let converted = || {
+            let stems = std::iter::successors(Some(run), |stem| Some(run_of(stem)));
+            self.runs.get(run_of(stems.take(MAX_ENDINGS).find(|it| self.files.contains(*it))?))
+        };
+        self.runs.get(run).or_else(converted).map(context_from)
     }
 
     /// Likewise by all rows, for a library that was made of all the data files.
@@ -157,17 +178,19 @@ fn columns_of(header: &Header) -> Columns {
     columns
 }
 
-/// The name in lower case, and then with one ending fewer at a time. A converter or an archiver adds
-/// its own to the others, as in `run.raw.mgf`. All before a vendor's ending is the run's name.
-fn stems_of(file: &str) -> Vec<String> {
-    let name = file.rsplit(['/', '\\']).find(|it| !it.is_empty()).unwrap_or(file).to_lowercase();
-    let mut is_bare = false;
-    let shorter = |name: &String| {
-        let ending = ENDINGS.iter().find(|it| !is_bare && name.ends_with(*it))?;
-        is_bare = [".raw", ".d", ".wiff", ".wiff2"].contains(ending);
-        name.strip_suffix(ending).map(str::to_owned)
-    };
-    std::iter::successors(Some(name), shorter).take(MAX_ENDINGS + 1).collect()
+/// The name in lower case, without its folder and what an archiver has added.
+fn unwrapped(file: &str) -> String {
+    let mut name =
+        file.rsplit(['/', '\\']).find(|it| !it.is_empty()).unwrap_or(file).to_lowercase();
+    while let Some(inner) = WRAPPERS.iter().find_map(|it| name.strip_suffix(it)) {
+        name.truncate(inner.len());
+    }
+    name
+}
+
+/// Only one ending goes, since `run.D.mzML` is another run than `run.mzML`.
+fn run_of(name: &str) -> &str {
+    FORMATS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name)
 }
 
 /// What one row says of a field, or why that cannot be used.
@@ -213,7 +236,8 @@ fn term_in(cell: &str) -> (&str, Option<&str>) {
 fn context_from(values: &Values) -> ListedContext {
     let (mut context, mut unset) = (DepositContext::default(), Vec::new());
     for (&field, Said { values, doubt, tags }) in values {
-        if values.is_empty() {
+        // The other samples' values would pass for the whole run's.
+        if values.is_empty() || doubt.is_some() {
             unset.push((field, doubt.clone()));
             continue;
         }
@@ -345,5 +369,38 @@ mod tests {
         ]);
         let context = sdrf.unwrap().context_of_all().context;
         assert_eq!(context.encoded().trim(), "ETD and HCD (MS:1002631)\tTMTpro");
+    }
+
+    #[test]
+    fn a_run_whose_name_ends_like_a_format_is_another_run() {
+        let header = "characteristics[disease] / comment[data file]";
+        let both = read(&[
+            header,
+            "anonymized / a.mzML.gz",
+            "HIV / a.D.mzML",
+            "HIV / b.D.mzML",
+            "HIV / c.raw",
+        ])
+        .unwrap();
+        assert!(both.context_of("a.mgf").unwrap().context.is_empty());
+        assert_eq!(both.context_of("a.D.mgf").unwrap().context.get(Field::Disease), Some("HIV"));
+        assert!(both.context_of("b.mgf").is_none() && both.context_of("c.D.mgf").is_none());
+    }
+
+    #[test]
+    fn one_unclear_place_leaves_its_run_without_a_country() {
+        let header = "characteristics[country] / comment[data file]";
+        let sdrf = read(&[header, "Kenya / a.raw", "UG, Gulu / a.raw"]).unwrap();
+        let ListedContext { context, unset } = sdrf.context_of_all();
+        assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("Gulu"));
+    }
+
+    #[test]
+    fn a_tag_of_an_unknown_name_is_known_by_its_accession() {
+        let sdrf = read(&[
+            "comment[label] / comment[modification parameters] / comment[data file]",
+            "TMT127N / NT=TMTpro16plex;AC=UNIMOD:2016 / a.raw",
+        ]);
+        assert_eq!(sdrf.unwrap().context_of_all().context.get(Field::Label), Some("TMTpro"));
     }
 }
