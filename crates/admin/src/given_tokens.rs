@@ -63,6 +63,10 @@ impl AdminFolder {
         Ok(holders)
     }
 
+    pub fn has_given_name(&self, name: &str) -> anyhow::Result<bool> {
+        self.given_tokens()?.has(name)
+    }
+
     pub(crate) fn given_tokens(&self) -> anyhow::Result<GivenTokens<'_>> {
         let mut by_intakes = HashMap::<_, Vec<_>>::new();
         for path in files_in(&self.path.join(INTAKES))? {

@@ -193,7 +193,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     note(&act);
-    let outcome = match log::refuse_tokens(act.clone(), &path) {
+    let gives_names = matches!(
+        task,
+        Task::Invite(_) | Task::AddResearcher(_) | Task::AddResearchers(_) | Task::AddToGroup(_)
+    );
+    let outcome = match log::refuse_tokens(&act, gives_names, &path) {
         Ok(()) => carry_out(task, &path, &mut act.subjects).await,
         Err(refusal) => Err(refusal),
     };

@@ -137,3 +137,12 @@ async fn a_request_whose_body_is_held_back_ends_with_its_token() {
     request.read_exact(&mut status).unwrap();
     assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 401");
 }
+
+#[tokio::test]
+async fn a_token_of_anybody_is_no_name() {
+    let (operator, token) = (Operator::of_labs(1).await, "5e".repeat(20));
+    for words in ["add-researcher ", "add-researcher ada --group=core,", "invite "] {
+        assert!(operator.fail(&format!("admin {words}{token}")).contains("looks like a token"));
+    }
+    assert!(!operator.run("admin researchers").contains(&token));
+}

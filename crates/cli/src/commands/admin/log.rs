@@ -78,12 +78,20 @@ pub fn own_act() -> Act {
 }
 
 /// A token that became the name of a researcher, a group or a lab would be shown to others.
-pub fn refuse_tokens(mut act: Act, folder: &Path) -> anyhow::Result<()> {
+/// The folder knows no curator's token, so a command that `gives_names` refuses all of that shape.
+pub fn refuse_tokens(act: &Act, gives_names: bool, folder: &Path) -> anyhow::Result<()> {
     let Ok(folder) = AdminFolder::open(folder) else { return Ok(()) };
-    if let Some(name) = folder.holders_of(&act.hide_tokens())?.first() {
+    let hidden = act.clone().hide_tokens();
+    if let Some(name) = folder.holders_of(&hidden)?.first() {
         anyhow::bail!(
             "an argument is a token of {name}, so nothing was done. Commands take names. To end \
              that token, run `spectramesh admin revoke-researcher {name}`"
+        );
+    }
+    for word in act.command.iter().filter(|_| gives_names).flat_map(|it| it.split(['=', ','])) {
+        anyhow::ensure!(
+            !hidden.iter().any(|it| it == word) || folder.has_given_name(word)?,
+            "an argument looks like a token, so nothing was done. Commands take names"
         );
     }
     Ok(())
