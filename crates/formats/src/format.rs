@@ -7,6 +7,7 @@ use crate::advice::SQLITE_MAGIC;
 use crate::fields::{is_comment, starts_with};
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::FileError;
+use crate::readers::Readers;
 use crate::sheet::Header;
 
 /// The columns by which a library with a row for each fragment is known.
@@ -145,6 +146,11 @@ pub(crate) fn is_of_a_joined_file(line: &[u8]) -> bool {
     !is_comment(line)
         && (memchr::memchr_iter(b'>', line).any(ends_a_spectrum)
             || speaks_of_precursors(line) && heads_transitions(&Header::roughly(line)))
+}
+
+/// Whether XML goes on in a peak's line, since the file that it was joined to had no last line break.
+pub(crate) fn ends_in_xml(line: &[u8], readers: Readers) -> bool {
+    line.ends_with(b">") && readers == Readers::Current && is_of_a_joined_file(line)
 }
 
 /// It spares most lines the parsing.

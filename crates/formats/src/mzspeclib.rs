@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use crate::fields::{self, Charge, is, split_at, starts_with};
-use crate::format::is_of_a_joined_file;
+use crate::format::{ends_in_xml, is_of_a_joined_file};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
+use crate::protein_fields::{lists_accessions, lists_proteins};
 use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::record::{Parser, Record};
@@ -31,6 +32,14 @@ enum Section {
     Other,
 }
 
+/// The ways to list proteins, from the surest.
+#[derive(Clone, Copy, Debug)]
+enum Listing {
+    Accession,
+    OtherAttribute,
+    Name,
+}
+
 /// What a section says. Its own attributes override those that it takes from a set.
 #[derive(Clone, Debug, Default)]
 struct Attributes {
@@ -45,7 +54,10 @@ struct Attributes {
     proforma: Option<String>,
     stripped_sequence: Option<String>,
     decoy: Option<bool>,
-    proteins: Option<Proteins>,
+    /// What each [`Listing`] makes the entry. The first that is there decides.
+    proteins: [Option<Proteins>; 3],
+    /// The last "other attribute name" was that of a list of proteins.
+    listing_follows: Option<Listing>,
     /// The last "other attribute name" asked whether this is a decoy.
     decoy_flag_follows: bool,
 }
@@ -57,7 +69,11 @@ impl Attributes {
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
         let (is_current, earlier_mark) = (readers == Readers::Current, self.decoy);
         match accession {
-            b"MS:1003061" => self.name = text(),
+            b"MS:1003061" => {
+                self.name = text();
+                self.decoy =
+                    self.decoy.max((is_current && value.starts_with(b"DECOY_")).then_some(true));
+            }
             b"MS:1003063" => self.usi = text(),
             b"MS:1003208" => self.experimental_mz = fields::mass("the precursor m/z", value)?,
             b"MS:1000744" => self.selected_mz = fields::mass("the selected ion m/z", value)?,
@@ -69,13 +85,21 @@ impl Attributes {
             b"MS:1000889" if self.proforma.is_none() => self.proforma = text(),
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
-            b"MS:1000885" => {
-                let more = Proteins::in_library(value, readers);
-                self.proteins = Some(self.proteins.map_or(more, |so_far| so_far.min(more)));
+            b"MS:1000885" => self.add_proteins(Listing::Accession, value, readers),
+            b"MS:1000886" if is_current => self.add_proteins(Listing::Name, value, readers),
+            b"MS:1003275" => {
+                self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy");
+                let listing =
+                    if lists_accessions(value) { Listing::OtherAttribute } else { Listing::Name };
+                self.listing_follows = (is_current && lists_proteins(value)).then_some(listing);
             }
-            b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
             b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
                 self.decoy = Some(true)
+            }
+            b"MS:1003276" => {
+                if let Some(listing) = self.listing_follows.take() {
+                    self.add_proteins(listing, value, readers);
+                }
             }
             _ if is_decoy_term(accession) => {
                 let names_a_kind = is_current && is_decoy_term(value);
@@ -86,6 +110,12 @@ impl Attributes {
         // A decoy may have a second origin, such as "predicted spectrum".
         self.decoy = self.decoy.max(earlier_mark.filter(|_| is_current));
         Ok(())
+    }
+
+    fn add_proteins(&mut self, listing: Listing, list: &[u8], readers: Readers) {
+        let (verdict, more) =
+            (&mut self.proteins[listing as usize], Proteins::in_library(list, readers));
+        *verdict = Some(verdict.map_or(more, |so_far| so_far.min(more)));
     }
 
     /// Fills in what this section leaves unsaid.
@@ -103,7 +133,7 @@ impl Attributes {
             self.stripped_sequence.take().or_else(|| set.stripped_sequence.clone());
         // Writers copy "observed spectrum" from the set `all` into entries that name a decoy set.
         self.decoy = self.decoy.max(set.decoy);
-        self.proteins = self.proteins.or(set.proteins);
+        self.proteins = std::array::from_fn(|nth| self.proteins[nth].or(set.proteins[nth]));
     }
 }
 
@@ -216,6 +246,9 @@ impl Sets {
         record: &mut Record,
     ) -> Result<(), Fault> {
         match (open.kind, attribute(line.text)) {
+            (Section::Peaks, _) if ends_in_xml(line.text, self.readers) => {
+                Err(Fault::Stray(excerpt(line.text)))
+            }
             (Section::Peaks, _) => record.peaks.push(line),
             (_, None) if line.text[0].is_ascii_digit() => Err(Fault::Stray(excerpt(line.text))),
             (Section::Other, _) | (_, None) => Ok(()),
@@ -248,7 +281,7 @@ impl Sets {
 fn finish(entry: Attributes, record: &mut Record) {
     record.usi = entry.usi;
     record.decoy = entry.decoy == Some(true);
-    record.add_proteins(entry.proteins.unwrap_or(Proteins::Target));
+    record.add_proteins(entry.proteins.into_iter().flatten().next().unwrap_or(Proteins::Target));
     record.charge = entry.charge.or(record.peptide_charge());
     let from_mass = entry.neutral_mass.zip(record.charge.known());
     let from_mass = from_mass.map(|(mass, charge)| mass / f64::from(charge) + PROTON);

@@ -51,7 +51,7 @@ impl People {
         let is_header = |header: &Header| {
             name_in(header).is_some_and(|it| !header.written[it].contains([',', ';']))
         };
-        let opened = Sheet::open(saved_by_hand(input, file)?, is_header, heads_another);
+        let opened = Sheet::open(saved_by_hand(input, file)?, is_header, |_| false);
         let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
             return Err(unreadable(
                 "it has no column called name or email; save it as CSV, with a first row such as \
@@ -73,6 +73,11 @@ impl People {
         };
         let unread = sheet.header.written.iter().enumerate().filter(is_unread);
         let unread_columns = unread.map(|(_, title)| title.clone()).collect();
+        let own = sheet.header.folded.clone();
+        sheet.heads_another = Box::new(move |line| {
+            let as_name = name.and_then(|at| line.folded.get(at)).filter(|it| !it.is_empty());
+            heads_another(line, name == Some(0) || as_name.is_none_or(|it| own.contains(it)))
+        });
         let mut rows = Vec::new();
         while let Some(row) = sheet.next().map_err(faulty)? {
             if row.is_named() && row.is_short() {
@@ -89,12 +94,14 @@ impl People {
     }
 }
 
-/// Some titles alone may be values, as in a group called `researcher`.
-fn heads_another(line: &Header) -> bool {
+/// Some titles alone may be values, as in a group or a position called `researcher`. Those count
+/// only in the first cell, if `first_tells`. No header has an address.
+fn heads_another(line: &Header, first_tells: bool) -> bool {
     let titles = [NAME, EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| line.column(names));
-    titles.iter().flatten().count() > 1
-        || titles[0] == Some(0)
-        || line.column("name username email emailaddress groups").or(titles[3]).is_some()
+    let has_titles = titles.iter().flatten().count() > 1
+        || first_tells && titles[0] == Some(0)
+        || line.column("name username email emailaddress groups").or(titles[3]).is_some();
+    has_titles && !line.written.iter().any(|cell| cell.contains('@') && !cell.contains(' '))
 }
 
 #[cfg(test)]
@@ -147,5 +154,18 @@ mod tests {
         assert!(read(b"name,groups\n10234,hill,core\n").unwrap_err().contains("more cells"));
         assert!(read(b"name\tgroups\nada\thill\t2030-01-01\n").is_err());
         assert_eq!(read(b"\"name\"\t\"groups\"\n\"1\"\t\"ada\"\t\"a\"\n").unwrap(), ["ada/a"]);
+    }
+
+    #[test]
+    fn a_value_that_reads_like_a_title_makes_no_header() {
+        for sheet in [
+            "Position,Name,Email\nResearcher,ada,ada@hill.example\n",
+            "Position,Name\nResearcher,ada\n",
+            "Name,Email,Contact\nada,ada@hill.example,E-mail\n",
+        ] {
+            assert_eq!(read(sheet.as_bytes()).unwrap(), ["ada/"], "{sheet}");
+        }
+        assert!(read(b"team,user\nhill,ada\nuser,team\n").is_err());
+        assert!(read(b"name,email\nada,ada@hill.exampleemail,name\n").is_err());
     }
 }

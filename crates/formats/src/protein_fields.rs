@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use crate::problem::Fault;
-use crate::proteins::Proteins;
+use crate::proteins::{Proteins, may_be_entry_name};
 use crate::readers::Readers;
 use crate::text::excerpt;
 
@@ -20,10 +20,18 @@ const ACCESSIONS: [&str; 8] = [
 ];
 /// A decoy may keep its target's name, so this can only show that an entry is a decoy.
 const NAME: &str = "proteinname";
+/// These keep a decoy's mark, which a tool may strip for the others.
+const VERBATIM: [&str; 2] = ["proteingroup", "proteinid"];
+/// What tools write where they have no protein. Folded.
+const PLACEHOLDERS: [&str; 5] = ["none", "null", "na", "nan", "unknown"];
 
 /// Whether a field or a column of this name lists proteins.
 pub(crate) fn lists_proteins(key: &[u8]) -> bool {
-    ACCESSIONS.iter().chain(&[NAME]).any(|name| is_called(key, name))
+    lists_accessions(key) || is_called(key, NAME)
+}
+
+pub(crate) fn lists_accessions(key: &[u8]) -> bool {
+    ACCESSIONS.iter().any(|name| is_called(key, name))
 }
 
 fn is_called(key: &[u8], name: &str) -> bool {
@@ -45,16 +53,21 @@ pub(crate) struct ProteinFields {
     decoy: Option<Listing>,
     target: Option<Listing>,
     is_in_doubt: bool,
+    has_verbatim_target: bool,
 }
 
 impl ProteinFields {
     pub fn add(&mut self, key: &[u8], list: &[u8], readers: Readers) {
         let shows_targets = readers == Readers::Current
             && !is_called(key, NAME)
-            && list.iter().any(u8::is_ascii_alphabetic);
+            && list.iter().any(u8::is_ascii_alphabetic)
+            && !PLACEHOLDERS.iter().any(|word| is_called(list, word));
         let first = match Proteins::in_library(list, readers) {
             Proteins::Decoy => &mut self.decoy,
-            Proteins::Target if shows_targets => &mut self.target,
+            Proteins::Target if shows_targets => {
+                self.has_verbatim_target |= VERBATIM.iter().any(|name| is_called(key, name));
+                &mut self.target
+            }
             other => return self.is_in_doubt |= other == Proteins::InDoubt,
         };
         first.get_or_insert_with(|| Listing { key: key.to_vec(), list: list.to_vec() });
@@ -75,6 +88,14 @@ impl ProteinFields {
             (None, _) => Ok(Proteins::Target),
             // A field that is repeated is one list.
             (Some(decoy), Some(target)) if decoy.key == target.key => Ok(Proteins::Target),
+            (Some(decoy), Some(target))
+                if self.has_verbatim_target
+                    && is_called(&decoy.key, NAME)
+                    && may_be_entry_name(&decoy.list)
+                    && !target.is_cut_from(decoy) =>
+            {
+                Ok(Proteins::Target)
+            }
             (Some(decoy), Some(target)) if !target.is_cut_from(decoy) => Err(Fault::Cell(format!(
                 "{} is \"{}\", which has only decoys, but {} is \"{}\"; correct one of them, or mark \
                  the entry with a Decoy of 1",

@@ -32,7 +32,7 @@ impl Proteins {
         let is_count = |it: &&str| it.trim_end_matches(separators).trim().parse::<u64>().is_ok();
         let names = String::from_iter(list.split_inclusive(separators).filter(|it| !is_count(it)));
         let is_decoy = match readers {
-            Readers::Current => is_decoy_protein,
+            Readers::Current => is_decoy_in_library,
             Readers::Of030 => has_decoy_prefix,
         };
         Self::in_list(&names, &separators, is_decoy)
@@ -74,24 +74,42 @@ fn may_be_accession(word: &str) -> bool {
     word.starts_with(char::is_alphabetic) && word.contains(|it: char| it.is_ascii_digit())
 }
 
-/// The one rule, for libraries and for search engines' tables.
+/// For search engines' tables, which nearly all have decoys.
 pub(crate) fn is_decoy_protein(name: &str) -> bool {
+    has_clear_mark(name) || accession_of(name).to_ascii_lowercase().ends_with("_rev")
+}
+
+/// Most libraries have no decoys, and any strain's Rev protein may be written like `HXB2_Rev`. So
+/// here that ending counts only where it was added to one of UniProt's names.
+fn is_decoy_in_library(name: &str) -> bool {
+    let is_uniprots = |rest: &str| match (rest.rsplit_once('|'), rest.as_bytes()) {
+        (Some((_, entry_name)), _) => {
+            (rest.starts_with("sp|") || rest.starts_with("tr|")) && entry_name.contains('_')
+        }
+        (None, [b'A'..=b'Z', b'0'..=b'9', .., b'0'..=b'9']) => matches!(rest.len(), 6 | 10),
+        _ => false,
+    };
+    let mut rests = ["_rev", "_REV"].iter().filter_map(|it| accession_of(name).strip_suffix(it));
+    has_clear_mark(name) || rests.any(is_uniprots)
+}
+
+fn has_clear_mark(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
     let accession = accession_of(&lower);
-    // A human protein is called so, and a virus's Rev may be written `HIV1_Rev`.
+    // A human protein is called so.
     let is_receptor = lower.starts_with("decoy receptor");
-    let is_virus = |it: &str| {
-        !it.contains(['_', '|'])
-            && LENTIVIRUSES.iter().chain(&["HIV"]).any(|virus| starts_with(it.as_bytes(), virus))
-    };
     has_decoy_prefix(name)
         || lower.starts_with("decoy") && !is_receptor
-        || accession.strip_suffix("_rev").is_some_and(|rest| !is_virus(rest))
         || ["#decoy#", "random_", "reversed_", "shuffled_", "##"]
             .iter()
             .any(|it| lower.starts_with(it))
         || ["_reversed", ":reversed", "_decoy"].iter().any(|it| accession.ends_with(it))
         || accession.contains("_reversed|")
+}
+
+/// UniProt calls a protein Rev of any species so, as in `REV_ARATH`.
+pub(crate) fn may_be_entry_name(name: &[u8]) -> bool {
+    name.strip_prefix(b"REV_").is_some_and(|species| species.len() <= MAX_SPECIES_LETTERS)
 }
 
 fn has_decoy_prefix(name: &str) -> bool {

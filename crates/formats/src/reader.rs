@@ -23,7 +23,8 @@ pub fn open(path: &Path) -> Result<File, FileError> {
         return Err(FileError::Folder { file, advice: advice::for_folder(path) });
     }
     if let Some(reason) = unfinished_database::check(path) {
-        return Err(FileError::Unreadable { file, reason });
+        // It may become readable while its own bytes stay the same.
+        return Err(FileError::Disk { file, reason });
     }
     File::open(path)
         .map_err(|error| FileError::Disk { file, reason: format!("cannot read it: {error}") })
@@ -56,13 +57,13 @@ pub fn read_library_in<'a>(
 }
 
 /// Like [`read_library_in`], by the rules of these readers.
-pub fn read_library_as<'a>(
+pub fn read_library_as<'a, 'b>(
     readers: Readers,
-    scratch: &Path,
+    scratch: impl Into<Option<&'b Path>>,
     source: impl Read + Send + 'a,
     file_name: &str,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(readers, Some(scratch), source, file_name).map(LibraryReader::of)
+    Records::open_in(readers, scratch.into(), source, file_name).map(LibraryReader::of)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.

@@ -9,6 +9,7 @@ use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
 use crate::protein_fields::ProteinFields;
 use crate::proteins::Proteins;
+use crate::readers::Readers;
 use crate::reference::labelled_scan;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
@@ -45,6 +46,8 @@ pub struct PeptideRules {
     pub fixed: Vec<FixedModification>,
     /// Reads `TMT` as TMT6plex, and adds to the N-terminus what the precursor proves it to lack.
     pub is_massive_kb: bool,
+    /// Whose way of placing those labels is taken.
+    pub readers: Readers,
     /// Takes a peptide whatever its precursor.
     #[cfg(feature = "any-mass")]
     pub any_mass: bool,
@@ -223,7 +226,7 @@ impl Record {
         let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
         let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
         let peptide = peptide.and_then(|it| match rules.is_massive_kb {
-            true => it.with_proven_tags(spectrum.precursor_mz, charge),
+            true => it.with_proven_tags(spectrum.precursor_mz, charge, rules.readers),
             false => Ok(it),
         });
         let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;

@@ -7,6 +7,7 @@ use csv::{ByteRecord, ReaderBuilder};
 
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::{Fault, Finding};
+use crate::readers::Readers;
 use crate::text::excerpt;
 use crate::transcoding::decode;
 
@@ -83,7 +84,8 @@ pub(crate) struct Sheet<'a> {
     pub is_whole: fn(&[u8]) -> bool,
     /// A row with tabs may have cells past the header's last.
     pub may_overflow: bool,
-    heads_another: HeaderTest,
+    pub readers: Readers,
+    pub heads_another: HeaderTest,
     /// The header's columns, up to the last that has a name.
     named: usize,
     /// Where the last row had a number, which a header has not. It spares most rows a closer look.
@@ -130,6 +132,7 @@ impl<'a> Sheet<'a> {
                         has_row_names,
                         is_whole: |_| false,
                         may_overflow: false,
+                        readers: Readers::Current,
                         heads_another: Box::new(heads_another),
                         number_at: None,
                     };
@@ -179,6 +182,12 @@ impl<'a> Sheet<'a> {
 
     fn repeats_header(&mut self) -> Result<bool, Fault> {
         let record = &self.record;
+        if self.readers == Readers::Of030 {
+            let mut pairs = record.iter().map(<[u8]>::trim_ascii).zip(&self.header.written);
+            return Ok(pairs.all(|(cell, name)| {
+                cell.strip_prefix(BYTE_ORDER_MARK).unwrap_or(cell) == name.as_bytes()
+            }));
+        }
         let is_number = |cell: &[u8]| {
             cell.first().is_some_and(u8::is_ascii_digit)
                 && cell.iter().all(|byte| b"0123456789.,eE+-".contains(byte))

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crate::fields::Charge;
-use crate::format::{FRAGMENT, PRECURSOR, heads_transitions};
+use crate::format::{FRAGMENT, PRECURSOR, ends_in_xml, heads_transitions};
 use crate::lines::Lines;
 use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
@@ -45,6 +45,7 @@ struct Columns {
     decoy: Option<usize>,
     proteins: Vec<usize>,
     naming: [Option<usize>; 3],
+    last: usize,
 }
 
 /// The entries of one precursor m/z, while their rows are read.
@@ -70,9 +71,7 @@ pub(crate) struct Transitions<'a> {
 impl<'a> Transitions<'a> {
     pub fn open(lines: Lines<'a>, file: &str, readers: Readers) -> Result<Self, FileError> {
         let is_current = readers == Readers::Current;
-        let opened = Sheet::open(lines, heads_transitions, move |line| {
-            is_current && line.column(PRECURSOR).is_some()
-        });
+        let opened = Sheet::open(lines, heads_transitions, |line| line.column(PRECURSOR).is_some());
         let lacks = |column: &str| FileError::Unreadable {
             file: file.to_owned(),
             reason: format!("it is a library with a row for each fragment, but has no {column}"),
@@ -81,7 +80,7 @@ impl<'a> Transitions<'a> {
             Opened::Sheet(sheet) => sheet,
             Opened::NoHeader(_) => return Err(lacks("header")),
         };
-        sheet.may_overflow = !is_current;
+        (sheet.readers, sheet.may_overflow) = (readers, !is_current);
         let header = &sheet.header;
         let required = |names, called| header.column(names).map(Some).ok_or_else(|| lacks(called));
         let first_peptide = required(PEPTIDE, "column ModifiedPeptide")?;
@@ -106,6 +105,7 @@ impl<'a> Transitions<'a> {
             decoy: header.column("decoy isdecoy"),
             proteins,
             naming: NAMING.map(|names| header.column(names)),
+            last: header.folded.len() - 1,
         };
         let (open, ready, seen) = Default::default();
         Ok(Self { sheet, columns, open, ready, seen })
@@ -252,6 +252,10 @@ impl Columns {
     }
 
     fn peak_of(&self, row: &Row<'_>) -> Result<(f64, f64), Fault> {
+        let last = row.bytes(Some(self.last)).unwrap_or_default();
+        if ends_in_xml(last, self.readers) {
+            return Err(Fault::Stray(excerpt(last)));
+        }
         let number = |column| match row.number(column) {
             Ok(Some(number)) if number.is_finite() => Ok(number),
             _ => Err(Fault::Cell(row.complaint(column, "is not a finite number"))),

@@ -1,6 +1,7 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
 mod context_flags;
+mod library;
 mod sources;
 mod table_flags;
 
@@ -14,12 +15,13 @@ use api::{Answer, ContextFields, DepositReceipt, Question};
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
-    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, TableRules,
-    open,
+    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Readers, Summary,
+    TableRules, open,
 };
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::ContextFlags;
+use self::library::Library;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
 use crate::connection::Connection;
@@ -133,6 +135,7 @@ impl Selection {
                 name,
                 skip_invalid,
                 sources: None,
+                library: None,
                 marks: Vec::new(),
                 only_new: false,
                 left_out,
@@ -168,10 +171,15 @@ impl Selection {
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
-        match table {
-            Some(table) => self.join(spectra, name, table, &mut rewritten)?,
-            None => self.modify(spectra, name, &mut rewritten)?,
-        }
+        let library = match table {
+            Some(table) => self.join(spectra, name, table, &mut rewritten).map(|()| None)?,
+            None => {
+                let library =
+                    Library { file: spectra.file.try_clone()?, rules: self.fixed.rules() };
+                library.convert(Readers::Current, name, &mut rewritten)?;
+                Some(library)
+            }
+        };
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
         Ok(Prepared {
@@ -179,6 +187,7 @@ impl Selection {
             name: name.to_owned(),
             skip_invalid: false,
             sources: Some(sources.to_string()),
+            library,
             marks: sources::marks(spectra.rewound()?, name)?,
             only_new: false,
             left_out: Some(left_out),
@@ -233,30 +242,6 @@ impl Selection {
         }));
         Ok(())
     }
-
-    /// Writes the library with its fixed modifications, each entry in its old place.
-    fn modify(
-        &self,
-        library: &Input<'_>,
-        name: &str,
-        out: &mut Rewritten<'_>,
-    ) -> anyhow::Result<()> {
-        let mut next_index = 0;
-        let items = formats::read_library(library.rewound()?, name)?;
-        let mut items = items.with_rules(self.fixed.rules());
-        for item in &mut items {
-            if let Ok(LibraryItem::Entry(entry)) = &item {
-                for _ in next_index..entry.index {
-                    formats::mgf::write_placeholder(&mut out.mgf)?;
-                }
-                next_index = entry.index + 1;
-            }
-            out.add(item)?;
-        }
-        out.warn_of(items.warnings());
-        ensure!(out.receipt.spectra > 0, "{name} has no entry that can be deposited");
-        Ok(())
-    }
 }
 
 /// A deposit that is ready to be sent.
@@ -267,6 +252,8 @@ pub struct Prepared {
     skip_invalid: bool,
     /// The digest of the curator's files and choices, if they were converted.
     sources: Option<String>,
+    /// The library that was converted, if it is one.
+    library: Option<Library>,
     marks: Vec<u64>,
     /// Whether the lab is to compare it with all its deposits.
     pub only_new: bool,
@@ -291,27 +278,27 @@ impl Prepared {
 
     /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, sources, marks, only_new, left_out, account, context } =
-            self;
-        account.iter().for_each(say);
-        let (skip_invalid, sources) = (*skip_invalid, sources.as_deref());
-        let upload = Upload {
-            file,
-            name,
-            skip_invalid,
-            sources,
-            marks,
-            only_new: *only_new,
-            answer,
-            context,
+        self.account.iter().for_each(say);
+        let saved = match lab.deposit(self.upload(&self.file, answer)).await {
+            Ok(saved) => saved,
+            Err(error) => {
+                let error = error.into();
+                return self.send_as_030(lab, &error).await?.ok_or(error);
+            }
         };
-        let saved = lab.deposit(upload).await?;
-        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out.clone()
+        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) =
+            self.left_out.clone()
         else {
             return Ok(saved);
         };
         let warnings = [&saved.warnings[..], &warnings].concat();
         Ok(DepositReceipt { decoys, skipped, problems, warnings, ..saved })
+    }
+
+    fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
+        let Self { name, skip_invalid, sources, marks, only_new, context, .. } = self;
+        let (skip_invalid, sources, only_new) = (*skip_invalid, sources.as_deref(), *only_new);
+        Upload { file, name, skip_invalid, sources, marks, only_new, answer, context }
     }
 }
 

@@ -237,6 +237,31 @@ async fn a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit
     }
 }
 
+#[tokio::test]
+async fn a_library_that_0_3_0_converted_with_a_decoy_is_confirmed_restored_and_replaced() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let curator = lab.curator(LAB);
+    let mgf = |more| {
+        format!("BEGIN IONS\nPEPMASS=270.655\nCHARGE=2+\nSEQ=PEPK{more}\n200.1 5\nEND IONS\n")
+    };
+    let library = mgf("") + &mgf("\nPROTEIN_IDS=rev_P1");
+    fs::write(folder.path().join("a.mgf"), &library).unwrap();
+    let mut sources = blake3::Hasher::new_derive_key("spectramesh sources 1");
+    sources.update(blake3::hash(library.as_bytes()).as_bytes()).update(b"fixed=Butyryl@K\0");
+    let query = format!("name=a.mgf&revision=3&sources={}", sources.finalize());
+    curator.save(&query, mgf("[Butyryl]").repeat(2).into_bytes()).await;
+    let deposit = async |flag| {
+        let mut command =
+            curator.command(&format!("deposit a.mgf --fixed-modification Butyryl@K{flag}"));
+        String::from_utf8(command.current_dir(&folder).output().await.unwrap().stdout).unwrap()
+    };
+    says(&deposit("").await, "add --replace");
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1]);
+    says(&deposit("").await, "as deposit 1, with 2 spectra");
+    says(&deposit(" --replace").await, "as deposit 2, with 1 spectra");
+}
+
 /// What a client sends for the sources `seed`, whatever its readers made of them.
 async fn send(curator: &Curator, seed: u32, bytes: &[u8], answer: &str) -> Result<u32, String> {
     let query = format!("name=run.mgf&sources={seed:064}&revision=3{answer}");

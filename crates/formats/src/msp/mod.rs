@@ -5,7 +5,7 @@ mod counting;
 use self::counting::{Counting, Msp, OtherReading};
 use crate::Format;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
-use crate::format::is_of_a_joined_file;
+use crate::format::{ends_in_xml, is_of_a_joined_file};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{Origin, PROTON, Peptide, SiteList};
@@ -34,10 +34,16 @@ impl Entries<'_> {
     fn seek_entry(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         // The last line of a block of fields that say what an entry is.
         let mut block_end = None;
+        // A decoy's mark that follows an entry's peaks.
+        let mut stray_mark = None;
         while let Some(line) = self.lines.next()? {
             let here = |fault| Finding::between_entries(fault, Some(line.number));
             let follows_block = block_end.is_some_and(|end| end + 1 == line.number);
             if starts_with(line.text, NAME) {
+                if let Some(mark) = stray_mark.filter(|_| !follows_block) {
+                    self.lines.put_back();
+                    return Err(mark);
+                }
                 self.stray_reported = false;
                 let name = fields::string(line.text[NAME.len()..].trim_ascii());
                 let title = Some(name).filter(|name| !name.is_empty());
@@ -49,6 +55,9 @@ impl Entries<'_> {
             }
             if follows_block || !is_comment(line.text) && describes_an_entry(line.text) {
                 block_end = Some(line.number);
+                if index > 0 && self.readers == Readers::Current && read_alone(line.text).1.decoy {
+                    stray_mark = Some(here(Fault::Stray(excerpt(line.text))));
+                }
             }
             if is_cut_name(&line) {
                 return Err(here(Fault::CutOff));
@@ -60,7 +69,7 @@ impl Entries<'_> {
                 return Err(here(Fault::Stray(excerpt(line.text))));
             }
         }
-        Ok(None)
+        stray_mark.map_or(Ok(None), Err)
     }
 
     fn next(&mut self, index: u32) -> Result<Option<(Record, Counting)>, Finding> {
@@ -78,7 +87,9 @@ impl Entries<'_> {
                 break;
             };
             let (text, number) = (line.text, line.number);
-            let outcome = if is_peak(text) {
+            let outcome = if is_peak(text) && ends_in_xml(text, self.readers) {
+                Err(Fault::Stray(excerpt(text)))
+            } else if is_peak(text) {
                 record.peaks.push(&line)
             } else if is_comment(text) {
                 Ok(())
@@ -104,14 +115,20 @@ impl Entries<'_> {
 
 /// Whether a line outside the entries gives modifications, a charge, a precursor or a decoy's mark.
 fn describes_an_entry(line: &[u8]) -> bool {
-    let Some((key, value)) = split_at(line, b':') else { return false };
-    let (mut header, mut record) = (Header::default(), Record::default());
-    let _ = header.read(&mut record, key, value);
-    record.judge_proteins();
+    let (header, record) = read_alone(line);
     header.modifications.is_some()
         || record.decoy
         || record.charge != Charge::Unstated
         || record.precursor_mz.is_some()
+}
+
+fn read_alone(line: &[u8]) -> (Header, Record) {
+    let (mut header, mut record) = (Header::default(), Record::default());
+    if let Some((key, value)) = split_at(line, b':') {
+        let _ = header.read(&mut record, key, value);
+        record.judge_proteins();
+    }
+    (header, record)
 }
 
 fn is_cut_name(line: &Line<'_>) -> bool {

@@ -3,6 +3,7 @@
 use super::modification::Modification;
 use super::precursor::{ISOTOPE_STEP, is_close_but_for_isotopes};
 use super::{Draft, PROTON, Peptide, PeptideError, Site, notation, unimod};
+use crate::readers::Readers;
 
 /// The files list one modification for the first residue, so its own hides any of these.
 const HIDDEN_BY_THE_FIRST: [&str; 3] = ["Acetyl", "Carbamyl", "Ammonia-loss"];
@@ -10,13 +11,18 @@ const LABEL: &str = "TMT6plex";
 
 impl Peptide {
     /// `TMT` becomes TMT6plex. A free N-terminus gets what the precursor proves it to lack.
-    pub(crate) fn with_proven_tags(self, mz: f64, charge: u8) -> Result<Self, PeptideError> {
+    pub(crate) fn with_proven_tags(
+        self,
+        mz: f64,
+        charge: u8,
+        readers: Readers,
+    ) -> Result<Self, PeptideError> {
         let known = |name| unimod::by_name(name).expect("it is Unimod's name");
         let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
         let mut lacking = (mz - PROTON) * f64::from(charge) - self.known_mass;
         let is_free = draft.modifications.iter().all(|it| it.0 != Site::NTerminus);
         // As under its full name, it takes a free N-terminus sooner than a side chain but a lysine's.
-        let mut may_move = is_free && draft.residues[0] != b'K';
+        let mut may_move = is_free && draft.residues[0] != b'K' && readers == Readers::Current;
         for (site, label) in draft.modifications.iter_mut().filter(|it| it.1.name() == "TMT") {
             lacking -= known(LABEL).mass - known("TMT").mass;
             if *site == Site::Residue(0) && std::mem::take(&mut may_move) {

@@ -127,17 +127,32 @@ impl Peptide {
     /// Whether it has the other's residues, and each of its modifications at the same site. Two
     /// notations may name one modification differently, so only their masses can tell two apart.
     pub(crate) fn includes(&self, other: &Self) -> bool {
-        let [Ok(mut own), Ok(other)] = [self, other].map(|it| notation::parse(&it.proforma)) else {
+        let [Ok(own), Ok(other)] = [self, other].map(|it| notation::parse(&it.proforma)) else {
             return false;
         };
+        // Some notations put a terminus's modification on its residue, and add up what that has.
+        let merged = |site| match site {
+            Site::NTerminus => Site::Residue(0),
+            Site::CTerminus => Site::Residue(own.residues.len().saturating_sub(1)),
+            other => other,
+        };
+        let is_alike = |one: Option<f64>, other: Option<f64>| {
+            one.zip(other).is_none_or(|(one, other)| (one - other).abs() <= 0.5)
+        };
         own.residues == other.residues
-            && other.modifications.iter().all(|(site, wanted)| {
-                let is_it = |(at, found): &Placed| {
-                    let masses = found.mass().zip(wanted.mass());
-                    at == site && masses.is_none_or(|(one, other)| (one - other).abs() <= 0.5)
-                };
-                let place = own.modifications.iter().position(is_it);
-                place.map(|place| own.modifications.swap_remove(place)).is_some()
+            && other.modifications.iter().all(|(site, _)| {
+                let [mut found, wanted] = [&own, &other].map(|draft| {
+                    let here =
+                        draft.modifications.iter().filter(|it| merged(it.0) == merged(*site));
+                    Vec::from_iter(here.map(|it| it.1.mass()))
+                });
+                let [sum, wanted_sum] =
+                    [&found, &wanted].map(|it| it.iter().copied().sum::<Option<f64>>());
+                !found.is_empty() && sum.and(wanted_sum).is_some() && is_alike(sum, wanted_sum)
+                    || wanted.iter().all(|&mass| {
+                        let place = found.iter().position(|&it| is_alike(it, mass));
+                        place.map(|place| found.swap_remove(place)).is_some()
+                    })
             })
     }
 

@@ -55,6 +55,16 @@ fn read(
     Ok(record)
 }
 
+/// Whether this is a table of proteins that its writer laid out otherwise than BiblioSpec does.
+pub(super) fn has_other_proteins(database: &Connection, table: &str) -> bool {
+    let columns = match table {
+        "Proteins" => "id, accession",
+        "RefSpectraProteins" => "RefSpectraId, ProteinId",
+        _ => return false,
+    };
+    database.prepare(&format!("SELECT {columns} FROM {table}")).is_err()
+}
+
 fn proteins(database: &Connection, id: i64) -> rusqlite::Result<Proteins> {
     let mut listed = database.prepare_cached(
         "SELECT accession FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins

@@ -118,7 +118,7 @@ impl Library {
             // Not every writer makes the indexes without which each entry would scan a whole table.
             // The file's own are never used, since the check does not compare them with their tables.
             for (table, column) in schema.looked_up {
-                if has(table)? {
+                if has(table)? && !blib::has_other_proteins(&database, table) {
                     let index = format!("CREATE INDEX by_spectrum_{table} ON {table} ({column})");
                     database.execute_batch(&index).map_err(unreadable)?;
                     tables.push(*table);
@@ -227,6 +227,8 @@ fn distrust(database: &mut Connection) -> rusqlite::Result<()> {
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES)?;
     database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_STATEMENT_BYTES)?;
+    // The check opens every index, also one that its writer sorted in a way of its own.
+    database.collation_needed(|database, name| database.create_collation(name, str::cmp))?;
     database.progress_handler(MAX_SCHEMA_STEPS, Some(|| true))?;
     database.execute_batch(
         "PRAGMA cell_size_check = ON; PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;

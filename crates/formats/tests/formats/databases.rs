@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use spectramesh_formats::{open, read_library};
+use spectramesh_formats::{FileError, open, read_library};
 
 use crate::more_samples::blib;
 use crate::public_libraries::dlib;
@@ -52,6 +52,7 @@ fn a_database_is_refused_until_its_writer_has_finished() {
         let writer = rusqlite::Connection::open(&path).unwrap();
         writer.execute_batch(&format!("PRAGMA {begin}; DELETE FROM Modifications")).unwrap();
         assert!(open(&link).unwrap_err().to_string().contains("unfinished"), "{begin}");
+        assert!(matches!(open(&link), Err(FileError::Disk { .. })), "a watcher must try again");
         drop(writer);
         assert!(open(&link).is_ok(), "{begin}");
     }
@@ -97,4 +98,18 @@ fn plain_numbers_that_begin_like_a_compressed_array_are_read() {
         "0000a441".repeat(5)
     ));
     assert_eq!(entries(file)[0].spectrum.mz, mz);
+}
+
+#[test]
+fn a_writers_own_collation_or_table_of_proteins_is_no_damage() {
+    for own in [
+        "CREATE TABLE notes (a); CREATE INDEX sorted ON notes (a); INSERT INTO notes VALUES ('x');
+         PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE INDEX sorted ON notes (a COLLATE own)'
+         WHERE name = 'sorted'",
+        "CREATE TABLE Proteins (name)",
+        "CREATE TABLE Proteins (id, name); CREATE TABLE RefSpectraProteins (RefSpectraId, ProteinId)",
+    ] {
+        assert_eq!(entries(blib(own)).len(), 2, "{own}");
+    }
 }

@@ -4,6 +4,7 @@ use spectramesh_formats::{LibraryItem, Readers, read_library_as};
 
 use crate::more_samples::blib;
 use crate::public_libraries::dlib;
+use crate::scenes::{deposit, run_of};
 use crate::{any_mass, queries};
 
 fn read_by(readers: Readers, file: impl AsRef<[u8]>) -> Vec<String> {
@@ -105,6 +106,85 @@ fn an_mzspeclibs_decoy_may_name_its_kind_or_a_second_origin() {
              MS:1003270|proforma=PEPK/2\n<Peaks>\n200\t5\n\n"
         );
         assert_eq!(read(&file), ["decoy"]);
+        assert_eq!(read_by(Readers::Of030, &file), ["PEPK"]);
+    }
+}
+
+#[test]
+fn a_protein_called_rev_is_a_target_in_a_library() {
+    for protein in ["HXB2_Rev", "HIV-1_NL4-3_REV", "P04618_Rev"] {
+        files_with(protein).iter().for_each(|file| assert_ne!(read(file)[0], "decoy", "{protein}"));
+    }
+    for protein in ["P02769_rev", "sp|O15304|SIVA_HUMAN_REV"] {
+        files_with(protein).iter().for_each(|file| assert_eq!(read(file)[0], "decoy", "{protein}"));
+    }
+    let file = table("ModifiedPeptide,ProteinGroup,ProteinName", &["PEPK,Q9SE43,REV_ARATH"]);
+    assert_eq!(read(file), ["PEPK"]);
+}
+
+#[test]
+fn a_decoy_whose_gene_begins_like_a_virus_is_left_out() {
+    let peptides = ["LVNELTEFAK", "AEFVEVTK"];
+    let table = "scan~peptide~proteins\n1~LVNELTEFAK~ALB\n2~AEFVEVTK~SIVA1_REV\n";
+    deposit(table, &run_of(&peptides)).saves(&[peptides[0], "decoy"]);
+}
+
+#[test]
+fn a_placeholder_is_no_target() {
+    let file = table("ModifiedPeptide,ProteinGroup,UniprotId", &["PEPK,rev_P1,None"]);
+    assert_eq!(read(file), ["decoy"]);
+}
+
+#[test]
+fn a_notation_without_termini_names_the_same_peptide() {
+    let rows = [
+        "(UniMod:1)M(UniMod:35)EK,M[+58.0]EK",
+        "(UniMod:1)KER,K[+42.0]ER",
+        "(UniMod:888)AER,A[+140.1]ER",
+    ];
+    let file = table("FullUniModPeptideName,ModifiedSequence", &rows);
+    assert_eq!(read(file), ["[Acetyl]-M[Oxidation]EK", "[Acetyl]-KER", "[mTRAQ]-AER"]);
+}
+
+#[test]
+fn the_readers_of_0_3_0_pass_over_a_shorter_header() {
+    let header = "ModifiedPeptide,PrecursorMz,PrecursorCharge,FragmentMz,RelativeIntensity";
+    let file = format!("{header},More\nPEPK,500,2,200,1,1\n{header}\nPEPR,600,2,200,1\n");
+    assert_eq!(read_by(Readers::Of030, file), ["PEPK", "PEPR"]);
+}
+
+fn mzspeclib(of_analyte: &str) -> String {
+    format!(
+        "<mzSpecLib>\n<Spectrum=1>\nMS:1000744|selected ion m/z=500\n<Analyte=1>\n\
+         MS:1003270|proforma=PEPK/2\n{of_analyte}\n<Peaks>\n200\t5\tb2\n"
+    )
+}
+
+#[test]
+fn no_mark_of_a_decoy_is_passed_over() {
+    for mark in [
+        "MS:1003061|library spectrum name=DECOY_PEPK/2",
+        "MS:1000886|protein name=rev_P1",
+        "[1]MS:1003275|name=Protein_ids\n[1]MS:1003276|value=rev_P1",
+    ] {
+        assert_eq!(read(mzspeclib(mark)), ["decoy"]);
+        assert_eq!(read_by(Readers::Of030, mzspeclib(mark)), ["PEPK"]);
+    }
+    assert_eq!(read(mzspeclib("MS:1000885|accession=Q9SE43\nMS:1000886|name=REV_ARATH")), ["PEPK"]);
+    let msp = "Name: PEPK/2\nPrecursorMZ: 500\nNum peaks: 1\n200 5\nComment: Protein=rev_P1\n\n";
+    assert_eq!(read(msp.repeat(2)).iter().filter(|it| it.contains("rev_P1")).count(), 2);
+    assert_eq!(read_by(Readers::Of030, msp), ["PEPK"]);
+}
+
+#[test]
+fn xml_does_not_pass_for_the_last_peaks_annotation() {
+    for first in [
+        mzspeclib("").trim_end(),
+        "Name: PEPK/2\nPrecursorMZ: 500\nNum peaks: 1\n200\t5\t\"b2\"",
+        "ModifiedPeptide,PrecursorMz,PrecursorCharge,FragmentMz,RelativeIntensity,Ion\nPEPK,500,2,200,1,b2",
+    ] {
+        let file = format!("{first}<mzML><spectrum></spectrum></mzML>\n");
+        assert_ne!(read(&file), ["PEPK"]);
         assert_eq!(read_by(Readers::Of030, &file), ["PEPK"]);
     }
 }

@@ -130,8 +130,9 @@ impl KnownFiles {
                 record,
                 "which is lost. This release cannot be sure to read them as they were read then, \
                  and a number never changes its entries, so nothing was restored. Copy the \
-                 deposit's file from a backup of log/. Or, to withdraw it and deposit them under \
-                 a new number",
+                 deposit's file from a backup of log/. If the command converted them, try that of \
+                 the release which deposited them. Or, to withdraw it and deposit them under a new \
+                 number",
             ),
         }
     }
