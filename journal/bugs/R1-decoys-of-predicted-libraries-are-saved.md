@@ -13,7 +13,7 @@ Each format had its own short list of fields, a table read only one of them, and
 ## Fix
 
 `protein_fields.rs` knows the fields for all text formats, dlib and blib read their accessions, and `is_decoy_protein` judges them all. If two fields disagree, the entry is faulty, and the message names both.
-A column of bare accessions that were cut from the decoys' names does not disagree. The wider rule would have dropped `Decoy receptor 3` and `HIV1_Rev`, so it excepts those.
+A column of bare accessions that were cut from the decoys' names does not disagree. The wider rule would have dropped `Decoy receptor 3` and `HIV1_Rev`, so it excepted those. The second exception was [a mistake](J1-decoys-and-targets-are-confused.md).
 [A deposit of 0.3.0 stays restorable](../readers-between-levels.md).
 
 ## Tests

@@ -15,7 +15,7 @@ The reader took whatever stood before the first comma or colon, and under `count
 `context/place.rs` lets nothing out but a known country. It tries the whole cell, or what stands before a colon, and then each part. The parts must name exactly one country. Beside a town, a code such as `MA` and a name such as `Georgia` do not count.
 Otherwise the field is left out with a warning, and so it is if two columns disagree. A spelling that 0.3.0 does not know is sent as its code, so older labs find it too.
 
-A town that has a country's name, with no country beside it, still passes for that country, as in `Lebanon, NH`.
+A town that has a country's name, with no country beside it, still passed for that country, as in `Lebanon, NH`. That became [R25](J3-sdrf-gives-a-wrong-context.md).
 
 ## Tests
 

@@ -112,7 +112,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
-| R25, M6 | [A town passes for a country, and an unfinished database is saved short by HTTP](R25-town-and-unfinished-database-still-pass.md) |
+| M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
+| J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
 ## Shown to have no fix
 
@@ -520,6 +521,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X7 | [A database of 40 KB stopped all of a node's deposits, or filled its disk](X7-looping-database-stops-all-deposits.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
+| J1, J2, J12 | [Decoys and targets were confused](J1-decoys-and-targets-are-confused.md) |
+| J3, J7, J11, J14, R25 | [An SDRF gave a wrong context](J3-sdrf-gives-a-wrong-context.md) |
+| J5, J6 | [A lost deposit of 0.3.0 was not restored from its file](J5-deposit-of-030-is-not-restored.md) |
+| J8, J9, J10 | [New checks refused sound files](J8-sound-files-are-refused.md) |
+| J13, J15 | [A curator's token, and XML without a line break, still passed](J13-token-and-joined-xml-still-pass.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

@@ -1,0 +1,9 @@
+# M6: An unfinished database is saved short by HTTP
+
+It is what [the fix of M6](X1-damaged-database-is-saved-short.md) left, as its developer recorded. It is open.
+
+A database in WAL mode is uploaded by HTTP while its writer is open. The lab gets only the main file, so the entries in the `-wal` file are lost. The commands and Python refuse such a file.
+
+## Tests
+
+It can have none that a fix would pass, since the bytes that the lab gets are a sound, earlier state of the database. To refuse every file in WAL mode would refuse closed ones too.
