@@ -61,7 +61,8 @@ async fn variants_come_with_their_shift_site_and_explanations() {
     assert_eq!(found, expected);
 
     // The summary still serves to repeat the search, and no earlier table passes for the new run's.
-    let output = spectramesh(mesh, work, &format!("{line} --as-of out/summary.json")).await;
+    fs::copy(work.join("out/summary.json"), work.join("first.json")).unwrap();
+    let output = spectramesh(mesh, work, &format!("{line} --as-of first.json")).await;
     assert!(output.status.success(), "{output:?}");
     assert!(!work.join("out/variants.tsv").exists());
 
