@@ -102,6 +102,15 @@ def test_the_package_gives_contexts_and_the_tables_of_the_command(guarded, queri
     assert any("origin=synthetic (4); no context (1)" in cell for cell in cells)
 
 
+def test_after_searches_what_the_earlier_filter_left_out(guarded, queries):
+    client = spectramesh.Client.from_mesh(guarded.folder)
+    earlier = client.search(queries, where={"origin": ["clinical", "cultured"]}, deadline_ms=PATIENT)
+    assert not client.search(queries, after=earlier, where={"origin": "clinical"}, deadline_ms=PATIENT)[0].hits
+    for where in [None, {"origin": "synthetic"}]:
+        with pytest.warns(UserWarning, match="all deposits are searched"):
+            assert client.search(queries, after=earlier, where=where, deadline_ms=PATIENT)[0].hits
+
+
 def test_the_page_shows_contexts_as_text_and_filters_by_them(guarded, queries, browser, tmp_path):
     with browser.new_page() as page:
         faults = []

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use api::{Coverage, SearchRequest};
 use client::{Credentials, Gateways};
+use context::ContextFilter;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -104,12 +105,21 @@ impl EarlierSearch {
         }
     }
 
-    /// Takes out of `after` the labs whose counts may no longer mean the same deposits.
+    /// Takes out of `after` the labs whose counts may no longer mean the same deposits. That is all
+    /// of them if this search's filter may have left out a deposit that `request` wants.
     pub fn drop_outdated_counts(
         &self,
         request: &mut SearchRequest,
         credentials: &Credentials,
     ) -> anyhow::Result<()> {
+        if !self.has_searched_all_that_matches(request) {
+            request.after = None;
+            eprintln!(
+                "warning: in spite of --after, all deposits are searched, because the earlier \
+                 search's --where may have left out some that are wanted now"
+            );
+            return Ok(());
+        }
         let now = ask(credentials, async |it| it.current_coverage(request.deadline_ms).await)?;
         let Some(after) = &mut request.after else { return Ok(()) };
         let labs = self.renumbered(after, &now, credentials)?;
@@ -119,6 +129,15 @@ impl EarlierSearch {
             eprintln!("warning: in spite of --after, all deposits are searched where {cause}");
         }
         Ok(())
+    }
+
+    /// Two spellings of one term count as different, which costs only a wider search.
+    fn has_searched_all_that_matches(&self, request: &SearchRequest) -> bool {
+        let saved = self.options.as_ref().and_then(|saved| saved.request.filter.as_ref());
+        saved.into_iter().flatten().all(|(field, allowed)| {
+            let wanted = request.filter.as_ref().and_then(|filter| filter.get(field));
+            wanted.is_some_and(|wanted| wanted.iter().all(|value| allowed.contains(value)))
+        })
     }
 
     /// Fails if numbers were given again while the deposits after this search's were being searched.
@@ -178,7 +197,10 @@ impl EarlierSearch {
     fn differences(&self, request: &SearchRequest, coverage: &Coverage) -> Vec<String> {
         let mut causes = Vec::new();
         let earlier = &self.coverage;
-        let matching = |request: &SearchRequest| (request.options().ok(), request.after.clone());
+        let matching = |request: &SearchRequest| {
+            let filter = ContextFilter::from_map(&request.filter.clone().unwrap_or_default());
+            (request.options().ok(), request.after.clone(), filter.ok())
+        };
         match &self.options {
             None => causes.push("its file does not say which options it had".to_owned()),
             Some(saved) if matching(&saved.request) != matching(request) => {

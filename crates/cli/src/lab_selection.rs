@@ -1,11 +1,13 @@
 //! The flags that say which labs to search, and which of their deposits.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use api::SearchRequest;
 
 use crate::earlier_search::EarlierSearch;
 use crate::filter_flag::FilterFlag;
+use crate::same_file::is_same_file;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Labs")]
@@ -27,6 +29,21 @@ pub struct LabSelection {
 }
 
 impl LabSelection {
+    /// Fails if writing `output` would make the same command another search. `may_advance` allows
+    /// that for `--after`, where a command that has written its output is never to be repeated.
+    pub fn refuse_to_overwrite(&self, output: &Path, may_advance: bool) -> anyhow::Result<()> {
+        let after = self.after.as_ref().filter(|_| !may_advance);
+        for (flag, input) in [("--as-of", self.as_of.as_ref()), ("--after", after)] {
+            ensure!(
+                !input.is_some_and(|input| is_same_file(input, output)),
+                "{flag} names {}, which this command would overwrite, so it could not be repeated. \
+                 Give -o another name, or give {flag} a copy",
+                output.display()
+            );
+        }
+        Ok(())
+    }
+
     /// Reads the file given with `--as-of`.
     pub fn search_to_repeat(&self) -> anyhow::Result<Option<EarlierSearch>> {
         self.as_of.as_deref().map(EarlierSearch::read_to_repeat).transpose()

@@ -15,6 +15,7 @@ mod logging;
 mod output;
 mod protein_input;
 mod run_flags;
+mod same_file;
 mod tolerances;
 
 use std::process::ExitCode;

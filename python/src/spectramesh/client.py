@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 from . import _native
 from .answer import Answer, Coverage, Result
-from .context import Where, lists_of, text_of
+from .context import Where, includes, lists_of, text_of
 from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications, MatchCollector
@@ -270,7 +270,11 @@ class Client:
         matches: MatchCollector | None = None,
     ) -> Answer:
         given = {name: value for name, value in options.items() if value is not None}
-        if isinstance(after, Answer) and (labs := self._renumbered(given["after"], after, self._current_coverage(given))):
+        if isinstance(after, Answer) and not includes(after.options.get("where") or {}, given.get("where", {})):
+            cause = "the earlier answer's `where` may have left out some that are wanted now"
+            warnings.warn(f"in spite of `after`, all deposits are searched, because {cause}", stacklevel=3)
+            del given["after"]
+        elif isinstance(after, Answer) and (labs := self._renumbered(given["after"], after, self._current_coverage(given))):
             warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
             given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []

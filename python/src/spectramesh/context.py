@@ -30,6 +30,11 @@ def lists_of(where: Where | None) -> dict[str, list[str]] | None:
     return {field: _texts(values) for field, values in where.items()}
 
 
+def includes(wide: Mapping[str, list[str]], narrow: Mapping[str, list[str]]) -> bool:
+    """Whether `wide` surely keeps all that `narrow` does. Two spellings of one term count as different."""
+    return all(field in narrow and set(narrow[field]) <= set(values) for field, values in wide.items())
+
+
 def _texts(values: object) -> list[str]:
     """A year may be given as a number."""
     return [str(values)] if isinstance(values, str) or not isinstance(values, Iterable) else list(map(str, values))

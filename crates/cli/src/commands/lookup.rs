@@ -12,11 +12,12 @@ use api::{Coverage, Digest, LabCount, LookupAnswer, LookupRequest, SequencesRequ
 use client::proteins::ProteinReport;
 use client::{FILTER_HINT, Gateways, describe_shares, list_shares, printable};
 
-use super::search::{INCOMPLETE, draft_of, fail_for_want_of_labs, is_same_file};
+use super::search::{INCOMPLETE, draft_of, fail_for_want_of_labs};
 use crate::connection::Connection;
 use crate::filter_flag::FilterFlag;
 use crate::output::warn;
 use crate::protein_input::ProteinInput;
+use crate::same_file::is_same_file;
 
 /// 2,000 sequences may have a long answer.
 const PROTEINS_DEADLINE_MS: i64 = 5000;

@@ -1,7 +1,6 @@
 //! `spectramesh search`: search whole runs, and report the hits and the coverage.
 
 use std::io::{ErrorKind, stdout};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -21,6 +20,7 @@ use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
 use crate::run_flags::RunFlags;
+use crate::same_file::is_same_file;
 use crate::tolerances::Tolerances;
 
 /// The exit status when --require-complete was not met, or no lab was covered. The results are
@@ -121,6 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "{} is one of the files to search; give -o another name",
             output.display()
         );
+        arguments.options.labs.refuse_to_overwrite(output, !arguments.run.require_complete)?;
     }
     let format = match &arguments.output {
         Some(path) => Format::of_path(path).with_context(|| {
@@ -153,12 +154,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let falls_short = arguments.run.require_complete && !summary.coverage.has_all_wanted();
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
-}
-
-/// Under any spelling of their paths, and through links.
-pub(super) fn is_same_file(one: &Path, other: &Path) -> bool {
-    let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
-    identity(one).is_some_and(|one| Some(one) == identity(other))
 }
 
 pub(super) fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {

@@ -149,11 +149,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
     copies::refuse_copies(&settings.files)?;
-    let proteins = arguments.proteins(&settings.request)?;
+    arguments.options.labs.refuse_to_overwrite(&folder.join("summary.json"), false)?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut settings.request, &credentials)?;
     }
+    let proteins = arguments.proteins(&settings.request)?;
     let search = what_is_searched(&settings, &credentials)?;
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
