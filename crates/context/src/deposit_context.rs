@@ -34,6 +34,15 @@ impl DepositContext {
         DepositContext::decode(values.join("\t").trim_end_matches('\t'))
     }
 
+    /// The same without these fields.
+    pub fn without(&self, fields: &[Field]) -> DepositContext {
+        let mut values = [""; Field::ALL.len()];
+        for (field, value) in self.iter().filter(|(field, _)| !fields.contains(field)) {
+            values[field as usize] = value;
+        }
+        DepositContext(values.join("\t").trim_end_matches('\t').into())
+    }
+
     /// From the names of fields and their values, as JSON and query parameters have them.
     pub fn from_map(map: &BTreeMap<String, String>) -> Result<DepositContext, InvalidContext> {
         let values = map.iter().map(|(name, value)| Ok((name.parse()?, value.as_str())));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use api::{Answer, Replace};
 use serde_json::json;
 
@@ -46,6 +46,13 @@ pub struct Arguments {
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     ensure!(arguments.run.is_none() || arguments.files.len() == 1, "--run takes one FILE");
+    if let (None, Some(flags)) = (&arguments.identifications, arguments.selection.flags_for_runs())
+    {
+        bail!(
+            "{flags} cannot be used without --identifications. A library is deposited whole, but \
+             for its decoys, so take unwanted entries out of the file first"
+        );
+    }
     arguments.selection.table.run = arguments.run.take();
     let Arguments { new, ref beside, replace, .. } = arguments;
     ensure!(

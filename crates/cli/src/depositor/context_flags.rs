@@ -69,6 +69,11 @@ impl ContextFlags {
         all.into_iter().filter_map(|(field, value)| Some((field, value.as_deref()?)))
     }
 
+    /// The fields that are to be left out, as by `--disease ""`.
+    pub fn emptied(&self) -> impl Iterator<Item = Field> {
+        self.values().filter(|(_, value)| value.trim().is_empty()).map(|(field, _)| field)
+    }
+
     pub fn are_given(&self) -> bool {
         self.sdrf.is_some() || self.values().next().is_some()
     }

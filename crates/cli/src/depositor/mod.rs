@@ -27,6 +27,8 @@ use self::table_flags::TableFlags;
 use crate::connection::Connection;
 use crate::output::{say, warn};
 
+const DEFAULT_MAX_Q: f64 = 0.01;
+
 #[derive(clap::Args)]
 pub struct LabChoice {
     #[command(flatten)]
@@ -80,9 +82,9 @@ pub struct Selection {
     #[arg(long)]
     skip_invalid: bool,
     /// Of a run with identifications, deposit only those with a q-value of at most this. Where the
-    /// file has no q-values, they are estimated from its probabilities or its decoys.
-    #[arg(long, value_name = "Q", default_value_t = 0.01)]
-    max_q: f64,
+    /// file has no q-values, they are estimated from its probabilities or its decoys [default: 0.01].
+    #[arg(long, value_name = "Q")]
+    max_q: Option<f64>,
     /// Make no q-value cut, because the identifications have been filtered already.
     // It takes a table without q-values whole: 86 matches of one real search, against 48 at a cut
     // of 0.03. It is off because about 15% of those 86 were wrong. Turn it on only if the table
@@ -100,8 +102,16 @@ pub struct Selection {
 impl Selection {
     /// `None` is for identifications that have been filtered already.
     pub fn max_q(&self) -> anyhow::Result<Option<f64>> {
-        ensure!((0.0..=1.0).contains(&self.max_q), "--max-q must be from 0 to 1; 1% is 0.01");
-        Ok((!self.prefiltered).then_some(self.max_q))
+        let max_q = self.max_q.unwrap_or(DEFAULT_MAX_Q);
+        ensure!((0.0..=1.0).contains(&max_q), "--max-q must be from 0 to 1; 1% is 0.01");
+        Ok((!self.prefiltered).then_some(max_q))
+    }
+
+    /// Names the given flags that cannot be obeyed for a library. `--prefiltered` and
+    /// `--skip-ion-check` are not among them, since they ask for what a library gets anyway.
+    pub fn flags_for_runs(&self) -> Option<String> {
+        let flags = self.max_q.map(|_| "--max-q").into_iter().chain(self.table.flags_for_runs());
+        Some(Vec::from_iter(flags).join(" and ")).filter(|flags| !flags.is_empty())
     }
 
     pub fn table_rules(&self) -> anyhow::Result<TableRules> {
@@ -121,12 +131,19 @@ impl Selection {
                  --identifications"
             );
         }
-        let context = self.context.read()?.apply(&name, &Default::default())?.to_map();
+        let mut context = self.context.read()?.apply(&name, &Default::default())?.to_map();
+        context.extend(self.context.emptied().map(|field| (field.name().into(), String::new())));
         let FixedModifications { fixed_modification, preset } = &self.fixed;
         ensure!(
             preset.is_none() || identifications.is_none(),
             "--preset is for libraries, and {name} is a run"
         );
+        // A watched folder may hold both kinds.
+        if let (None, Some(flags)) = (identifications, self.flags_for_runs()) {
+            warn(printable(&format!(
+                "warning: {name} is a library, so it is read without {flags}"
+            )));
+        }
         if identifications.is_none() && fixed_modification.is_empty() && preset.is_none() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
@@ -261,6 +278,7 @@ pub struct Prepared {
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
     account: Vec<String>,
+    /// An empty value keeps a replacement from inheriting its field.
     context: ContextFields,
 }
 
@@ -278,6 +296,20 @@ impl Prepared {
 
     /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
+        let mut saved = self.get_receipt(lab, answer).await?;
+        // A deposit that was there before keeps its context, and a lab of 0.3.0 inherits all fields.
+        let is_emptied = |field: &&String| self.context.get(*field).is_some_and(String::is_empty);
+        saved.warnings.extend(saved.context.keys().filter(is_emptied).map(|field| {
+            format!(
+                "this deposit still shows its {field}. To remove that, run `spectramesh lab \
+                 context {} --{field} \"\"`",
+                saved.deposit
+            )
+        }));
+        Ok(saved)
+    }
+
+    async fn get_receipt(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
         self.account.iter().for_each(say);
         let saved = match lab.deposit(self.upload(&self.file, answer)).await {
             Ok(saved) => saved,

@@ -26,6 +26,11 @@ pub struct TableFlags {
 }
 
 impl TableFlags {
+    pub fn flags_for_runs(&self) -> impl Iterator<Item = &'static str> {
+        let column = self.column.first().map(|_| "--column");
+        column.into_iter().chain(self.protein_separator.map(|_| "--protein-separator"))
+    }
+
     pub fn rules(&self, max_q: Option<f64>, peptides: PeptideRules) -> TableRules {
         TableRules {
             max_q,

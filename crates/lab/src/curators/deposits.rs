@@ -70,7 +70,7 @@ impl Parameters {
         }
     }
 
-    fn context(&self) -> Result<DepositContext, Problem> {
+    fn context(&self, api: &CuratorApi) -> Result<GivenContext, Problem> {
         let values = [
             (Field::Organism, &self.organism),
             (Field::Tissue, &self.tissue),
@@ -85,7 +85,9 @@ impl Parameters {
         ];
         let given =
             values.into_iter().filter_map(|(field, value)| Some((field, value.as_deref()?)));
-        Ok(DepositContext::default().with(given)?)
+        let named = given.clone().map(|(field, _)| field).collect();
+        let context = DepositContext::default().with(given)?;
+        Ok(GivenContext { driver: api.driver.clone(), context, named })
     }
 
     fn answer(&self) -> Result<Answer, Problem> {
@@ -109,7 +111,7 @@ pub async fn deposit(
     let curator = api.authorize(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
-    let context = GivenContext { driver: api.driver.clone(), context: given.context()? };
+    let context = given.context(&api)?;
     let Parameters { name, skip_invalid, marks, only_new, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {

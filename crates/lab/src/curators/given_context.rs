@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::ContextFields;
-use context::{DepositContext, unknown_terms};
+use context::{DepositContext, Field, unknown_terms};
 use library::Digest;
 
 use crate::driver::Driver;
@@ -13,20 +13,28 @@ use crate::machine::{ContextOf, Refusal, Request, Response};
 pub struct GivenContext {
     pub driver: Arc<Driver>,
     pub context: DepositContext,
+    /// The fields that the upload names, with a value or empty.
+    pub named: Vec<Field>,
 }
 
 impl GivenContext {
-    /// Blocks. A deposit that is given no context takes that of the one that it `replaces`.
+    /// Blocks. A deposit that is given no context takes that of the one that it `replaces`, but for
+    /// the fields that are given empty.
     pub fn save_before_file(
         &self,
         digest: Digest,
         replaces: Option<&Digest>,
     ) -> Result<(), Refusal> {
         let inherited = replaces.and_then(|old| self.held(old)).filter(|_| self.context.is_empty());
-        let context = inherited.unwrap_or_else(|| self.context.clone());
+        let context = match &inherited {
+            Some(old) => old.without(&self.named),
+            None => self.context.clone(),
+        };
+        // Saved even if nothing is left, so that an old script cannot give the field again.
+        let is_emptied = inherited.is_some_and(|old| old != context);
         // An earlier upload that failed may have left one. After a withdrawal, only a peer may have it.
         let is_revival = replaces.is_some_and(|old| self.driver.query(|it| it.is_withdrawn(old)));
-        if !context.is_empty() || is_revival || self.held(&digest).is_some() {
+        if !context.is_empty() || is_emptied || is_revival || self.held(&digest).is_some() {
             let saving = set(&self.driver, ContextOf::Upload(digest), context);
             tokio::runtime::Handle::current().block_on(saving)?;
         }
