@@ -2,6 +2,7 @@
 
 mod drain;
 mod found;
+mod groups;
 mod invite;
 mod log;
 mod metrics;
@@ -264,8 +265,7 @@ async fn carry_out(
             println!("Added {} to group {group}.", researchers.join(", "));
         }
         Task::RemoveFromGroup(Members { group, researchers }) => {
-            folder()?.remove_from_group(&group, &researchers).await?;
-            println!("Removed {} from group {group}.", researchers.join(", "));
+            groups::remove(&folder()?, &ActLog::in_folder(path), &group, &researchers).await?;
         }
         Task::Groups { json } => print_groups(&directory().await?.roster().await?.groups, json),
         Task::RevokeResearcher { name } => {
