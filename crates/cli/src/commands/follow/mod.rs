@@ -111,6 +111,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let state_path =
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
+    let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
     state.batches.retain(|saved, _| subject.has_batch(saved));
     state.save(&state_path)?;

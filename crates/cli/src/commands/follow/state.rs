@@ -1,11 +1,11 @@
 //! What `follow` remembers from round to round, and across restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use api::{Coverage, Hit, SearchAnswer, SearchRequest, SpectrumResult};
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,21 @@ pub struct Progress {
 }
 
 impl State {
+    /// Keeps other processes from the state at `path` until the result is dropped. The lock is on a
+    /// file beside it, since saving replaces the state's own.
+    pub fn lock(path: &Path) -> anyhow::Result<File> {
+        let beside = path.with_added_extension("lock");
+        let lock = File::options().append(true).create(true).open(&beside);
+        let lock = lock.with_context(|| cannot_write(&beside))?;
+        // Some network file systems have no locks, which is no reason to stop.
+        ensure!(
+            !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
+            "another follow is using {}; wait for it to end, or name another file with --state",
+            path.display()
+        );
+        Ok(lock)
+    }
+
     pub fn load(path: &Path) -> anyhow::Result<State> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(State::default()),
@@ -56,10 +71,12 @@ impl State {
             file.write_all(&serde_json::to_vec(self)?)?;
             file.commit()
         };
-        replace().with_context(|| {
-            format!("cannot write {}; name another file with --state", path.display())
-        })
+        replace().with_context(|| cannot_write(path))
     }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}; name another file with --state", path.display())
 }
 
 impl Progress {
