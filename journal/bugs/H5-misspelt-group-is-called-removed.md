@@ -1,19 +1,24 @@
-# H5: `remove-from-group` says "Removed" for a group that does not exist
+# H5: `remove-from-group` said "Removed" for a group that did not exist
 
-It was found by an independent tester of the core. It is open.
+Found by an independent tester of the core.
 
-## How it shows
+## How it showed
 
-A lab is open to the group `clinic` alone. `admin remove-from-group Clinic NAME` exits with 0, and the researcher keeps the lab's hits.
+A lab was open to the group `clinic` alone. `admin remove-from-group Clinic NAME` exited with 0, and the researcher kept the lab's hits.
 
-## Suspected cause
+## Cause
 
-`admin/researchers.rs` and `directory/state/groups.rs` check only the researchers' names.
+Only the researchers' names were checked.
 
-## Leads
+## Fix
 
-A repeat after a restore must still work, so the command cannot simply fail.
+The directory cannot refuse an unknown group: a group ends with its last member, and a restore may lose one that a gateway still knows. So the removal is recorded as before, and the command tells what it changed.
+It says "Removed" only of members. It warns of anybody else who is in other groups, and names those. It then also fails, unless the group has members or an earlier act in the administrator's log names it.
+
+## Cost
+
+One more read of the directory. If a restore has lost a group that only a sheet named, the command can exit with 1 although the removal is recorded, and it says so.
 
 ## Tests
 
-`checks/probes/access/misspelt_group_is_called_removed.py` is expected to fail, and its control to pass.
+`a_misspelt_group_is_an_error_and_a_repeated_removal_is_not` in `crates/cli/tests/operating/obeyed_flags.rs`. The probe is `misspelt_group_is_called_removed.py`.

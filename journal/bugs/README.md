@@ -19,7 +19,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | U1, U2, K7, K8 | [`lab watch` revives a withdrawn run, or sends a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | S2, S5, S8, H2 | [A confirmed correction of a context is undone](S2-confirmed-correction-is-undone.md) |
-| S3, N2, S9, H6 | [`--replace` loses the context, or brings back an earlier one](S3-replacement-takes-the-wrong-context.md) |
+| S3, N2, S9 | [`--replace` loses the context, or brings back an earlier one](S3-replacement-takes-the-wrong-context.md) |
 | S4, O2, P12 | [After a new key, a lost disk loses contexts or names](S4-new-key-loses-contexts-and-names.md) |
 | S11 | [Files that got a receipt by their conversion are not replaced, and come back](S11-second-sources-are-not-recorded.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
@@ -34,7 +34,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
-| H5 | [`remove-from-group` says "Removed" for a group that does not exist](H5-misspelt-group-is-called-removed.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
@@ -87,7 +86,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
-| L6, L10 | [A library's flags and Crux's ranks are ignored, so unwanted matches are deposited](L6-unwanted-matches-are-deposited.md) |
+| L10 | [Crux's second ranks are deposited](L10-second-ranks-are-deposited.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
@@ -98,11 +97,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
 | R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
 | I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
-| L2 | [`identify`, repeated as it advises, loses the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
 | U4, W6, L3 | [A run keeps the matches of a deposit that was withdrawn or corrected meanwhile](U4-run-keeps-stale-matches.md) |
-| L4, U5, U6 | [`--after` skips deposits that were never searched](L4-after-skips-deposits.md) |
-| U8, U18, L8 | [`follow` prints a match that is ruled out, prints one twice, or succeeds when it is stopped](U8-follow-misleads.md) |
-| U9, U17 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
+| U6 | [`--after` skips a lab that the search for variants lacked](U6-after-skips-a-lab-that-the-variants-lacked.md) |
+| U8, U18 | [`follow` prints a match that is ruled out, or succeeds when it is stopped](U8-follow-misleads.md) |
+| U9 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
 | W4, U16, U19 | [A look-up says that nobody holds a protein, hides a missing lab, or ignores its background](W4-look-up-misleads.md) |
 | W3, M8 | [A title or a lab's label becomes a formula in a spreadsheet](W3-text-becomes-a-formula.md) |
 | U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
@@ -556,6 +554,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
+| L2 | [`identify`, repeated as it advised, lost the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
+| L4, U5, U17 | [`--after` skipped deposits that were never searched, and `--as-of` overlooked another filter](L4-after-skips-deposits.md) |
+| L6 | [`deposit` of a library ignored `--max-q` and `--column`](L6-library-ignores-flags.md) |
+| H6 | [`deposit --replace --disease ""` published the disease again](H6-replacement-inherits-an-emptied-field.md) |
+| H5 | [`remove-from-group` said "Removed" for a group that did not exist](H5-misspelt-group-is-called-removed.md) |
+| L8 | [Two `follow` commands that overlapped both printed a match](L8-overlapping-follows-print-a-match-twice.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
 | F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |

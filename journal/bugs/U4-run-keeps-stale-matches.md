@@ -12,6 +12,10 @@ Found by independent testers of clients (U4, L3) and of the page (W6). They are 
 
 A correction during one unbroken run should show as L3 does. Any withdrawal at any covered lab makes `identify` search all its batches again: with one every few seconds, it gave up after eight tries.
 
+Three ways to mend L3 in the client alone were weighed, and none was built. Asking again about the deposits of the saved hits misses a rival's deposit, and one that has begun to match.
+Never resuming a filtered run keeps one that exceeds the budget from ever ending. Calling every such run uneven is only a warning.
+The coverage of a filtered answer needs a version of each lab's contexts, which `forget_outdated` could compare as it does retirements.
+
 ## Tests
 
 `variants_keep_a_withdrawn_deposit.py`, `resumed_identify_ignores_a_corrected_context.py`, and the test of W6 in `python/tests/test_web_open_bugs.py`.

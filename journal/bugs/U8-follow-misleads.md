@@ -1,4 +1,4 @@
-# U8, U18, L8: `follow` prints a match that is ruled out, prints one twice, or succeeds when it is stopped
+# U8, U18: `follow` prints a match that is ruled out, or succeeds when it is stopped
 
 Found by independent testers of clients. They are open.
 
@@ -6,7 +6,6 @@ Found by independent testers of clients. They are open.
 |---|---|---|
 | U8 | A rival at one lab keeps a match from being confident. That lab is down, and another withdraws the hit of another spectrum of the batch. `follow` then prints the match | `mod.rs` drops all remembered hits of the batch, also those of labs that the new search cannot reach |
 | U18 | `follow --once` gets SIGTERM or Ctrl-C before any lab has answered. It exits with 0 and prints nothing, just as a complete round without a match does | `mod.rs` takes a signal for a good end, also with `--once` |
-| L8 | A second `follow --once` starts, as by cron, while the first waits for paused gateways. Both print the match | `state.rs` takes no lock |
 
 ## Leads
 
@@ -14,4 +13,4 @@ By reading, `follow --fasta` prints a form twice if the file has both the I and 
 
 ## Tests
 
-`follow_forgets_the_rivals_of_a_lab_that_is_down.py`, `follow_once_succeeds_when_it_is_stopped.py` and `overlapping_follows_print_a_match_twice.py`.
+`follow_forgets_the_rivals_of_a_lab_that_is_down.py` and `follow_once_succeeds_when_it_is_stopped.py`.

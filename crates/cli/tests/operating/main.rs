@@ -10,6 +10,7 @@ mod joining;
 mod lost_keys;
 mod metrics;
 mod names;
+mod obeyed_flags;
 mod operator;
 mod rejoining;
 mod restored_folder;
