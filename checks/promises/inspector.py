@@ -26,7 +26,7 @@ def inspect(layout, shared, folder, disks):
         began, files, markers, contexts = time.time(), set(), set(), set()
         if is_well():
             with suppress(OSError):  # The disk is being replaced.
-                files = {path.stem for path in Path(disks[node], "log").iterdir()}
+                files = {path.stem for path in Path(disks[node], "log").glob("*.deposit")}
                 for path in Path(disks[node]).iterdir():
                     with suppress(OSError):
                         contexts.update(tag.decode() for tag in TAG.findall(path.read_bytes()))

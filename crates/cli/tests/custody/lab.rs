@@ -298,7 +298,7 @@ pub fn flip_a_bit(path: &Path) {
 
 fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
-    for path in files_in(from) {
+    for path in fs::read_dir(from).unwrap().map(|file| file.unwrap().path()) {
         let copy = to.join(path.file_name().unwrap());
         match path.is_dir() {
             true => copy_folder(&path, &copy),
