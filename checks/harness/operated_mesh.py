@@ -66,8 +66,9 @@ class OperatedMesh(ManualMesh):
     def until_healthy(self, *names: str) -> None:
         until(f"{names} are healthy", lambda: all(self.health(name) == 200 for name in names))
 
-    def invite(self, lab: str, node: str | None = None) -> None:
-        self.admin("invite", lab, "--node", node or lab, "--contact", f"{lab}@example.org", "--leaf", self.leaves[0], "--leaf", self.leaves[1])
+    def invite(self, lab: str, node: str | None = None, replace: bool = False) -> None:
+        flags = ["--leaf", self.leaves[0], "--leaf", self.leaves[1], *["--replace"] * replace]
+        self.admin("invite", lab, "--node", node or lab, "--contact", f"{lab}@example.org", *flags)
 
     def try_to_join(self, node: str, *flags: object, folder: str | None = None) -> Ended:
         folder = folder or node

@@ -14,7 +14,7 @@ def the_blocked_researcher_gets_no_hit():
         need("the block", mesh.at_lab("hill", "/v1/policy", b'{"researchers": {"ada": "blocked"}}', "PATCH")[0] == 200)
         mesh.stop("hill")
         shutil.rmtree(mesh.folder / "hill")
-        mesh.invite("hill")
+        mesh.invite("hill", replace=True)
         folder = "other" if os.environ.get("CONTROL") else "hill"
         until("the lab joins again", lambda: mesh.try_to_join("hill", "--data-dir", "disk", folder=folder).returncode == 0)
         mesh.start(folder)
