@@ -51,8 +51,10 @@ impl Storage {
         (id, lab): (LabId, &str),
     ) -> anyhow::Result<Storage> {
         let memory = MemoryWatch::new(config.memory_mb);
+        let certificate = &endpoint.config().certificate;
+        let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
         let open_library = || {
-            owner::claim_folder(data_dir, lab)?;
+            owner::claim_folder(data_dir, lab, || Ok(ledger_file.read()?.0))?;
             anyhow::Ok(match library {
                 Some(library) => library,
                 None if config.index_in_memory => config.open_library(data_dir)?,
@@ -68,9 +70,7 @@ impl Storage {
         let key = &endpoint.config().key;
         let key =
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
-        let certificate = &endpoint.config().certificate;
         let policy_file = PolicyFile::of(config, certificate, data_dir);
-        let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
         ledger_file.erase_unfinished_copies();
         let names = EncryptedNames::of_node(&key);
         Ok(Storage {
