@@ -15,7 +15,7 @@ use crate::AdminFolder;
 use crate::files::{is_present, parse_toml, read_text, read_toml, write_toml};
 use crate::purpose::{Purpose, Standing};
 
-/// It only keeps out release 0.3.0, which would pass over `needs_old_folder`.
+/// It only keeps out release 0.3.0, which would pass over `old_key`.
 const VERSION: u32 = 3;
 /// Version 1 had no `hosts`.
 const VERSION_FOR_ALL: u32 = 2;
@@ -38,6 +38,9 @@ pub struct Invitation {
     /// Nothing but the node's folder can show that the bearer is the member of this name.
     #[serde(default)]
     pub needs_old_folder: bool,
+    /// The serial number of the key that this revokes though the administrator did not say so. Only the
+    /// folder that holds that key may use it.
+    pub old_key: Option<u64>,
     pub guest: Credentials,
 }
 
@@ -64,13 +67,26 @@ pub struct InvitationTerms {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InvitationRecord {
     pub terms: InvitationTerms,
-    made: SystemTime,
+    made: Made,
     /// Releases up to 0.3.0 did not note it.
     pub purpose: Option<Purpose>,
     /// The node's live keys when this was written. It may take the place of no other.
     #[serde(default)]
     pub replaces: BTreeSet<u64>,
+    /// The invitation of the lab's first node, if that had not joined when this was written.
+    pub follows: Option<u64>,
     pub redeemed: Option<Redemption>,
+}
+
+/// When an invitation was written.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Made {
+    ForAnyRegistrar(SystemTime),
+    /// A registrar of 0.3.0 cannot read this. It would leave the replaced machine's key live.
+    ToReplace {
+        to_replace: SystemTime,
+    },
 }
 
 /// Kept so that a lab whose answer was lost can ask again, with the same key.
@@ -82,7 +98,8 @@ pub(crate) struct Redemption {
 
 impl InvitationRecord {
     pub fn has_expired(&self) -> bool {
-        self.made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
+        let (Made::ForAnyRegistrar(made) | Made::ToReplace { to_replace: made }) = self.made;
+        made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
     }
 }
 
@@ -145,29 +162,40 @@ impl AdminFolder {
         let standing = self.standing_of(&terms.lab, &roster, &directory).await?;
         let (node, contact) = (&terms.node, terms.contact.as_deref());
         let purpose = standing.purpose(node, contact, said)?;
+        let follows = self.invitation_to_follow(&terms, purpose, &standing)?;
+        // With no lab to be tied to, it rests on its contact, like any invitation for a new lab.
+        let purpose =
+            if standing.is_member || follows.is_some() { purpose } else { Purpose::NewLab };
         let replaces = standing.live_keys_of(node);
-        let needs_old_folder =
-            standing.is_member && said.is_none() && !standing.has_contact(contact);
-        let could_oust_a_member = needs_old_folder && !replaces.is_empty();
+        // A contact tells which lab is meant, but not that one of its machines is to be shut out.
+        let old_key = replaces.first().copied().filter(|_| said.is_none());
+        let needs_old_folder = old_key.is_some()
+            || (standing.is_member && said.is_none() && !standing.has_contact(contact));
+        let made = match said {
+            Some(_) if !replaces.is_empty() => Made::ToReplace { to_replace: SystemTime::now() },
+            _ => Made::ForAnyRegistrar(SystemTime::now()),
+        };
 
         let identity = self.new_identity(Role::Guest, &terms.node).await?;
         let invitation = Invitation {
-            version: if could_oust_a_member { VERSION } else { VERSION_FOR_ALL },
+            version: if old_key.is_some() { VERSION } else { VERSION_FOR_ALL },
             lab: terms.lab.clone(),
             registrar,
             directory: self.replicas.in_use(),
             leaves,
             region,
             hosts: Some(terms.hosts.clone()),
-            peers: standing.nodes_beside(node).len().max((purpose == Purpose::FurtherNode).into()),
+            peers: standing.nodes_beside(node).len().max(follows.is_some().into()),
             needs_old_folder,
+            old_key,
             guest: authority.issue(&identity, &[])?,
         };
         // Revoking the node by name then withdraws its invitation too.
         self.note_issued(&identity, &[])?;
         let stub = InvitationRecord {
             terms,
-            made: SystemTime::now(),
+            made,
+            follows,
             purpose: Some(purpose),
             replaces: replaces.clone(),
             redeemed: None,

@@ -12,7 +12,7 @@ use node::enrolment;
 
 use crate::files::{is_present, parse_toml, read_text, write_node_config};
 use crate::registrar::ALREADY_USED;
-use crate::{Invitation, Token};
+use crate::{Invitation, Token, peer_count};
 
 /// The curators' token lies in this file from when it is made until it has been shown.
 const UNSHOWN_TOKEN: &str = "unshown.token";
@@ -75,7 +75,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     check_new_folder(&invitation, &placement.lab)?;
     check_reachable(&invitation, &placement.lab.http_listen)?;
 
-    let token = Token::generate();
+    let (token, peers) = (Token::generate(), placement.lab.peers.len());
     let lab = LabConfig {
         leaves: invitation.leaves.clone(),
         region: invitation.region.clone(),
@@ -91,7 +91,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         tuning: Default::default(),
     };
     node.check().context("the node could not start, so nothing was sent to the registrar")?;
-    application.submit(&invitation, &guest).await?.save(&dir)?;
+    application.submit(&invitation, &guest, peers).await?.save(&dir)?;
     net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     write_node_config(&config, &node)?;
     application.finish()?;
@@ -112,8 +112,9 @@ fn check_new_folder(invitation: &Invitation, config: &LabConfig) -> anyhow::Resu
     ensure!(
         !needs_old_folder,
         "{lab} is already a member, and this invitation gives its node a new key, so give --dir that \
-         node's folder. For a new machine, ask for an invitation with --replace. If yours is another \
-         lab, ask for one under another name. Nothing was sent to the registrar."
+         node's folder. Ask for an invitation with --replace if this machine takes that node's place, \
+         or with --node and --add-node if it is a further one. If yours is another lab, ask for one \
+         under another name. Nothing was sent to the registrar."
     );
     ensure!(
         config.peers.len() >= *peers,
@@ -150,7 +151,7 @@ async fn join_again(
     // A try that was cut short has passed this check, and may have left half a pair of files.
     if !is_present(&application.key)? {
         let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
-        let Identity { lab, name: node, .. } = Endpoint::new(&files)?.identity().clone();
+        let Identity { lab, name: node, serial, .. } = Endpoint::new(&files)?.identity().clone();
         let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
         ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
         ensure!(
@@ -163,11 +164,17 @@ async fn join_again(
         if is_present(&application.request)? {
             return Ok(JoinOutcome::Repeated);
         }
+        ensure!(
+            invitation.old_key.is_none_or(|key| key == serial),
+            "the key of {node} that this invitation replaces is not in this folder. If this machine is \
+             to be that node, ask for an invitation with --replace. Nothing was sent to the registrar."
+        );
         if let RoleConfig::Lab(lab) = &role {
             check_reachable(invitation, &lab.http_listen)?;
         }
     }
-    let credentials = match application.submit(invitation, guest).await {
+    let peers = if let RoleConfig::Lab(lab) = &role { lab.peers.len() } else { 0 };
+    let credentials = match application.submit(invitation, guest, peers).await {
         Err(error) if error.to_string().ends_with(ALREADY_USED) => {
             application.abandon()?;
             // Version 0.1 did not note which invitation its request was for.
@@ -219,6 +226,7 @@ impl Application {
         &self,
         invitation: &Invitation,
         guest: &Endpoint,
+        peers: usize,
     ) -> anyhow::Result<Credentials> {
         let key_in_place = NetConfig::in_dir(self.key.parent().expect("it is in a folder")).key;
         if !is_present(&self.request)? {
@@ -228,7 +236,7 @@ impl Application {
         }
         let key =
             fs::read_to_string(if is_present(&self.key)? { &self.key } else { &key_in_place })?;
-        let request = fs::read_to_string(&self.request)?;
+        let request = peer_count::attach(peers, &fs::read_to_string(&self.request)?);
         let certificate = enrolment::apply(guest, &invitation.registrar, request).await?;
         Ok(Credentials { authority: invitation.guest.authority.clone(), certificate, key })
     }

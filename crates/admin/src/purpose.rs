@@ -59,6 +59,21 @@ impl Standing {
         Vec::from_iter(BTreeSet::from_iter(names))
     }
 
+    /// Whether `contact` is given, and is not this lab's.
+    pub fn has_other_contact(&self, contact: Option<&str>) -> bool {
+        contact.is_some_and(|it| it != self.contact.as_deref().unwrap_or_default())
+    }
+
+    /// Live or revoked.
+    pub fn keys(&self) -> impl Iterator<Item = &Identity> {
+        self.live.iter().chain(&self.revoked)
+    }
+
+    /// Whether `node` would be a new one beside others. After a restore, no node may be known.
+    pub fn is_further(&self, node: &str) -> bool {
+        !self.live.is_empty() && self.keys().all(|key| key.name != node)
+    }
+
     /// What an invitation for `node` is for, if the administrator has `said` so or there is no doubt.
     /// A new key is meant if the invitation repeats the member's contact, or its lack of one, or
     /// follows the node's revocation. Unless that tells the lab from all others, its folder must.
@@ -71,16 +86,27 @@ impl Standing {
         let (lab, others) = (&self.lab, self.nodes_beside(node).join(", "));
         let is_live = !self.live_keys_of(node).is_empty();
         let was_revoked = !is_live && self.revoked.iter().any(|key| key.name == node);
-        // After a restore, none of a member's nodes may be known.
-        let is_further = !is_live && !was_revoked && !others.is_empty();
+        let is_further = self.is_further(node);
         let is_repeated = !is_further && contact == self.contact.as_deref();
         match said {
             Some(Purpose::NewKey) if !self.is_member => {
                 bail!("no lab is named {lab}; correct the name, or leave out --replace")
             }
-            Some(Purpose::NewKey) if is_further => {
-                bail!("{lab} has no node named {node}; give --node one of these: {others}")
+            // Any other name was typed, and may be one that a restored folder has forgotten.
+            Some(Purpose::NewKey) if is_further && node == lab => bail!(
+                "say with --node which node of {lab} you mean; these are known here: {others}. For a \
+                 node named {node} that a restore has hidden, pass --add-node in place of --replace"
+            ),
+            Some(Purpose::FurtherNode) if self.is_member && self.has_other_contact(contact) => {
+                bail!(
+                    "{lab} is already a member, with another contact, so give a new lab another name. If \
+                 you mean that member, leave out --contact"
+                )
             }
+            None if self.live_keys_of(node).len() > 1 => bail!(
+                "{lab} is already a member, and its node {node} has several live keys; pass --replace \
+                 to give it a new one in place of them all"
+            ),
             Some(Purpose::FurtherNode) if is_live => bail!(
                 "{lab} already has a node named {node}; give --node another name, or pass \
                  --replace to give that node a new key"

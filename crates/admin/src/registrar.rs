@@ -15,7 +15,7 @@ use crate::calls_under_way::CallsUnderWay;
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 use crate::lab_ids::id_for;
 use crate::purpose::{Purpose, Standing};
-use crate::{Act, ActLog, AdminFolder};
+use crate::{Act, ActLog, AdminFolder, peer_count};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
@@ -85,7 +85,7 @@ impl Registrar {
     ) -> SignReply {
         let _call = self.calls.lock().await.begin(caller.serial)?;
         let certificate = match caller.role {
-            Role::Guest => self.admit(&caller, application.request).await,
+            Role::Guest => self.admit(&caller, &application.request).await,
             _ => self.renew(&caller, &hosts, &application.request).await,
         };
         let decision = certificate.map_err(|error| format!("{error:#}"));
@@ -106,7 +106,8 @@ impl Registrar {
         Ok(self.authority.sign(request, caller, &self.folder.hosts_of(caller, hosts)?)?)
     }
 
-    async fn admit(&self, guest: &Identity, request: String) -> anyhow::Result<String> {
+    async fn admit(&self, guest: &Identity, request: &str) -> anyhow::Result<String> {
+        let (peers, request) = peer_count::detach(request);
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         // The guest is sent the error, and the parser's would quote the file.
@@ -118,7 +119,7 @@ impl Registrar {
             "the invitation is unknown to this registrar; ask the mesh's administrator for another",
         )?;
         if let Some(earlier) = stub.redeemed {
-            ensure!(earlier.request == request, ALREADY_USED);
+            ensure!(peer_count::detach(&earlier.request).1 == request, ALREADY_USED);
             return Ok(earlier.certificate);
         }
         // A restored folder may have forgotten that.
@@ -129,12 +130,19 @@ impl Registrar {
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
         let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
-        // A try that was cut short has passed this check, and may have added the lab.
-        if !roster.used_invitations.contains(&(guest.serial, hash)) {
+        let serial = serial_for(guest.serial);
+        // A try that was cut short may have added the lab, but only after it had noted its key.
+        // A restored folder may know no key at all.
+        let has_passed = roster.used_invitations.contains(&(guest.serial, hash))
+            && (standing.keys().any(|key| key.serial == serial)
+                || standing.keys().next().is_none());
+        if !has_passed {
             require_the_lab_that_was_meant(&stub, &standing)?;
+            require_peers(&stub.terms, peers, &standing)?;
         }
         let mut earlier_keys = standing.live_keys_of(&stub.terms.node);
-        earlier_keys.remove(&serial_for(guest));
+        // An invitation of 0.3.0 or earlier was never meant to revoke anything.
+        earlier_keys.retain(|key| *key != serial && stub.purpose.is_some());
         ensure!(
             earlier_keys.is_subset(&stub.replaces),
             "{} already has a key that this invitation was not written to replace; ask for another",
@@ -143,11 +151,11 @@ impl Registrar {
 
         let lab = seat_for(&stub.terms, &roster, &self.folder.certified_labs()?);
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
-        let identity =
-            Identity { serial: serial_for(guest), generation: guest.generation, ..identity };
+        let identity = Identity { serial, generation: guest.generation, ..identity };
         ensure!(!roster.revoked().covers(&identity), "{identity} has been revoked");
-        let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
+        let certificate = self.authority.sign(request, &identity, &stub.terms.hosts)?;
         self.directory.use_invitation(guest.serial, hash).await?;
+        self.folder.note_issued(&identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
         // Its nodes must confirm it, since a lab that seems new may have been forgotten in a restore.
         self.directory.add_labs(vec![lab]).await?;
@@ -155,8 +163,8 @@ impl Registrar {
         for serial in &earlier_keys {
             self.directory.revoke_certificate(*serial).await?;
         }
-        self.folder.note_issued(&identity, &stub.terms.hosts)?;
-        stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
+        stub.redeemed =
+            Some(Redemption { request: request.to_owned(), certificate: certificate.clone() });
         self.folder.write_toml(&self.folder.record("invitations", guest.serial), &stub)?;
         for serial in earlier_keys {
             self.note(["revoke-certificate", &serial.to_string()], vec![identity.name.clone()]);
@@ -187,24 +195,49 @@ fn require_the_lab_that_was_meant(
     standing: &Standing,
 ) -> anyhow::Result<()> {
     let InvitationTerms { lab, contact, .. } = &stub.terms;
-    match stub.purpose {
-        None | Some(Purpose::NewLab) => ensure!(
-            !standing.is_member || standing.has_contact(contact.as_deref()),
-            "a lab named {lab} is already a member. If that is your lab, ask for an invitation with \
-             --add-node or --replace. If not, ask for one under another name"
-        ),
-        Some(Purpose::FurtherNode) => ensure!(
-            standing.is_member,
-            "this invitation is for a further node of {lab}; use it once the lab's first node has joined"
-        ),
-        Some(Purpose::NewKey) => {}
-    }
+    let has_contact = standing.has_contact(contact.as_deref());
+    let is_meant = match (stub.purpose, stub.follows) {
+        (_, Some(first)) => {
+            ensure!(
+                standing.is_member,
+                "this invitation is for a further node of {lab}; use it once the lab's first node has joined"
+            );
+            has_contact || standing.keys().any(|key| key.serial == serial_for(first))
+        }
+        _ if !standing.is_member => true,
+        // Releases up to 0.3.0 noted nothing else that could tell.
+        (None, _) => !standing.has_other_contact(contact.as_deref()),
+        (Some(Purpose::NewLab), _) => has_contact,
+        (Some(Purpose::FurtherNode | Purpose::NewKey), _) => true,
+    };
+    ensure!(
+        is_meant,
+        "a lab named {lab} is already a member. If that is your lab, ask for an invitation with \
+         --add-node or --replace. If not, ask for one under another name"
+    );
+    Ok(())
+}
+
+/// Nodes may have joined since the invitation was written.
+fn require_peers(
+    terms: &InvitationTerms,
+    peers: Option<usize>,
+    standing: &Standing,
+) -> anyhow::Result<()> {
+    let others = standing.nodes_beside(&terms.node);
+    ensure!(
+        !standing.is_further(&terms.node) || peers.is_none_or(|peers| peers >= others.len()),
+        "{} already has other nodes ({}), so give --peer-listen, and a --peer for each. If one is gone \
+         for good, ask the administrator to revoke it",
+        terms.lab,
+        others.join(", ")
+    );
     Ok(())
 }
 
 /// A restored folder may honour an invitation again, and one revocation must cover both certificates.
-fn serial_for(guest: &Identity) -> u64 {
-    let hash = blake3::derive_key("spectramesh invited node 1", &guest.serial.to_le_bytes());
+pub(crate) fn serial_for(invitation: u64) -> u64 {
+    let hash = blake3::derive_key("spectramesh invited node 1", &invitation.to_le_bytes());
     // 63 bits, like any other serial number.
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer")) >> 1
 }

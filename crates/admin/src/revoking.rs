@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
-use directory::Hearing;
+use directory::{DirectoryClient, Hearing};
 use net::{Endpoint, Identity, Revoked, Role};
 
+use crate::registrar::serial_for;
 use crate::{AdminFolder, Invitation};
 
 impl AdminFolder {
@@ -19,7 +20,7 @@ impl AdminFolder {
         let running = directory.last_check_ins().await.into_iter().map(|seen| seen.node);
         named.extend(running.filter(|node| node.name == what));
         self.require_one_owner(what, &named)?;
-        let serials = self.serials_of(what, &named)?;
+        let serials = self.serials_of(what, &named, &directory).await?;
         let own = self.endpoint()?.identity().clone();
         ensure!(
             own.name != what && !serials.contains(&own.serial),
@@ -117,16 +118,37 @@ impl AdminFolder {
         Ok(())
     }
 
-    fn serials_of(&self, what: &str, named: &[Identity]) -> anyhow::Result<BTreeSet<u64>> {
+    /// The serial number of the node that has used this invitation, if it is one.
+    async fn key_given_for(
+        &self,
+        guest: &Identity,
+        directory: &DirectoryClient,
+    ) -> anyhow::Result<Option<u64>> {
+        if guest.role != Role::Guest {
+            return Ok(None);
+        }
+        if let Some(used) = self.invitation_record(guest)?.and_then(|stub| stub.redeemed) {
+            return Ok(Some(Identity::from_pem(&used.certificate)?.serial));
+        }
+        // A restored folder may have forgotten that.
+        let used = directory.roster().await?.used_invitations;
+        Ok(used.iter().any(|(serial, _)| *serial == guest.serial).then(|| serial_for(guest.serial)))
+    }
+
+    async fn serials_of(
+        &self,
+        what: &str,
+        named: &[Identity],
+        directory: &DirectoryClient,
+    ) -> anyhow::Result<BTreeSet<u64>> {
         let mut serials: BTreeSet<_> = named.iter().map(|node| node.serial).collect();
         if let Ok(text) = fs::read_to_string(what) {
             let pem = toml::from_str::<Invitation>(&text).map_or(text, |it| it.guest.certificate);
             let holder = Identity::from_pem(&pem)?;
             // A file may bear its node's name, which covers the node's key too.
             if serials.insert(holder.serial)
-                && let Some(used) = self.invitation_record(&holder)?.and_then(|stub| stub.redeemed)
+                && let Some(node) = self.key_given_for(&holder, directory).await?
             {
-                let node = Identity::from_pem(&used.certificate)?.serial;
                 bail!("{what} has been used; to shut out the node that used it, revoke {node}");
             }
         }

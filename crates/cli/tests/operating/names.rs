@@ -40,6 +40,23 @@ impl Office {
         fs::read_to_string(self.operator.path(file)).unwrap()
     }
 
+    /// Where the registrar has its record of the invitation in `file`.
+    fn record_of(&self, file: &str) -> String {
+        format!("mesh/invitations/{}.toml", self.serial_of(file))
+    }
+
+    fn serial_of(&self, file: &str) -> u64 {
+        let invitation = admin::Invitation::load(&self.operator.path(file)).unwrap();
+        Identity::from_pem(&invitation.guest.certificate).unwrap().serial
+    }
+
+    /// Leaves in that record only what 0.3.0 writes for a new invitation.
+    fn strip_record_of(&self, file: &str) {
+        let mut record: toml::Table = self.read(&self.record_of(file)).parse().unwrap();
+        record.retain(|key, _| ["terms", "made"].contains(&key));
+        fs::write(self.operator.path(&self.record_of(file)), record.to_string()).unwrap();
+    }
+
     /// Of the keys in these folders.
     async fn are_live<const N: usize>(&self, folders: [&str; N]) -> [bool; N] {
         let mesh = admin::AdminFolder::open(&self.operator.path("mesh")).unwrap();
@@ -86,6 +103,7 @@ async fn a_new_key_revokes_the_nodes_earlier_one_and_no_other() {
     let terms = "hill --node server --contact ada@hill.example";
     office.admit("dale --node server", "dale");
     office.admit(terms, "old");
+    let terms = &format!("{terms} --replace");
     office.invite(terms, "stale");
     assert_eq!(office.are_live(["old"]).await, [true]);
     office.admit(terms, "new");
@@ -107,17 +125,18 @@ async fn a_new_key_revokes_a_running_one_that_the_folder_has_forgotten() {
     let _old = operator.start("old", "node --config old/node.toml");
     eventually("it checks in", async || operator.status()["healthy"] == true, |is| *is).await;
     fs::remove_dir_all(operator.path("mesh/issued")).unwrap();
-    office.admit(terms, "new");
+    office.admit("hill --replace", "new");
     assert_eq!(office.are_live(["old", "new"]).await, [false, true]);
 }
 
 #[tokio::test]
 async fn a_further_node_follows_the_first_and_must_know_of_it() {
     let office @ Office { operator, .. } = &Office::open().await;
+    office.invite("hill", "founding");
     office.invite("hill --node hill-2 --add-node", "further");
     let with_peers = join("further", &format!("second {PEERS}"));
     assert!(operator.fail(&with_peers).contains("first node"));
-    office.admit("hill", "first");
+    operator.run(&join("founding", "first"));
     assert!(office.refuses("hill --add-node").contains("already has a node"));
     assert!(operator.fail(&join("further", "second")).contains("--peer"));
     operator.run(&with_peers);
@@ -167,4 +186,122 @@ async fn cancelling_an_invitation_takes_nothing_else() {
     assert_eq!(office.are_live(["hill"]).await, [true]);
     operator.run("admin revoke-certificate server");
     assert_eq!(office.are_live(["hill"]).await, [false]);
+}
+
+#[tokio::test]
+async fn a_newcomers_further_nodes_do_not_join_the_member() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.invite("smith --node far-1 --contact bo@far.example", "first");
+    let further =
+        ["--contact bo@far.example", ""].map(|it| format!("smith --node far-2 --add-node {it}"));
+    office.invite(further[0].trim(), "second");
+    office.invite(further[1].trim(), "third");
+    office.admit("smith --contact ada@smith.example", "smith");
+    for (file, terms) in ["second", "third"].into_iter().zip(further) {
+        assert!(operator.fail(&join(file, &format!("far {PEERS}"))).contains("already a member"));
+        assert!(office.refuses(terms.trim()).contains("a member"));
+    }
+}
+
+#[tokio::test]
+async fn a_join_that_was_cut_short_does_not_end_in_another_lab() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.invite("smith --node far --contact bo@far.example", "early");
+    office.admit("smith --contact ada@smith.example", "smith");
+    let (again, serial) = (join("early", &format!("far {PEERS}")), office.serial_of("early"));
+    operator.fail(&again);
+    // This is all that a try leaves if it is cut short after its first write.
+    let hash = blake3::hash(office.read(&format!("far/invitation-{serial}.csr")).as_bytes());
+    let mesh = admin::AdminFolder::open(&operator.path("mesh")).unwrap();
+    mesh.directory().await.unwrap().use_invitation(serial, hash.into()).await.unwrap();
+    assert!(operator.fail(&again).contains("already a member"));
+}
+
+#[tokio::test]
+async fn peers_are_counted_when_an_invitation_is_used() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.invite("hill --node hill-2 --contact ada@hill.example", "early");
+    office.admit("hill --contact ada@hill.example", "first");
+    assert!(operator.fail(&join("early", "second")).contains("--peer"));
+    operator.run(&join("early", &format!("second {PEERS}")));
+}
+
+#[tokio::test]
+async fn a_revoked_node_need_not_be_a_peer() {
+    let office = Office::open().await;
+    office.admit("hill", "lost");
+    office.operator.run("admin revoke-certificate hill");
+    office.admit("hill --node new --add-node", "new");
+    assert_eq!(office.are_live(["lost", "new"]).await, [false, true]);
+}
+
+#[tokio::test]
+async fn without_replace_a_key_ends_only_in_its_own_folder() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    let terms = "hill --contact ada@hill.example";
+    office.admit(terms, "old");
+    office.admit("hill --replace", "running");
+    office.invite(terms, "again");
+    for folder in ["second", "old"] {
+        assert!(operator.fail(&join("again", folder)).contains("--replace"));
+    }
+    assert!(office.read("again").starts_with("version = 3"), "0.3.0 would take it");
+    assert_eq!(office.are_live(["running"]).await, [true]);
+    assert!(operator.run(&join("again", "running")).contains("new key"));
+}
+
+#[tokio::test]
+async fn an_earlier_releases_invitation_works_and_revokes_nothing() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.invite("hill --node far --contact bo@far.example", "rival");
+    office.admit("hill --contact ada@hill.example", "first");
+    office.invite("hill --replace", "key");
+    office.invite("hill --node hill-2 --contact ada@hill.example", "further");
+    for file in ["rival", "key", "further"] {
+        office.strip_record_of(file);
+    }
+    assert!(operator.fail(&join("rival", &format!("far {PEERS}"))).contains("already a member"));
+    operator.run(&join("further", &format!("second {PEERS}")));
+    fs::copy(operator.path("first/node.pem"), operator.path("node.pem")).unwrap();
+    assert!(operator.run(&join("key", "first")).contains("new key"));
+    assert_eq!(office.are_live([".", "first", "second"]).await, [true; 3]);
+}
+
+#[tokio::test]
+async fn a_second_invitation_that_could_not_be_used_is_not_written() {
+    let office = Office::open().await;
+    office.invite("hill --contact ada@hill.example", "first");
+    assert!(office.refuses("hill --node hill-2").contains("--add-node"));
+}
+
+#[tokio::test]
+async fn an_earlier_registrar_cannot_read_a_replacement() {
+    let office = Office::open().await;
+    office.admit("hill", "hill");
+    office.invite("hill --replace", "key");
+    let can_read = |file| {
+        let record: toml::Table = office.read(&office.record_of(file)).parse().unwrap();
+        record["made"].clone().try_into::<std::time::SystemTime>().is_ok()
+    };
+    assert_eq!(["last", "key"].map(can_read), [true, false]);
+}
+
+#[tokio::test]
+async fn a_node_that_the_folder_has_forgotten_gets_a_new_key() {
+    let office = Office::open().await;
+    office.admit("hill", "first");
+    office.admit("hill --node hill-2 --add-node", &format!("second {PEERS}"));
+    let serial = Identity::from_pem(&office.read("second/node.pem")).unwrap().serial;
+    fs::remove_file(office.operator.path(&format!("mesh/issued/{serial}.toml"))).unwrap();
+    assert!(office.admit("hill --node hill-2 --replace", "second").contains("new key"));
+    assert_eq!(office.are_live(["first", "second"]).await, [true; 2]);
+}
+
+#[tokio::test]
+async fn an_invitation_whose_use_the_folder_has_forgotten_is_not_called_cancelled() {
+    let office = Office::open().await;
+    office.admit("hill", "hill");
+    office.strip_record_of("last");
+    let serial = Identity::from_pem(&office.read("hill/node.pem")).unwrap().serial;
+    assert!(office.operator.fail("admin revoke-certificate last").contains(&serial.to_string()));
 }

@@ -72,12 +72,16 @@ fn say_what_it_changes(invited: &Invited, node: &str) {
         ),
         Purpose::NewKey if invited.replaces.is_empty() => eprintln!(
             "{lab} is already a member. This gives its node {node} a new key. No live key of that node \
-             is known here. If a restore has hidden one, run `admin revoke-certificate {node}`, and \
-             invite the node again."
+             is known here. If a restore has hidden one, revoke it with `admin revoke-certificate` and \
+             the node's old node.pem."
+        ),
+        Purpose::NewKey if invited.invitation.needs_old_folder => eprintln!(
+            "{lab} is already a member. This gives its node {node} a new key, and works only on that \
+             node's own --dir. For a new machine, or a lab that runs 0.3.0, pass --replace."
         ),
         Purpose::NewKey => eprintln!(
             "{lab} is already a member. This gives its node {node} a new key. The present one is \
-             revoked when the invitation is used."
+             revoked when the invitation is used. A registrar that still runs 0.3.0 refuses it."
         ),
     }
 }
