@@ -13,7 +13,7 @@ use spectra::LabId;
 
 use crate::AdminFolder;
 use crate::files::{is_present, parse_toml, read_text, read_toml, write_toml};
-use crate::purpose::{Purpose, Standing};
+use crate::purpose::{InvitationTerms, Purpose, Standing};
 
 /// It only keeps out release 0.3.0, which would pass over `old_key`.
 const VERSION: u32 = 3;
@@ -50,18 +50,6 @@ pub struct Invited {
     pub purpose: Purpose,
     /// The serial numbers of the keys that will be revoked.
     pub replaces: BTreeSet<u64>,
-}
-
-/// What the invitation is good for. They stay with the administrator.
-#[derive(Serialize, Deserialize)]
-pub struct InvitationTerms {
-    pub lab: String,
-    pub node: String,
-    /// Without one, a lab that is already a member keeps its own.
-    pub contact: Option<String>,
-    /// The names by which curators reach the node over HTTPS.
-    pub hosts: Vec<String>,
-    pub days: u16,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,7 +149,7 @@ impl AdminFolder {
         };
         let standing = self.standing_of(&terms.lab, &roster, &directory).await?;
         let (node, contact) = (&terms.node, terms.contact.as_deref());
-        let purpose = standing.purpose(node, contact, said)?;
+        let purpose = standing.purpose(&terms, said)?;
         let follows = self.invitation_to_follow(&terms, purpose, &standing)?;
         // With no lab to be tied to, it rests on its contact, like any invitation for a new lab.
         let purpose =

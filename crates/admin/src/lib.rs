@@ -35,10 +35,10 @@ pub use exporter::Exporter;
 pub use folder::{AdminFolder, Settings};
 pub use founding::{FoundedNode, Founding, found};
 pub use intake::{Intake, IntakeReport, TakenNames};
-pub use invitation::{Invitation, InvitationTerms, Invited};
+pub use invitation::{Invitation, Invited};
 pub use join::{JoinOutcome, Joined, Move, Placement, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
-pub use purpose::Purpose;
+pub use purpose::{InvitationTerms, Purpose};
 pub use registrar::serve;
 pub use releases::{NodeRelease, Releases};
 

@@ -17,9 +17,23 @@ pub enum Purpose {
     NewKey,
 }
 
+/// What the invitation is good for. They stay with the administrator.
+#[derive(Serialize, Deserialize)]
+pub struct InvitationTerms {
+    pub lab: String,
+    pub node: String,
+    /// Whether the administrator typed that name. It matters only until the invitation is written.
+    #[serde(skip)]
+    pub is_node_named: bool,
+    /// Without one, a lab that is already a member keeps its own.
+    pub contact: Option<String>,
+    /// The names by which curators reach the node over HTTPS.
+    pub hosts: Vec<String>,
+    pub days: u16,
+}
+
 /// What is known of one lab's name.
 pub(crate) struct Standing {
-    lab: String,
     pub is_member: bool,
     contact: Option<String>,
     is_contact_shared: bool,
@@ -42,7 +56,7 @@ impl Standing {
             roster.labs.iter().any(|it| it.name != lab && Some(&it.contact) == contact.as_ref());
         let all_revoked = roster.revoked();
         let (revoked, live) = keys.into_iter().partition(|key| all_revoked.covers(key));
-        Ok(Standing { lab: lab.to_owned(), is_member, contact, is_contact_shared, live, revoked })
+        Ok(Standing { is_member, contact, is_contact_shared, live, revoked })
     }
 
     /// Whether `contact` tells this lab from all others.
@@ -79,11 +93,11 @@ impl Standing {
     /// follows the node's revocation. Unless that tells the lab from all others, its folder must.
     pub fn purpose(
         &self,
-        node: &str,
-        contact: Option<&str>,
+        terms: &InvitationTerms,
         said: Option<Purpose>,
     ) -> anyhow::Result<Purpose> {
-        let (lab, others) = (&self.lab, self.nodes_beside(node).join(", "));
+        let (lab, node, contact) = (&terms.lab, terms.node.as_str(), terms.contact.as_deref());
+        let nodes: BTreeSet<_> = self.keys().map(|key| key.name.as_str()).collect();
         let is_live = !self.live_keys_of(node).is_empty();
         let was_revoked = !is_live && self.revoked.iter().any(|key| key.name == node);
         let is_further = self.is_further(node);
@@ -92,11 +106,13 @@ impl Standing {
             Some(Purpose::NewKey) if !self.is_member => {
                 bail!("no lab is named {lab}; correct the name, or leave out --replace")
             }
-            // Any other name was typed, and may be one that a restored folder has forgotten.
-            Some(Purpose::NewKey) if is_further && node == lab => bail!(
-                "say with --node which node of {lab} you mean; these are known here: {others}. For a \
-                 node named {node} that a restore has hidden, pass --add-node in place of --replace"
-            ),
+            // A name that was typed may be one that a restored folder has forgotten.
+            Some(Purpose::NewKey) if !terms.is_node_named && nodes.iter().any(|it| *it != node) => {
+                bail!(
+                    "say with --node which node of {lab} gets the new key; these are known: {}",
+                    Vec::from_iter(nodes).join(", ")
+                )
+            }
             Some(Purpose::FurtherNode) if self.is_member && self.has_other_contact(contact) => {
                 bail!(
                     "{lab} is already a member, with another contact, so give a new lab another name. If \

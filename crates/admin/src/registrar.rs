@@ -12,9 +12,9 @@ use spectra::LabId;
 use tokio::sync::Mutex;
 
 use crate::calls_under_way::CallsUnderWay;
-use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
+use crate::invitation::{InvitationRecord, Redemption};
 use crate::lab_ids::id_for;
-use crate::purpose::{Purpose, Standing};
+use crate::purpose::{InvitationTerms, Purpose, Standing};
 use crate::{Act, ActLog, AdminFolder, peer_count};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
@@ -259,7 +259,14 @@ mod tests {
 
     fn id_of(lab: &str, certified: &[(LabId, String)]) -> LabId {
         let (lab, node) = (lab.to_owned(), lab.to_owned());
-        let terms = InvitationTerms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
+        let terms = InvitationTerms {
+            lab,
+            node,
+            is_node_named: false,
+            contact: None,
+            hosts: Vec::new(),
+            days: 1,
+        };
         seat_for(&terms, &Roster::default(), certified).id
     }
 

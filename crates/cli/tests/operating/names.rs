@@ -153,6 +153,9 @@ async fn a_new_key_does_not_rename_a_node() {
     assert!(operator.fail(&join("key", "second")).contains("--node hill-2"));
     assert_eq!(office.are_live(["first", "second"]).await, [true; 2]);
     assert!(operator.run(&join("key", "first")).contains("new key"));
+
+    operator.run("admin revoke-certificate hill-2");
+    assert!(office.refuses("hill --replace").contains("--node"));
 }
 
 #[tokio::test]

@@ -47,9 +47,11 @@ impl Invite {
         let said = self.replace.then_some(Purpose::NewKey);
         let said = said.or(self.add_node.then_some(Purpose::FurtherNode));
         let Invite { lab, node, contact, region, leaf, host, registrar, days, out, .. } = self;
+        let is_node_named = node.is_some();
         let node = node.unwrap_or_else(|| lab.clone());
         let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
-        let terms = InvitationTerms { lab, node: node.clone(), contact, hosts: host, days };
+        let terms =
+            InvitationTerms { lab, node: node.clone(), is_node_named, contact, hosts: host, days };
         let invited = folder.invite(terms, said, registrar, leaf, region).await?;
         invited.invitation.save(&out)?;
         say_what_it_changes(&invited, &node);
