@@ -31,10 +31,22 @@ The registrar checks again, because two invitations for one name can be written 
 
 The revocation is recorded before the new certificate leaves the registrar, so the directory never has two live keys for the node.
 
+## What the first design got wrong
+
+A second tester found eleven bugs in it, of which it had caused eight ([P15](bugs/P15-early-invitations-join-the-wrong-lab.md), [P16](bugs/P16-invitation-revokes-a-node-that-nobody-named.md) and [P25](bugs/P25-stranger-marks-an-old-log.md) have them).
+It had let one sign, the contact, answer two questions, and had settled at `invite` what can change before `join`. The rules are now these.
+
+| Question | Rule | What we rejected |
+|---|---|---|
+| Which key ends? | That of the node named with `--replace`, or the one in the folder that joins | Revoking only with `--replace`: a new key by the old guide would leave the earlier one live |
+| Which lab is it? | The one with that contact, the member that a flag meant, or the one that the first node's invitation founded | Refusing a second invitation for a name: a lost mail must be repeatable |
+| How many peers? | The registrar counts when a new node joins | Requiring a peer of whichever was invited second: it may well join first |
+
 ## What is left
 
 - A key that a restored folder has forgotten, and that no running replica has seen, is not revoked. `invite` says so if it knows no live key. A generation for each node of each lab would close this, and needs a level.
-- The checks of the folder, of the node's name and of its peers are made by `join`, so a lab that runs 0.3.0 lacks them. They guard against slips. The bearer of an invitation is trusted anyway.
+- An unused invitation of 0.3.0 works as it did there, unless it gives another contact than the member's.
+- The checks of the folder, of the node's name and of its peers need today's `join`, so a lab that runs 0.3.0 lacks them. They guard against slips. The bearer of an invitation is trusted anyway.
 - Two live keys that 0.3.0 gave one node stay live until its next new key. Revoking the older at the upgrade would shut out the real member wherever P2 had happened.
 - A copy of a key on a second machine is the same key, and nothing here tells the two apart.
-- `join` sees to it that a new node lists peers. Nothing here sees to it that the earlier nodes list the new one.
+- `join` sees to it that a new node lists peers. Nothing here sees to it that the earlier nodes list the new one ([P26](bugs/P26-first-node-does-not-know-the-second.md)).

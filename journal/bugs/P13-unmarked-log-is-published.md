@@ -8,7 +8,7 @@ One lab's backup is restored into another's `log/` by mistake. Its spectra are t
 
 ## Suspected cause
 
-A `log/` of 0.3.0 or earlier has no mark of its owner, and its files name no lab.
+A `log/` of 0.3.0 or earlier has no mark of its owner, and its files name no lab. A node [refuses it](P25-stranger-marks-an-old-log.md) only if its ledger expects files, and knows none of those in the log. Otherwise it also marks that log as its own.
 
 ## Tests
 

@@ -8,7 +8,7 @@ Such a machine does what P1 describes when it wakes. [The design](../one-name-on
 
 ## Suspected cause
 
-Only a new key revokes the earlier ones, and only those that the administrator's folder or a running replica knows.
+Only a new key revokes the earlier ones, and only those that the administrator's folder or a running replica knows. An invitation that 0.3.0 wrote revokes none, and cannot tell a newcomer with no contact from the member of that name.
 
 ## Leads
 
@@ -16,4 +16,4 @@ A generation for each node of each lab would cover forgotten keys, and needs a n
 
 ## Tests
 
-`checks/probes/upgrades/machine_replaced_before_the_upgrade_speaks_for_its_lab.py` is expected to fail, and its control to pass. A forgotten key has not been staged.
+`checks/probes/upgrades/machine_replaced_before_the_upgrade_speaks_for_its_lab.py` is expected to fail, and its control to pass. So are `forgotten_key_outlives_its_replacement` and `old_invitation_leaves_a_replaced_key_live`.

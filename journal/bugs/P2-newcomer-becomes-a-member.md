@@ -25,5 +25,5 @@ At first `invite` needed the directory. That would have broken inviting before t
 
 ## Cost
 
-A further node needs `--add-node`, and a new machine `--replace`, unless the command has the member's own contact. So does a new key in place of a live one, unless the contact is as at first. `invite` and the registrar read the check-ins,
+A further node needs `--add-node`, unless the command has the member's own contact. A new machine needs `--replace`. So does a new key in place of a live one, unless the contact is as at first. `invite` and the registrar read the check-ins,
 and `invite` waits 5 to 8 s for a directory that is down.

@@ -36,6 +36,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
+| P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
 | K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
@@ -161,6 +162,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P8 | [A new key left a `node.toml` with which the node could not start](P8-new-key-leaves-a-file-that-cannot-start.md) |
 | P9 | [Cancelling one lab's invitation revoked another lab's node](P9-cancelled-invitation-revokes-another-lab.md) |
 | P11 | [A new key renamed a node](P11-new-key-renames-a-node.md) |
+| P15, P18, P21, P24 | [Invitations that were written early joined the wrong lab, or none](P15-early-invitations-join-the-wrong-lab.md) |
+| P16, P17, P19, P20, P22, P23 | [An invitation revoked the wrong key, or none, or was refused](P16-invitation-revokes-a-node-that-nobody-named.md) |
+| P25 | [A stranger marked an old log, and its owner could not start](P25-stranger-marks-an-old-log.md) |
 | H7 | [With `log/` on a disk of its own, a lab took no deposit](H7-log-on-its-own-disk.md) |
 | A15 | [A frozen gateway answered from its old view](A15-frozen-gateway.md) |
 | A16 | [Withdrawn data stayed on the disk of a healthy node](A16-withdrawn-data-stays.md) |
