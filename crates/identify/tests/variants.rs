@@ -152,3 +152,36 @@ fn nor_is_a_peptide_that_a_lab_holds_at_another_charge() {
     let found = candidate_among(&held, &spectrum_of(host, 0), "");
     assert_eq!((found.held_peptide.as_deref(), found.is_confident), (Some(host), false));
 }
+
+#[test]
+fn even_if_no_single_change_has_the_mass_of_its_difference() {
+    for pair in ["WW", "FY", "HH", "DE", "FF", "HY"] {
+        let host = &PARENT.replace("TT", pair);
+        assert!(candidate(&spectrum_of(host, 0), "").is_confident, "{host}");
+        let found = candidate_among(&[hit_of(PARENT), hit_of(host)], &spectrum_of(host, 0), "");
+        assert_eq!((found.held_peptide.as_ref(), found.is_confident), (Some(host), false));
+    }
+}
+
+/// Each ion has another peak at this `distance`.
+fn with_satellites(peptide: &str, distance: f64, intensity: f64) -> QuerySpectrum {
+    let mut query = spectrum_of(peptide, 0);
+    query.mz.extend(query.mz.clone().iter().map(|mz| mz + distance));
+    query.intensity.resize(query.mz.len(), intensity);
+    query
+}
+
+#[test]
+fn a_shifted_ions_own_isotope_peak_does_not_refute_it() {
+    for (variant, count) in [("NLYANTVLSGGTTMYPGIADR", 1.0), ("DLYANTVLSGGTTEYPGIADR", 2.0)] {
+        let found = candidate(&with_satellites(variant, count * ISOTOPE, 40.0), "");
+        assert!(found.is_confident, "{found:?}");
+    }
+}
+
+#[test]
+fn an_unshifted_ion_is_not_the_isotope_peak_of_a_trace() {
+    let mut wild = with_satellites(PARENT, -ISOTOPE, 2.0);
+    wild.precursor_mz -= ISOTOPE / 2.0;
+    assert!(!candidate(&wild, "").is_confident);
+}

@@ -12,7 +12,7 @@ const UNSEEN_BOND: f64 = -0.4;
 const ISOTOPE_ERROR: f64 = -0.7;
 const AMMONIA: f64 = 17.026_549;
 /// Where the peaks of one b or y ion lie.
-const SATELLITES: [f64; 5] = [0.0, ISOTOPE_STEP, 2.0 * ISOTOPE_STEP, -AMMONIA, -WATER];
+pub(super) const SATELLITES: [f64; 5] = [0.0, ISOTOPE_STEP, 2.0 * ISOTOPE_STEP, -AMMONIA, -WATER];
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Fit {

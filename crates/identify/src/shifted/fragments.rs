@@ -14,7 +14,7 @@ const MAX_PEAKS: usize = 150;
 const LOWEST_MZ: f64 = 140.0;
 const PRECURSOR_PPM: f64 = 20.0;
 /// In m/z. Two peaks of one ion are measured more alike than either is accurate.
-const ISOTOPE_TOLERANCE: f64 = 0.01;
+pub(super) const ISOTOPE_TOLERANCE: f64 = 0.01;
 
 pub(super) struct Fragments {
     /// The precursor's, and how far off it may be.
@@ -40,6 +40,11 @@ pub(super) fn strongest_peaks(query: &QuerySpectrum) -> Vec<(f64, f64)> {
     peaks
 }
 
+/// The heavier a fragment, the more its second isotope peak may exceed its first.
+pub(super) fn most_isotope_ratio(mass: f64) -> f64 {
+    1.0 + mass / 500.0
+}
+
 fn keep_strongest(peaks: &mut Vec<(f64, f64)>, count: usize) {
     peaks.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.total_cmp(&b.0)));
     peaks.truncate(count);
@@ -55,10 +60,9 @@ impl Fragments {
             if is_taken[first] {
                 continue;
             }
-            // The heavier a fragment, the more its second isotope peak may exceed its first.
             let next = |from: usize, charge: f64| {
                 let (wanted, most) =
-                    (peaks[from].0 + ISOTOPE_STEP / charge, 1.0 + mz * charge / 500.0);
+                    (peaks[from].0 + ISOTOPE_STEP / charge, most_isotope_ratio(mz * charge));
                 (from + 1..peaks.len())
                     .take_while(|&at| peaks[at].0 <= wanted + ISOTOPE_TOLERANCE)
                     .find(|&at| {
@@ -94,12 +98,12 @@ impl Fragments {
         f64::from(self.tolerance.reach(position_of(mass))) / 1000.0
     }
 
-    /// The distance and the intensity of the nearest peak, if it is within the tolerance.
+    /// The m/z and the intensity of the nearest peak, if it is within the tolerance.
     pub fn peak_near(&self, mz: f64) -> Option<(f64, f64)> {
         let next = self.peaks.partition_point(|it| it.0 < mz);
         let around = self.peaks[next.saturating_sub(1)..].iter().take(2);
-        let nearest = around.map(|it| ((it.0 - mz).abs(), it.1)).min_by(|a, b| a.0.total_cmp(&b.0));
-        nearest.filter(|it| it.0 <= self.tolerance_at(mz))
+        let nearest = around.min_by(|a, b| (a.0 - mz).abs().total_cmp(&(b.0 - mz).abs()));
+        nearest.copied().filter(|it| (it.0 - mz).abs() <= self.tolerance_at(mz))
     }
 
     /// The weight of the strongest fragment of this mass, if there is one.

@@ -104,11 +104,10 @@ impl ShiftTrial {
                 spectra.push(fit.undo_in(query, parent, &fragments));
             }
         }
-        // The changed sequence may be a host's, which the FASTA file lacks and a lab holds.
+        // Any shift may stand for a host's sequence, which the FASTA file lacks and a lab holds.
         let may_be_substituted = |(fit, parent): &(Fit, Vec<Residue>)| {
             fit.shift != 0.0
                 && fit.evidence >= EVIDENCE_OF_A_GUESS
-                && changes_of(fit, parent, &fragments).iter().any(|it| !it.1.keeps_sequence())
                 && !is_refuted(fit, parent, &fragments)
         };
         if let Some((fit, _)) = fits.iter().find(|it| may_be_substituted(it)) {
