@@ -13,6 +13,7 @@
 mod competition;
 mod decoy;
 mod digest;
+mod enzyme;
 mod evidence;
 mod ions;
 mod precursor;

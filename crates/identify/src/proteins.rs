@@ -6,10 +6,12 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
-use crate::trypsin::is_tryptic_end;
+use crate::enzyme::Enzyme;
 
 /// A proteome has many shorter sequences by chance, above all with I and L alike.
 const UNMISTAKABLE_LENGTH: usize = 9;
+/// Any protein has this many residues of some peptide of a run.
+const CHANCE_LENGTH: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Protein {
@@ -30,8 +32,8 @@ pub struct Occurrence {
     /// The residues on either side, or `-` at a terminus.
     pub before: char,
     pub after: char,
-    /// Trypsin can cut it from this protein, or it is too long to be there by chance. Any other
-    /// piece may belong to a protein, but is no reason to report one.
+    /// The run's enzyme can cut it from this protein, or it is too long to be there by chance, alone
+    /// or with its like. Any other piece may belong to a protein, but is no reason to report one.
     pub is_evidence: bool,
 }
 
@@ -80,10 +82,16 @@ impl Proteins {
     pub fn infer(fasta: impl BufRead, sequences: &BTreeMap<String, bool>) -> io::Result<Proteins> {
         let listed: Vec<_> = sequences.iter().collect();
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
+        let accepted = listed.iter().filter(|it| *it.1).map(|it| it.0.as_bytes());
+        let enzyme = Enzyme::of(&Vec::from_iter(accepted));
         let mut found = Proteins::default();
         read_fasta(fasta, |header, residues| {
             let protein = found.proteins.len();
-            let mut pieces = pieces_of(protein, residues, &finder);
+            let mut pieces = pieces_of(protein, residues, &finder, &enzyme);
+            let doubtful = pieces.iter().filter(|it| !it.1.is_evidence && *listed[it.0].1);
+            if are_unmistakable(lengths_apart(doubtful.map(|it| (listed[it.0].0, it.1.start)))) {
+                pieces.iter_mut().for_each(|it| it.1.is_evidence = true);
+            }
             if !pieces.iter().any(|(number, piece)| piece.is_evidence && *listed[*number].1) {
                 pieces.retain(|it| it.1.is_evidence);
             }
@@ -147,21 +155,44 @@ impl Proteins {
     }
 }
 
+/// Whether different pieces of these `lengths` are too much for one protein to have by chance.
+fn are_unmistakable(lengths: impl IntoIterator<Item = usize>) -> bool {
+    let beyond_chance = lengths.into_iter().map(|it| it.saturating_sub(CHANCE_LENGTH));
+    CHANCE_LENGTH + beyond_chance.sum::<usize>() >= UNMISTAKABLE_LENGTH
+}
+
+/// The lengths of those `pieces`, each a sequence and its start, that neither repeat nor overlap a
+/// longer one. Such a piece would be the same chance again.
+fn lengths_apart<'a>(pieces: impl Iterator<Item = (&'a String, usize)>) -> Vec<usize> {
+    let mut places = Vec::from_iter(
+        BTreeMap::from_iter(pieces).into_iter().map(|(it, start)| start..start + it.len()),
+    );
+    places.sort_by_key(|it| Reverse(it.len()));
+    let is_apart = |at: &usize| {
+        places[..*at].iter().all(|it| it.end <= places[*at].start || places[*at].end <= it.start)
+    };
+    (0..places.len()).filter(is_apart).map(|at| places[at].len()).collect()
+}
+
 /// Each place at which `residues` have one of the `finder`'s sequences, with that one's number.
-fn pieces_of(protein: usize, residues: &[u8], finder: &AhoCorasick) -> Vec<(usize, Occurrence)> {
+fn pieces_of(
+    protein: usize,
+    residues: &[u8],
+    finder: &AhoCorasick,
+    enzyme: &Enzyme,
+) -> Vec<(usize, Occurrence)> {
     let (mut pieces, mut offset) = (Vec::new(), 0);
     for chain in residues.split(|&it| it == STOP) {
         let plain = Vec::from_iter(chain.iter().map(|&it| if it == b'I' { b'L' } else { it }));
         let residue_at = |at: usize| chain.get(at).map_or('-', |&residue| residue.into());
         for place in finder.find_overlapping_iter(&plain) {
-            let is_tryptic =
-                [place.start(), place.end()].iter().all(|&at| is_tryptic_end(chain, at));
+            let is_cut = [place.start(), place.end()].iter().all(|&at| enzyme.can_end(&plain, at));
             let piece = Occurrence {
                 protein,
                 start: offset + place.start() + 1,
                 before: place.start().checked_sub(1).map_or('-', residue_at),
                 after: residue_at(place.end()),
-                is_evidence: is_tryptic || place.len() >= UNMISTAKABLE_LENGTH,
+                is_evidence: is_cut || are_unmistakable([place.len()]),
             };
             pieces.push((place.pattern().as_usize(), piece));
         }
@@ -180,25 +211,37 @@ fn fewest_explaining<'a>(
     // A protein's gain only falls, so it is counted again only when it comes to the top.
     // The sequences break a tie, so that the order of the file does not.
     let entry = |at: usize| (evidence[at].len(), (held[at].len(), Reverse(&held[at])), Reverse(at));
-    let mut queue = BinaryHeap::from_iter((0..held.len()).map(entry));
-    while let Some((claimed @ 1.., rank, Reverse(protein))) = queue.pop() {
-        let gain = evidence[protein].iter().filter(|each| !holders.contains_key(*each)).count();
-        if gain < claimed {
-            queue.push((gain, rank, Reverse(protein)));
-            continue;
+    // Each is dropped at most once, so this ends.
+    let mut dropped = BTreeSet::new();
+    loop {
+        let mut queue = BinaryHeap::from_iter((0..held.len()).map(entry));
+        while let Some((claimed @ 1.., rank, Reverse(protein))) = queue.pop() {
+            let gain = evidence[protein]
+                .iter()
+                .filter(|it| holders.get(*it).is_none_or(|&count| count == 0))
+                .count();
+            if gain < claimed {
+                queue.push((gain, rank, Reverse(protein)));
+                continue;
+            }
+            chosen.push(protein);
+            held[protein].iter().for_each(|&sequence| *holders.entry(sequence).or_insert(0) += 1);
         }
-        chosen.push(protein);
-        held[protein].iter().for_each(|&sequence| *holders.entry(sequence).or_insert(0) += 1);
+        // Later choices may together explain all the evidence of an earlier one. Its other pieces
+        // are then open again, and may be evidence for another protein.
+        let count = chosen.len();
+        chosen.retain(|&protein| {
+            let stays = evidence[protein].iter().any(|sequence| holders[sequence] == 1)
+                || !dropped.insert(protein);
+            if !stays {
+                held[protein].iter().for_each(|&it| *holders.entry(it).or_insert(1) -= 1);
+            }
+            stays
+        });
+        if chosen.len() == count {
+            return (chosen, holders);
+        }
     }
-    // Later choices may together explain all that an earlier one did.
-    chosen.retain(|&protein| {
-        let is_needed = evidence[protein].iter().any(|sequence| holders[sequence] == 1);
-        if !is_needed {
-            held[protein].iter().for_each(|&sequence| *holders.entry(sequence).or_insert(1) -= 1);
-        }
-        is_needed
-    });
-    (chosen, holders)
 }
 
 /// How a translation marks a stop codon.

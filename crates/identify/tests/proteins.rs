@@ -58,3 +58,26 @@ fn strains_that_differ_only_in_the_hosts_peptides_are_one_group_in_any_order() {
         entries.reverse();
     }
 }
+
+#[test]
+fn several_short_pieces_are_evidence_together_but_a_repeated_one_is_not() {
+    let fasta = ">host\nGYWNPVAKGGHTFGSLKG\n>pathogen\nGRHTFGSLK\n>repeat\nGDDCCDDKGGDDCCDDKG\n";
+    assert_eq!(groups(fasta, "YWNPVAK HTFGSLK DDCCDDK"), ["host[pathogen]"]);
+}
+
+#[test]
+fn the_ends_of_another_enzyme_count_as_trypsins_do() {
+    let digest = |pattern: &str| {
+        Vec::from_iter("ACFGHLMNPQST".chars().map(|it| pattern.replace('x', &it.to_string())))
+            .join(" ")
+    };
+    let fasta = ">host\nGEAVVVAEG\n>pathogen\nGRAVVVAE\n>uncut\nGGCVVVCEG\n";
+    assert_eq!(groups(fasta, &digest("xVVVxE")), ["host+pathogen[]"]);
+    assert_eq!(groups(">cut\nGDVVVVADG\n>uncut\nGDVVVVCG\n", &digest("DVVVVx")), ["cut[]"]);
+}
+
+#[test]
+fn a_peptide_is_explained_anew_when_the_protein_with_its_piece_is_dropped() {
+    let fasta = ">a\nAAKCCKGAEFVEVTKG\n>b\nAAKDDK\n>c\nCCKEEK\n>virus\nGRAEFVEVTKG\n";
+    assert_eq!(groups(fasta, "AAK CCK DDK EEK AEFVEVTK"), ["b[a]", "c[a]", "virus[a]"]);
+}
