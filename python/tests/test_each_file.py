@@ -1,17 +1,25 @@
 """A blank stays blank in every client, whatever is searched beside it, and a copy of a run adds nothing."""
 
+import contextlib
 import gzip
+import http.server
+import itertools
+import json
 import random
+import subprocess
+import threading
+import urllib.request
 
 import pandas
 import pytest
-from conftest import PATIENT, mgf_entry, running
+from conftest import BINARY, PATIENT, eventually, mgf_entry, running
 from playwright.sync_api import expect
 from pyteomics import mass, mztab
 
 import spectramesh
 
 DECOY_SHIFT = 54.04695
+FILLER = [mgf_entry({"precursor_mz": 9000.0, "mz": [200.0], "intensity": [1.0]})] * 100
 
 
 def spectrum(peptide, cosine=1.0):
@@ -108,7 +116,60 @@ def test_follow_prints_only_what_stands_out_in_the_whole_file(study, tmp_path):
     mesh, folder, _ = study
     rich, blank = (["BEGIN IONS" + it for it in (folder / name).read_text().split("BEGIN IONS")[1:]] for name in ("rich.mgf", "blank.mgf"))
     # The chance matches are in another batch than the decoys.
-    filler = [mgf_entry({"precursor_mz": 9000.0, "mz": [200.0], "intensity": [1.0]})] * 100
-    (tmp_path / "swab.mgf").write_text("".join([*rich[:2], *blank[:3], *filler, *blank[3:]]))
+    (tmp_path / "swab.mgf").write_text("".join([*rich[:2], *blank[:3], *FILLER, *blank[3:]]))
     printed = mesh.run("follow", tmp_path / "swab.mgf", "--once", "--deadline-ms", PATIENT).stdout
     assert [line.split(":")[0] for line in printed.splitlines()] == ["rich-0", "rich-1"]
+
+
+def test_follow_judges_a_file_again_that_was_cut_to_whole_batches(study, tmp_path):
+    mesh, folder, _ = study
+    blank = ["BEGIN IONS" + it for it in (folder / "blank.mgf").read_text().split("BEGIN IONS")[1:]]
+    for size, matches in [(None, 0), (100, 3)]:
+        (tmp_path / "swab.mgf").write_text("".join([*blank[:3], *FILLER, *blank[3:]][:size]))
+        assert len(mesh.run("follow", tmp_path / "swab.mgf", "--once", "--deadline-ms", PATIENT).stdout.splitlines()) == matches
+
+
+@contextlib.contextmanager
+def two_batches(mesh, folder, peptide, between):
+    """Deposits a match for the first batch, and yields a round of `follow`. Once, `between` gets the deposit and says if the second batch may pass."""
+    (library := folder / "library.mgf").write_text(mgf_entry(spectrum(peptide), SEQ=peptide))
+    (run := folder / "run.mgf").write_text("".join([mgf_entry(spectrum(peptide)), *FILLER]))
+    deposit, posts = mesh.json("deposit", library, "--lab", "lab-0001", "--origin", "synthetic")["deposit"], itertools.count()
+    mesh.await_deposit(run, "lab-0001", deposit)
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if next(posts) == 1 and not between(deposit):
+                return
+            with urllib.request.urlopen(urllib.request.Request(mesh.url + self.path, body, dict(self.headers))) as answer:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n" + "".join(f"{name}: {value}\r\n" for name, value in answer.getheaders()).encode() + b"\r\n")
+                self.wfile.write(answer.read())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        flags = ["--once", "--json", "--deadline-ms", PATIENT, "--url", f"http://127.0.0.1:{server.server_port}", "--token", mesh.token]
+        yield lambda: subprocess.Popen([BINARY, "follow", run, *map(str, flags)], stdout=subprocess.PIPE)
+        server.shutdown()
+
+
+def test_follow_prints_no_match_that_was_withdrawn_within_the_round(study, tmp_path):
+    mesh, folder, _ = study
+
+    def withdraw(deposit):
+        mesh.run("withdraw", deposit, "--lab", "lab-0001", "--yes")
+        return eventually(lambda: deposit in mesh.json("search", folder / "blank.mgf")["coverage"].get("retired", {}).get("lab-0001", []), "it is retired")
+
+    with two_batches(mesh, tmp_path, "LVNELTEFAGHK", withdraw) as follow, follow() as only:
+        assert (only.communicate()[0], only.returncode) == (b"", 0)
+
+
+def test_follow_keeps_context_and_contact_across_a_stop_within_the_round(study, tmp_path):
+    def stop(_):
+        first.terminate()
+        first.wait()
+
+    with two_batches(study[0], tmp_path, "NVATEFLEVTYK", stop) as follow:
+        first = follow()
+        match = json.loads(first.communicate()[0] + follow().communicate()[0])
+    assert match["context"] == {"origin": "synthetic"} and match["contact"]

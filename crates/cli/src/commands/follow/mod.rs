@@ -3,7 +3,7 @@
 mod proteins;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use api::{
     Coverage, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest,
-    Verdict,
+    Status, Verdict,
 };
 use client::{Gateways, printable};
 use identify::DECOY_SHIFT;
@@ -22,7 +22,7 @@ use spectra::SearchOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::proteins::Sequences;
-use self::state::{Progress, State};
+use self::state::{Progress, State, may_be_retired};
 use super::search::INCOMPLETE;
 use crate::connection::Connection;
 use crate::output::warn;
@@ -113,7 +113,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
     let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
-    state.batches.retain(|saved, _| subject.has_batch(saved));
+    state.forget_batches(|saved| !subject.has_batch(saved));
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
@@ -215,7 +215,8 @@ impl Follower {
         batches: &[(String, Vec<QuerySpectrum>)],
     ) -> anyhow::Result<Coverage> {
         let (mut lacked, mut is_unsaved) = (Coverage::default(), false);
-        let mut news = None::<SearchAnswer>;
+        // The labs that some batch covered, and that have not shut the researcher out since.
+        let mut open = BTreeMap::new();
         // A lab's budget may not last for all batches. In the file's order the same ones would
         // spend it every day.
         let mut furthest_behind_first = Vec::from_iter(batches);
@@ -229,6 +230,9 @@ impl Follower {
             lacked.missing.extend(answer.coverage.missing.clone());
             lacked.covered.extend(answer.coverage.covered.clone());
             lacked.stale_members |= answer.coverage.stale_members;
+            open.extend(answer.coverage.covered.clone());
+            open.retain(|lab, _| !answer.coverage.denies_access(lab));
+            self.state.note_sources(&mut answer);
             let progress = self.state.batches.entry(key.clone()).or_default();
             // A gateway may forget the name of a lab that has left, and another lab may take it.
             let labs = progress.searched.len();
@@ -238,18 +242,21 @@ impl Follower {
                 progress.merge(&mut answer, &request);
                 self.state.judged_with = None;
             }
-            answer.results.clear();
-            let news = news.get_or_insert_with(|| answer.clone());
-            news.contacts.extend(answer.contacts);
-            for (lab, contexts) in answer.deposits {
-                news.deposits.entry(lab).or_default().extend(contexts);
-            }
         }
-        if let Some(news) =
-            news.filter(|_| self.state.judged_with.as_ref() != Some(&lacked.covered))
-        {
-            self.judge(batches, SearchAnswer { coverage: lacked.clone(), ..news })?;
-            (self.state.judged_with, is_unsaved) = (Some(lacked.covered.clone()), true);
+        if self.state.judged_with.as_ref() != Some(&open) {
+            let (spectra, mut assessed) = self.judge(batches);
+            // A round can take long, and a deposit or a lab may have gone since its batch.
+            let mut now = self.gateways.current_coverage(self.request.deadline_ms).await?;
+            let labs =
+                BTreeSet::from_iter(self.state.batches.values().flat_map(Progress::labs_with_hits));
+            self.gateways.list_retired(&mut now, |lab| labs.contains(lab)).await?;
+            let wanted = open.keys().filter(|lab| labs.contains(lab.as_str()));
+            lacked.missing.extend(now.silent_about(&wanted.cloned().collect()));
+            open.retain(|lab, _| now.covered.contains_key(lab));
+            assessed.search.coverage = Coverage { covered: open.clone(), ..now };
+            self.report(spectra, &assessed)?;
+            self.state.forget_unused_sources();
+            (self.state.judged_with, is_unsaved) = (Some(open), true);
         }
         if is_unsaved {
             self.state.save(&self.state_path)?;
@@ -284,20 +291,25 @@ impl Follower {
                 Err(error) => return Err(error.into()),
             }
             // At once, because a count that has fallen may have risen again by the next round.
-            self.state.batches.remove(key);
+            self.state.forget_batches(|saved| saved == key);
             self.state.save(&self.state_path)?;
         }
         request.after = Some(BTreeMap::new());
         Ok(self.gateways.search(request).await?)
     }
 
-    /// Only the whole file tells which matches are confident. `news` has the round's coverage,
-    /// contacts and contexts.
-    fn judge(
-        &mut self,
-        batches: &[(String, Vec<QuerySpectrum>)],
-        mut news: SearchAnswer,
-    ) -> anyhow::Result<()> {
+    /// Only the whole file tells which matches are confident. The answer has no coverage yet.
+    fn judge<'a>(
+        &self,
+        batches: &'a [(String, Vec<QuerySpectrum>)],
+    ) -> (Vec<&'a QuerySpectrum>, IdentifyAnswer) {
+        let mut news = SearchAnswer {
+            status: Status::Partial,
+            coverage: Coverage::default(),
+            results: Vec::new(),
+            contacts: self.state.contacts.clone(),
+            deposits: self.state.contexts.clone(),
+        };
         let (mut spectra, mut results, mut assessments) = (Vec::new(), Vec::new(), Vec::new());
         for (key, batch) in batches {
             news.results = self.state.batches.get(key).map(Progress::results).unwrap_or_default();
@@ -309,10 +321,7 @@ impl Follower {
                 news = assessed.search;
             }
         }
-        self.report(
-            spectra,
-            &IdentifyAnswer { search: SearchAnswer { results, ..news }, assessments },
-        )
+        (spectra, IdentifyAnswer { search: SearchAnswer { results, ..news }, assessments })
     }
 
     /// Prints the confident matches that are new.
@@ -333,6 +342,7 @@ impl Follower {
             // A lab that is missing may have withdrawn a remembered hit.
             if found.margin < least_margin
                 || !assessed.search.coverage.covered.contains_key(&hit.lab)
+                || may_be_retired(hit, &assessed.search.coverage)
             {
                 continue;
             }

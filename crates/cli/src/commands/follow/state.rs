@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use api::{Coverage, Hit, SearchAnswer, SearchRequest, SpectrumResult};
+use api::{Coverage, DepositContexts, Hit, SearchAnswer, SearchRequest, SpectrumResult};
 use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,11 @@ pub struct State {
     pub reported: BTreeSet<(String, String)>,
     /// What was covered when the remembered hits were judged. `None` if the hits have changed since.
     pub judged_with: Option<BTreeMap<String, u32>>,
+    /// Those of the remembered hits, any of which a later round may print.
+    #[serde(default)]
+    pub contacts: BTreeMap<String, String>,
+    #[serde(default)]
+    pub contexts: DepositContexts,
 }
 
 /// Invariant: `hits` are those of one search of all the deposits in `searched`. A new hit is
@@ -58,6 +63,36 @@ impl State {
         })
     }
 
+    /// The other batches are then judged again, without the decoys of these.
+    pub fn forget_batches(&mut self, is_gone: impl Fn(&str) -> bool) {
+        if self.batches.keys().any(|key| is_gone(key)) {
+            self.batches.retain(|key, _| !is_gone(key));
+            self.judged_with = None;
+        }
+    }
+
+    /// Takes the contacts and contexts out of `answer`. The latest word on a deposit holds, even if
+    /// it is that its lab is not sure.
+    pub fn note_sources(&mut self, answer: &mut SearchAnswer) {
+        for hit in answer.results.iter().flat_map(|it| &it.hits) {
+            if let Some(known) = self.contexts.get_mut(&hit.lab) {
+                known.remove(&hit.deposit.to_string());
+            }
+        }
+        self.contacts.append(&mut answer.contacts);
+        api::add_contexts(&mut self.contexts, std::mem::take(&mut answer.deposits));
+    }
+
+    pub fn forget_unused_sources(&mut self) {
+        let hits = self.batches.values().flat_map(|it| it.hits.iter().flatten());
+        let used = BTreeSet::from_iter(hits.map(|hit| (&hit.lab, hit.deposit)));
+        self.contacts.retain(|lab, _| used.iter().any(|it| it.0 == lab));
+        self.contexts.retain(|lab, known| {
+            known.retain(|deposit, _| deposit.parse().is_ok_and(|it| used.contains(&(lab, it))));
+            !known.is_empty()
+        });
+    }
+
     /// At all labs together.
     pub fn deposits_searched(&self, batch: &str) -> u64 {
         let counts = self.batches.get(batch).into_iter().flat_map(|it| it.searched.values());
@@ -79,18 +114,23 @@ fn cannot_write(path: &Path) -> String {
     format!("cannot write {}; name another file with --state", path.display())
 }
 
+/// It may also be if `coverage` omits its lab's list.
+pub fn may_be_retired(hit: &Hit, coverage: &Coverage) -> bool {
+    coverage.retired_omitted.contains_key(&hit.lab)
+        || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
+}
+
 impl Progress {
     /// Whether a remembered hit would be in no search from the start, where it may have hidden
-    /// others, or a lab has lost deposits. A hit counts as retired
-    /// if `coverage` omits its lab's list.
+    /// others, or a lab has lost deposits.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
         let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
-        let is_retired = |hit: &Hit| {
-            coverage.retired_omitted.contains_key(&hit.lab)
-                || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
-        };
         coverage.has_fewer_than(&self.searched)
-            || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))
+            || self
+                .hits
+                .iter()
+                .flatten()
+                .any(|hit| may_be_retired(hit, coverage) || is_out(&hit.lab))
     }
 
     pub fn labs_with_hits(&self) -> BTreeSet<&str> {
