@@ -2,7 +2,7 @@
 
 use std::borrow::Borrow;
 
-use api::{Assessment, Verdict};
+use api::{Assessment, QValues, Verdict};
 use formats::{Acquisition, CONFIDENT_MARGIN};
 use spectra::{PrecursorTolerance, SearchOptions};
 
@@ -87,8 +87,10 @@ pub fn file_warnings(
     warnings
 }
 
-/// Whole sentences about a run's error rate. `error` is the estimate for its `confident` matches.
-pub fn rate_warnings(confident: usize, error: Option<f64>, fdr: f64) -> Vec<String> {
+/// Whole sentences about the error rate of a run whose spectra have these `q_values`.
+pub fn rate_warnings(q_values: &[QValues], fdr: f64) -> Vec<String> {
+    let of_confident = q_values.iter().filter(|it| it.confident).map(|it| it.q_value);
+    let (confident, error) = (of_confident.clone().count(), of_confident.reduce(f64::max));
     let mut warnings = Vec::new();
     if let Some(error) = error.filter(|&error| error > fdr) {
         warnings.push(format!(

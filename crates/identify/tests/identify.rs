@@ -4,8 +4,7 @@ use api::{Assessment, Hit, QuerySpectrum, SearchRequest, Verdict, Winner};
 use formats::Acquisition;
 use proptest::prelude::*;
 use spectramesh_identify::{
-    Proteins, assess, decoy_of, error_of_confident, file_warnings, q_values, rate_warnings,
-    search_options,
+    Proteins, assess, decoy_of, file_warnings, q_values, rate_warnings, search_options,
 };
 
 /// y1 to y9 of LVNELTEFAK, and then b2 to b4, from a table of fragment masses.
@@ -195,14 +194,25 @@ fn proteins_are_grouped_by_the_peptides_that_they_share() {
     assert!(Proteins::infer("BEGIN IONS\n".as_bytes(), &sequences).is_err());
 }
 
+/// All that a run of `count` such spectra is told at 1%.
+fn warnings(
+    how: Acquisition,
+    found: &Assessment,
+    count: usize,
+    request: &mut SearchRequest,
+) -> String {
+    let q_values = q_values(&vec![found.winner.clone().unwrap(); count], 0.01);
+    file_warnings(vec![(how, found); count], &search_options(request).unwrap()).concat()
+        + &rate_warnings(&q_values, 0.01).concat()
+}
+
 #[test]
 fn a_run_that_does_not_fit_its_settings_is_told_which_flag_to_use() {
     let advice = |acquisition: Acquisition, ppm: f64, fragment_da: f64| {
         let query = QuerySpectrum { precursor_mz: 582.31897 * (1.0 + ppm / 1e6), ..query(&IONS) };
         let assessment = compete(&query, &[hit("LVNELTEFAK", 0.9)], &[]);
         let mut request = SearchRequest { fragment_da: Some(fragment_da), ..Default::default() };
-        file_warnings([(acquisition, &assessment); 100], &search_options(&mut request).unwrap())
-            .concat()
+        warnings(acquisition, &assessment, 100, &mut request)
     };
     let dda = Acquisition { isolation_width: Some(2.0), ..Default::default() };
     let trap = Acquisition { ion_trap: Some(true), ..dda };
@@ -222,8 +232,8 @@ fn a_fasta_file_with_zero_bytes_is_refused() {
 #[test]
 fn a_run_with_few_matches_is_told_their_estimated_error() {
     let found = compete(&query(&IONS), &[hit("LVNELTEFAK", 0.9)], &[]);
-    let error = error_of_confident(&vec![found.winner.unwrap(); 25]);
-    let advice = rate_warnings(25, error, 0.01).concat();
+    let advice = warnings(Acquisition::default(), &found, 25, &mut SearchRequest::default());
+    assert!(advice.starts_with("Of the 25 confident matches"));
     assert!(advice.contains("estimate that 4.0% are wrong") && advice.contains("candidate"));
 }
 

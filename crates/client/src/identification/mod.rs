@@ -204,9 +204,8 @@ impl Identification {
         };
         // With no lab behind them, the results say nothing about the run.
         if run.summary.has_any_lab {
-            let Counts { confident_spectra: count, confident_q_value: error, .. } = run.counts();
             run.warnings = run.warnings_of_files();
-            run.warnings.extend(identify::rate_warnings(count, error, run.settings.fdr));
+            run.warnings.extend(identify::rate_warnings(&run.standings, run.settings.fdr));
         }
         Ok(run)
     }
