@@ -26,5 +26,5 @@ In the probes the blank has no identified match, and the swab has 20 confident o
 ## Cost
 
 - A swab loses 15 to 28% of its true matches. Real runs lose none of 226, 178 and 4,424 right matches, and 1 of 212 at 0.5 Da.
-- `follow` prints at the end of a round, and weighs the whole file again after each new deposit. A match that only a later round makes confident may lack its contact and context.
+- `follow` prints at the end of a round, and weighs the whole file again after each new deposit. That caused [Y2, Y4 and Y6](Y2-follow-prints-from-a-stale-round.md).
 - One seed still has [3% wrong](../judging-each-file.md#where-it-falls-short).

@@ -43,3 +43,5 @@ The last three tests of `identify/tests/variants.rs`, and the three probes.
 - Through a mesh, with three new seeds of edited real spectra, 600 of 607 planted variants stay confident. The false ones of the wild types fall from 143 to 11.
 - The second search of two real runs took 703 spectra of the budget instead of 433, and 1,177 instead of 648. Their first searches take 5,012 and 6,238.
 - K31: candidates still have no error rate, and a few are unrelated peptides. Most wrong sites lie within `first_site` to `last_site`, where no ion decides.
+
+This fix caused [Y1, and missed Y7](Y1-isotope-peaks-refute-true-variants.md).

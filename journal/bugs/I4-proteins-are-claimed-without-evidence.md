@@ -28,3 +28,4 @@ So a protein that has evidence still explains such a piece.
 ## Cost
 
 With another enzyme, a protein is not reported on peptides of under nine residues alone. A run with fewer than 100 different peptides has no protein section in its mzTab.
+This fix caused [Y3 and Y5](Y3-short-pieces-lose-true-proteins.md), whose fix also brings back the proteins of other enzymes.

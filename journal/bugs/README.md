@@ -134,6 +134,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | I1, I2 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
 | I3, I5, I6 | [Wild types and known peptides were confident variants](I3-known-peptides-are-confident-variants.md) |
 | I4, I7, I8, I10, K27 | [Proteins were claimed without evidence of their own](I4-proteins-are-claimed-without-evidence.md) |
+| Y1, Y7 | [True variants were refuted by their own isotope peaks, and a held peptide still passed for a variant](Y1-isotope-peaks-refute-true-variants.md) |
+| Y2, Y4, Y6 | [`follow` printed a withdrawn match, lost contexts at a stop, and withheld a match](Y2-follow-prints-from-a-stale-round.md) |
+| Y3, Y5 | [The rule for short peptides lost true proteins, and gave a host's peptide to a pathogen](Y3-short-pieces-lose-true-proteins.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |
