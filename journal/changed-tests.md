@@ -609,3 +609,22 @@ In the lab's simulation, `settle_disputes` counts receipts in the present record
 Three bugs of `scripts/plant-bugs` have another place or another checker, since they were [no longer caught](last-check-0.3.md#bugs-planted-in-the-source). Nobody else has read these changes.
 
 `restart_forgets_a_dropped_log` makes 5,199 deposits, and not 3,599. Its scene needs a log of over 5,000 entries, and on a busy machine more deposits share a publication. Its verdict and its waits are the same.
+
+## Labs that go back (K2, K3, K16)
+
+An independent tester of these fixes judged the tests that they changed. The probes were run on both releases, and the audit's cases on the new one. The Rust tests, the simulation and chaos were only read.
+
+| Test | Verdict |
+|---|---|
+| `answer_names_the_era_before_a_restore` | **Rejected.** It no longer saw Q2. The tester's own version has replaced it |
+| `superseding_drops_a_deposit_with_a_receipt` | **Rejected.** It accepted a refusal, so it never reached its trigger, and its control could not be staged. It now gives the number away again, and requires that. Nobody else has read the new scene, and it was not run on a build that has F446 |
+| The probes of K2, K3 and K16, `settling_wipes_the_names_of_a_volume`, and five probes of open bugs that now accept losses | Sound. Each still fails where its bug is |
+| `two_readings_share_a_number_after_a_restore` | Sound for N5. Restarted peers are no longer staged |
+| `two_histories_dispute_a_number`, `stale_hint_retires_new_deposit`, three tests of `custody`, and F783's expected failure | Sound by reading |
+| The audit's cases that accept losses or demand the refusal | Sound. `withdrawal_whose_last_record_comes_back_late` still checks no numbers |
+| Chaos | Sound, but wide. One loss excuses its lab for the rest of the run, which would hide K57 |
+| The simulation's promises, contexts and names | Stricter |
+| Its operator, and `expect_dispute` | Sound. They did not catch K60 |
+| Its new excuse for a disputed receipt | Acceptable. Labs of three had it before, but it is new for labs of two |
+| Its `accept_losses` | It only counts the lost removals that need an operator although all disks were kept. That falls short of the requirement, as K3's page admits |
+| `mzid_calls_an_mzml_another_format`, which has other spectra for M9 | Sound |

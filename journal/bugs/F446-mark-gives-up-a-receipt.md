@@ -18,6 +18,7 @@ F312's fix was undone.
 ## Tests
 
 `checks/probes/removals/superseding_drops_a_deposit_with_a_receipt.py`. There is no test in a crate, since the code is gone.
+Since the fix of [K3](K3-forgetful-lab-is-covered.md) the lab waits for the holder, so the probe runs that on an empty disk for a moment. It requires that the number has gone to another file before the real disk returns.
 
 ## Cost
 

@@ -27,4 +27,5 @@ These probes in `checks/probes` are expected to fail, and their controls to pass
 - `freshness/cut_off_gateway_hides_a_renumbering.py`
 - `freshness/numbers_are_given_anew_within_an_era.py`
 
-The probe of Q2, `answer_names_the_era_before_a_restore.py`, has passed in two runs since the fix of [K3](K3-forgetful-lab-is-covered.md). That fix was not aimed at its cause, so Q2 stays open, and needs a new scene.
+The fix of [K3](K3-forgetful-lab-is-covered.md) blinded the probe of Q2 for a while: gateways that had seen the lost deposit listed the lab as `damaged`.
+In its present scene, by an independent tester, only one gateway sees that deposit, and is then killed. That shows Q2 again.

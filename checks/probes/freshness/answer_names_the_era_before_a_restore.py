@@ -2,6 +2,7 @@
 answer to `after`. So an answer whose numbers are those after a restore must not name the era before it.
 
 The gateways are paused for a few seconds, while the directory and a lab go back to a backup and the lab gives number 2 anew.
+Only one gateway, which is then killed, had seen the first deposit 2, so the others have no doubt of the lab.
 Searches with `after` are waiting when they wake. `control` sends those 3 s later."""
 import json
 import shutil
@@ -43,14 +44,21 @@ def play(scratch):
         with paused(*restored):
             for node in restored:
                 shutil.copytree(node["data_dir"], scratch / node["name"])
-        need("the second deposit is saved", deposit(2) == 2)
         time.sleep(4)
-        send()
-        need("both are covered", (found := answers()) and (before := found[0]["coverage"])["covered"] == {LAB: 2})
+        *others, witness = mesh.nodes("gateway")
+        own_line = lines.pop()
+        send(), answers()
         time.sleep(0.2)  # Between two reads of the directory.
-        with paused(*mesh.nodes("gateway")):
+
+        def at_the_witness():
+            own_line.request("POST", "/v1/search", json.dumps({"spectra": [spectrum_of(NEW)]}), bearer(mesh.token(0)))
+            return (coverage := json.load(own_line.getresponse()).get("coverage", {})).get("covered") == {LAB: 2} and coverage
+
+        with paused(*others):
             began = time.monotonic()
-            for node in restored:
+            need("the second deposit is saved", deposit(2) == 2)
+            need("both are covered", before := within(10, at_the_witness, pause=0.05))
+            for node in [witness, *restored]:
                 crash(mesh, node)
             for node in restored:
                 shutil.rmtree(node["data_dir"])
