@@ -41,3 +41,4 @@ Gateways could have given withdrawals back, and not only reported them. But they
 A gateway keeps one hash for each lab. So the directory recognises a lost file that is sent again only if it is the last one missing. Keeping every digest would cost each gateway 32 bytes a deposit.
 
 A loss names the era in which it was found. Without that, accepting it once would also have accepted the same loss in a later restore.
+That alone was too narrow, since a plain restart begins an era too ([K57](bugs/K57-accepted-loss-comes-back.md)). So a gateway also says which acceptance it has heard of only since its sighting.

@@ -28,3 +28,5 @@ Its lab must first go on after losing a receipt, so its curator now accepts loss
 A record that never had a receipt may have to be sent again or withdrawn. Settling takes one more write of the ledger.
 
 If the directory's file is kept, the ledger's losing records still get new numbers only if the lab has their files, and only after about 10 s. A gateway that had seen them reports the loss.
+
+The fix is in the lab's node, so it needs the lab's upgrade ([K62](K62-old-lab-settles-a-receipt-away.md)). It does not rescue contexts ([K60](K60-settling-undoes-a-correction.md)).

@@ -42,3 +42,4 @@ A lab of three with a dead node stays out if another node restarts together with
   In 205063, 205701 and 211018 a lab confirmed a record without publishing it again, which the directory does not count as a loss.
 - A withdrawal that gateways had seen, and that no curator was told is safe, counts as lost too. With all disks kept, 15 acceptances were needed in those schedules. Repeating the withdrawal ends that as well.
 - The first rule holds once all the lab's nodes are upgraded, and the second once the replicas and the gateways are.
+- The fix caused [K57](K57-accepted-loss-comes-back.md) and [K59](K59-old-replica-keeps-a-lab-damaged.md), which are fixed, and [K58](K58-new-lab-waits-for-its-third-node.md), which is open. A power cut can still give a lost number away ([K61](K61-power-cut-gives-a-lost-number-away.md)).

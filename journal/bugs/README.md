@@ -10,6 +10,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | K1 | [After a restore, a bare number withdraws another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
+| K60 | [`lab settle` undoes a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
+| K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
+| K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
 | S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
 | O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |
@@ -48,6 +51,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G4, O13, H3 | [A long reply of the directory is given up for ever](G4-long-reply-of-the-directory-never-arrives.md) |
 | G5 | [A replica whose disk hangs passes for well](G5-hung-replica-passes-for-well.md) |
 | K44 | [One restart stops a directory that has a replica down](K44-one-restart-stops-the-directory.md) |
+| K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10, O3 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | P7 | [Draining a regional exits with 0, and takes every lab from a gateway](P7-drain-cuts-a-gateway-off.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
@@ -459,6 +463,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt](K2-settling-drops-a-receipt.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
+| K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |
+| K59 | [Nothing ended a loss once the replicas had gone back to 0.3.0](K59-old-replica-keeps-a-lab-damaged.md) |
 | F639 | [A lab's disks from an abandoned history displaced a record with a receipt](F639-abandoned-disks-displace-a-record.md) |
 | F499 | [After a lost disk, a deposit to restore was listed late](F499-deposit-to-restore-is-listed-late.md) |
 | F830 | [A column of q-values with an unusual name was passed over](F830-q-values-of-another-name-are-passed-over.md) |

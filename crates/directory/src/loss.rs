@@ -28,7 +28,8 @@ pub enum Sighting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Loss {
     pub lab: LabId,
-    /// The one in which it was found, since the same thing can be lost twice.
+    /// The one in which it was found, since the same thing can be lost twice. A suspicion names that
+    /// of an acceptance which the gateway has heard of only since its sighting, if there is one.
     pub era: Era,
     pub what: Sighting,
 }
@@ -53,6 +54,15 @@ impl Loss {
     /// No lab can lack this, so it only asks for the lab's records of losses.
     pub(crate) fn enquiry(lab: LabId) -> (Loss, LossMark) {
         Loss::suspected(lab, Sighting::Deposits(History::default()))
+    }
+
+    /// Whether accepting this gives that up too. A gateway that was away may have seen only a part.
+    pub(crate) fn includes(self, lab: LabId, what: Sighting) -> bool {
+        let is_as_much = match (self.what, what) {
+            (Sighting::Deposits(own), Sighting::Deposits(seen)) => own.deposits >= seen.deposits,
+            (own, seen) => own == seen,
+        };
+        self.lab == lab && is_as_much
     }
 
     pub fn record(self, mark: LossMark) -> Revocation {
@@ -125,6 +135,10 @@ impl Losses {
     /// Those that are neither mended nor accepted.
     pub fn open(&self) -> impl Iterator<Item = Loss> {
         self.open.iter().copied()
+    }
+
+    pub(crate) fn is_closed(&self, loss: &Loss) -> bool {
+        self.closed.contains(loss)
     }
 
     /// What one lab has lost, in words, if any loss is open.

@@ -46,6 +46,8 @@ pub struct Witness {
     doubts: BTreeMap<LabId, Seen>,
     confirmed: BTreeSet<LabId>,
     losses: Losses,
+    /// The acceptances that it has first heard of after all the sightings that are in doubt.
+    accepted_since: Vec<Loss>,
 }
 
 impl Witness {
@@ -66,6 +68,7 @@ impl Witness {
 
     pub fn on_rewind(&mut self) {
         for (lab, seen) in std::mem::take(&mut self.latest) {
+            self.accepted_since.retain(|loss| loss.lab != lab);
             self.doubts.entry(lab).or_default().add(seen.histories, seen.removals);
         }
         self.confirmed.clear();
@@ -73,6 +76,8 @@ impl Witness {
 
     /// A lab that is not confirmed must vouch for its counts, so it is pinned to what was seen.
     pub fn on_page(&mut self, page: &mut Delta) {
+        let accepted = Loss::among(&page.revocations).filter(|it| it.1 == LossMark::Accepted);
+        self.accepted_since.extend(accepted.map(|it| it.0).filter(|it| !self.losses.is_closed(it)));
         self.losses.extend(Loss::among(&page.revocations));
         for lab in &mut page.labs {
             self.note(lab);
@@ -118,9 +123,15 @@ impl Witness {
 
     /// What the directory should judge now. An open loss may have been mended.
     pub fn questions(&self) -> Vec<(Loss, LossMark)> {
-        let of_lab = |lab| self.doubts[&lab].sightings().map(move |it| Loss::suspected(lab, it));
+        let of_lab = |lab| self.doubts[&lab].sightings().map(move |it| self.suspicion(lab, it));
         let open = self.losses.open().filter(|loss| self.confirmed.contains(&loss.lab));
         self.doubted().flat_map(of_lab).chain(open.map(|loss| (loss, LossMark::Found))).collect()
+    }
+
+    fn suspicion(&self, lab: LabId, what: Sighting) -> (Loss, LossMark) {
+        let accepted = self.accepted_since.iter().rfind(|loss| loss.includes(lab, what));
+        let era = accepted.map(|loss| loss.era).unwrap_or_default();
+        (Loss { lab, era, what }, LossMark::Suspected)
     }
 
     /// A loss ends only by a page, since that brings the lab's mended records too.

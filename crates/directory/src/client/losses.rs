@@ -5,11 +5,12 @@ use spectra::{History, LabId};
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::MAX_MEMBERS_AT_ONCE;
-use crate::{Command, DirectoryError, Loss, LossMark, Losses};
+use crate::{Command, Delta, DirectoryError, Loss, LossMark, Losses};
 
 impl DirectoryClient {
     /// Has these judged. Returns every record of their labs, and the suspicions that got no verdict.
-    /// A replica of release 0.3.0 answers a gateway or a lab with `Forbidden`.
+    /// A replica of release 0.3.0 answers a gateway or a lab with `Forbidden`. It stores an
+    /// administrator's records unjudged.
     pub(crate) async fn review_losses(
         &self,
         asked: &[(Loss, LossMark)],
@@ -19,9 +20,24 @@ impl DirectoryClient {
             let records = some.iter().map(|(loss, mark)| loss.record(*mark)).collect();
             match self.call(Request::Administer(Command::RevokeAgain(records))).await? {
                 Reply::Delta(delta) => all.extend(Loss::among(&delta.revocations)),
+                Reply::Done => all.extend(self.read_losses(some).await?),
                 _ => return Err(out_of_turn()),
             }
         }
+        Ok(all)
+    }
+
+    /// Such a replica lists the records of these labs only among all its changes.
+    pub(crate) async fn read_losses(
+        &self,
+        asked: &[(Loss, LossMark)],
+    ) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
+        let (mut all, mut page) = (Vec::new(), Delta::default());
+        while !page.complete {
+            page = self.changes_since(page.cursor).await?;
+            all.extend(Loss::among(&page.revocations));
+        }
+        all.retain(|(loss, _)| asked.iter().any(|it| it.0.lab == loss.lab));
         Ok(all)
     }
 

@@ -17,10 +17,12 @@ impl State {
     /// What to record of a loss that was asked about, now that the lab is known to lack it or not.
     pub fn verdict_on(&self, (loss, mark): (Loss, LossMark), is_lacking: bool) -> Vec<Revocation> {
         let new = Loss { era: self.eras.current, ..loss };
+        // A restore from before that era may have lost more than was accepted in it.
+        let goes_on = || self.eras.latest_ended().iter().any(|(era, _)| *era == loss.era);
+        let is_accepted =
+            || self.has_accepted_as_much(new) || goes_on() && self.has_accepted_as_much(loss);
         let (loss, mark) = match (mark, is_lacking) {
-            (LossMark::Suspected, true) if !self.has_accepted_as_much(new) => {
-                (new, LossMark::Found)
-            }
+            (LossMark::Suspected, true) if !is_accepted() => (new, LossMark::Found),
             (LossMark::Suspected, _) => return Vec::new(),
             (LossMark::Accepted, _) => (loss, mark),
             (_, false) if self.has_published(loss) => (loss, LossMark::Mended),
@@ -40,11 +42,10 @@ impl State {
 
     /// A gateway that was away may tell of a part of the same loss, after it has been accepted.
     fn has_accepted_as_much(&self, loss: Loss) -> bool {
-        let Sighting::Deposits(seen) = loss.what else { return false };
         self.losses_of(loss.lab).into_iter().any(|(other, mark)| {
-            let is_as_long =
-                matches!(other.what, Sighting::Deposits(it) if it.deposits >= seen.deposits);
-            mark == LossMark::Accepted && other.era == loss.era && is_as_long
+            mark == LossMark::Accepted
+                && other.era == loss.era
+                && other.includes(loss.lab, loss.what)
         })
     }
 

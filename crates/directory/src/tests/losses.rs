@@ -5,6 +5,7 @@ use spectra::LabId;
 
 use super::cluster::*;
 use super::renumbering::history_of;
+use crate::revocation::SealKey;
 use crate::*;
 
 #[tokio::test]
@@ -31,4 +32,48 @@ async fn a_lost_number_goes_to_no_other_file_until_its_own_lab_accepts_the_loss(
     // A gateway that was away had seen less.
     gateway.review_losses(&seen(2)).await.unwrap();
     assert_eq!(persist(other).await, 2);
+}
+
+#[test]
+fn an_acceptance_answers_only_earlier_sightings_and_outlasts_a_restart() {
+    let in_eras = |eras: [u64; 2], loss: Loss| {
+        let mut state = state::State::default();
+        state.apply(Command::AddLabs(vec![new_lab(0)])).unwrap();
+        let accept = Command::RevokeAgain(vec![loss.record(LossMark::Accepted)]);
+        let eras = eras.map(|era| Command::BeginEra(Era::numbered(era)));
+        for command in eras.into_iter().chain([Command::SetSealKey(SealKey::fresh()), accept]) {
+            state.apply(command).unwrap();
+        }
+        state
+    };
+    let (lab, era) = (LabId(0), Era::numbered(1));
+    let deposits = ([(lab, history_of(1..=2))].into(), vec![]);
+    let removal = ([].into(), vec![(lab, vec![2])]);
+    for (what, memories) in
+        [(Sighting::Deposits(history_of(1..=3)), deposits), (Sighting::Removal(2), removal)]
+    {
+        let loss = Loss { lab, era, what };
+        let is_found = |eras, known: Losses| {
+            let state = in_eras(eras, loss);
+            let mut witness = Witness::new(Clone::clone(&memories), known);
+            let mut page = state.changes_since(0, usize::MAX);
+            page.labs[0].is_confirmed = true;
+            witness.on_page(&mut page);
+            !state.verdict_on(witness.questions()[0], true).is_empty()
+        };
+        assert!(!is_found([1, 2], Losses::default()), "a restart brings it back");
+        assert!(is_found([3, 2], Losses::default()), "an older backup may lack more");
+        let known = Losses::from_iter([(loss, LossMark::Accepted)]);
+        assert!(is_found([1, 2], known), "the same thing can be lost twice");
+    }
+}
+
+/// That is all that a replica of release 0.3.0 offers.
+#[tokio::test]
+async fn an_administrator_finds_a_labs_losses_among_the_changes() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (admin, era, what) = (cluster.admin(), Era::numbered(1), Sighting::Removal(2));
+    let all = [0, 1].map(|id| (Loss { lab: LabId(id), era, what }, LossMark::Accepted));
+    persist(|| admin.review_losses(&all)).await;
+    assert_eq!(admin.read_losses(&[Loss::enquiry(LabId(1))]).await.unwrap(), all[1..]);
 }

@@ -38,7 +38,14 @@ impl LossWatch {
 
     /// Returns what has been given up.
     pub async fn accept(&self) -> Result<Losses, DirectoryError> {
-        self.directory.accept_losses(self.lab).await.inspect(|_| self.has_news.notify_one())
+        match self.directory.accept_losses(self.lab).await {
+            Err(error) if is_from_an_old_replica(&error) => Err(DirectoryError::Forbidden(
+                "accept a loss while the directory runs release 0.3.0; ask the administrator to run \
+                 `spectramesh admin accept-loss`"
+                    .into(),
+            )),
+            outcome => outcome.inspect(|_| self.has_news.notify_one()),
+        }
     }
 
     async fn follow(self: Arc<Self>) {
@@ -50,10 +57,18 @@ impl LossWatch {
             }
             let complaint = self.directory.losses_of(self.lab).await.map(|it| it.complaint());
             is_sound = complaint == Ok(None);
+            // Such a replica would never say that the loss has ended.
+            let complaint =
+                complaint.or_else(|it| is_from_an_old_replica(&it).then_some(None).ok_or(it));
             if let Some(new) = complaint.ok().filter(|new| *new != *self.complaint.borrow()) {
                 new.iter().for_each(|text| tracing::error!("{text}"));
                 self.complaint.send_replace(new);
             }
         }
     }
+}
+
+/// Release 0.3.0 takes any question about losses for an administrator's command.
+fn is_from_an_old_replica(error: &DirectoryError) -> bool {
+    matches!(error, DirectoryError::Forbidden(what) if what == "administer the mesh")
 }

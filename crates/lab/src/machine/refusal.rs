@@ -67,8 +67,8 @@ pub enum Refusal {
     #[error("this is not confirmed, but may still take effect, and it is safe to try again: {0}")]
     NotRecorded(DirectoryError),
     #[error(
-        "the lab has not yet caught up with the directory, or lacks a second node to do so; try \
-         again"
+        "the lab has not yet caught up with the directory, for which it may need all its nodes; \
+         start any that is down, and try again"
     )]
     NotReconciled,
     #[error(
