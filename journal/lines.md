@@ -12,7 +12,7 @@ Those numbers overstate the release's rate, since the simulation did not play th
 
 ## The rules
 
-1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the earlier deposits of its line.
+1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the deposits that it replaces. Two replacements of one deposit both stay, and are reported.
 2. **A withdrawal closes the line.** A replacement that is not published by then never is.
 
 `machine/line_keeper.rs` has both, with the argument for labs of up to three nodes.
@@ -28,7 +28,7 @@ Those numbers overstate the release's rate, since the simulation did not play th
 
 These were judged by reading. Only the last was built.
 
-There are three marks. `Closed` bars a deposit's unpublished replacements. `Published` exempts one for good, since a node that restarts does not know what is published. `Meant` says that the lab has accepted other files as a deposit's replacement.
+There are three marks. `Closed` bars a deposit's unpublished replacements. `Published` exempts one for good, since a node that restarts does not know what is published. `Meant` says that the lab has accepted a file as a deposit's replacement. It is on two nodes before the file is ([Z6](bugs/Z6-withdrawn-replacement-leaves-the-first-reading.md)), and rule 2 withdraws no record without it ([Z4](bugs/Z4-new-node-withdraws-a-revival.md)).
 
 A barred file without a number is erased, and its digest is not withdrawn. So recognition did not change, and `--replace=NUMBER` can use that digest again.
 Such a **revival** must not be mistaken for the barred file. We first planned a mark for it, but its record can reach a node through the directory before any mark does, and that node would withdraw it.
@@ -45,7 +45,7 @@ The simulation found each of these in our drafts.
 
 | Draft | What happened |
 |---|---|
-| Of two replacements of one deposit, the slower file was discarded | Its record was already on its way, and was published with no file on any disk: 9 of 8,000 schedules. Now it gets its number, and the quicker one gives way |
+| Of two replacements of one deposit, the slower file was discarded | Its record was already on its way, and was published with no file on any disk: 9 of 8,000 schedules. Now it gets its number. The quicker one then gave way to it, until a tester showed that this [erases a later upload](bugs/Z3-abandoned-replacement-erases-a-later-one.md) |
 | "The node has read the directory" was taken from the count of the lab's starts | That count can be 0 after a read, and the rules never ran: 505 of 5,000 |
 | A restoration took its count of published records earlier than its withdrawals | It gave back a withdrawal and left the replacement unpublished, so the run had no deposit for a moment: 1 of 60,000 |
 | A replacement that rule 2 withdrew was not closed in its turn, and was overlooked once a restore had dropped its record | Its own replacement stayed on a disk, or was published: 2 of 60,000 |
@@ -69,13 +69,13 @@ The first two causes were read from traces, and the long run was not repeated af
 
 ## The cost
 
-A withdrawal adds one mark of 32 bytes to each ledger, and so does each repeat of it. A replacement adds one to three. Nodes send each other the whole set when it differs, so their largest frame grew from 48 MB to 144 MB.
-A replacement by other files waits for one more write of the ledger. No time was measured.
+A withdrawal adds one mark of 32 bytes to each ledger, and so does each repeat of it. A replacement adds two or three. Nodes send each other the whole set when it differs, so their largest frame grew from 48 MB to 144 MB.
+A replacement waits for one more write of the ledger, on two nodes. No time was measured.
 
 ## What stays open
 
 - The directory keeps no mark. If it and the lab's disks both go back, withdraw again, as the guide says.
-- So a lost disk can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
-- A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. A revival that is sent to it after a newer node's withdrawal is withdrawn again.
+- So the loss of two disks, or of a lab's only one, can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
+- A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. [S15](bugs/S15-replacements-after-a-lost-disk.md) has the race in which a revival that is sent to it is still withdrawn, and what an abandoned upload can still do.
 - A replacement that 0.3.0 had recorded after the withdrawal cannot be told from a revival by 0.3.0, and is searched. Withdrawing the run again names it.
 - In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement at that very time.

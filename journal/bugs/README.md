@@ -564,6 +564,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
 | S1, N3 | [An unfinished `--replace` brought a withdrawn run back](S1-unfinished-replacement-revives-a-run.md) |
+| Z3 | [An abandoned `--replace` erased a later one that had a receipt](Z3-abandoned-replacement-erases-a-later-one.md) |
+| Z4 | [A new node withdrew a revival for which 0.3.0 had given a receipt](Z4-new-node-withdraws-a-revival.md) |
+| Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |

@@ -32,8 +32,11 @@ pub fn half_replaced(report: &OperatorReport) -> Option<String> {
     let withheld = report.withheld.iter().map(|old| {
         format!("it holds an unfinished replacement of deposit {old}, which is withdrawn")
     });
-    let first = live.chain(withheld).next()?;
-    Some(match report.half_replaced.len() + report.withheld.len() {
+    let rivals = report.rivals.iter().map(|(one, other)| {
+        format!("deposits {one} and {other} have replaced the same deposit, and both are searched until one is withdrawn")
+    });
+    let first = live.chain(rivals).chain(withheld).next()?;
+    Some(match report.half_replaced.len() + report.rivals.len() + report.withheld.len() {
         1 => first,
         all => format!("{first}; there are {all} such cases"),
     })

@@ -94,6 +94,8 @@ pub struct DirectoryReconciler {
     settlement: Option<Settlement>,
     /// How often the lab's nodes had started at the latest read, if there has been one.
     starts: Option<u64>,
+    /// How many records the ledger shared with the latest read that it took in.
+    read_through: Option<u32>,
     /// The number up to which this pass publishes.
     to_publish: u32,
     /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
@@ -164,9 +166,15 @@ impl DirectoryReconciler {
         self.starts.unwrap_or(0)
     }
 
-    /// Whether any read has been answered since the node started.
+    /// Whether any read has been taken into the ledger since the node started.
     pub fn has_read(&self) -> bool {
-        self.starts.is_some()
+        self.read_through.is_some()
+    }
+
+    /// Whether the next read may show that this record is published already. While no era is known
+    /// nothing can wait for that, since the pass that confirms the lab publishes all records.
+    pub fn has_yet_to_read(&self, number: u32) -> bool {
+        self.era.is_some() && self.read_through < Some(number)
     }
 
     pub fn recorded_count(&self) -> u32 {
@@ -273,6 +281,7 @@ impl DirectoryReconciler {
                 return self.request();
             }
         };
+        self.read_through = Some(agreed_count(&page));
         self.dispute.take_if(|known| undecided(inventory.ledger(), &page) != Some(*known));
         self.histories_differ = self.dispute.is_some();
         self.to_publish = inventory.ledger().published();

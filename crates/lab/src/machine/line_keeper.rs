@@ -2,9 +2,11 @@
 //! they hold whoever finishes a replacement, and whenever.
 //!
 //! 1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the
-//!    earlier deposits of its line. Before it is published, that would leave a gap.
+//!    deposits that it replaces. Before it is published, that would leave a gap. Two replacements of
+//!    one deposit both stay and are reported, since either may have the later receipt.
 //! 2. **A withdrawal closes the line.** A replacement that is not published by then never is. If it
-//!    has a number it is withdrawn, and otherwise its file and its context are discarded.
+//!    has a number it is withdrawn, and otherwise its file and its context are discarded. One
+//!    that 0.3.0 has accepted and recorded is spared, since it may be a revival.
 //!
 //! A withdrawal is confirmed only when two nodes have its mark, and a number is published only after
 //! two nodes have compared their ledgers. Of three nodes, one is in both pairs. If it had the mark
@@ -17,8 +19,8 @@ use std::time::{Duration, Instant};
 use library::Digest;
 use spectra::{ShortDigest, shorten};
 
+use super::directory_reconciler::DirectoryReconciler;
 use super::inventory::Inventory;
-use super::ledger::Ledger;
 use super::line_marks::LineMark;
 use super::lines::{is_live, next_revival, successor};
 use super::services::Services;
@@ -41,11 +43,11 @@ impl LineKeeper {
         }
         let mut has_withdrawn = false;
         for number in std::mem::take(inventory.unfinished_replacements()) {
-            let (doomed, is_finished) = judge(number, reconciler.is_reconciled(), inventory);
+            let (doomed, is_finished) = judge(number, reconciler, inventory);
             doomed.into_iter().for_each(|digest| has_withdrawn |= inventory.withdraw(digest));
             inventory.unfinished_replacements().extend((!is_finished).then_some(number));
         }
-        if has_withdrawn || holds_up_publishing(inventory.ledger()) {
+        if has_withdrawn || holds_up_publishing(inventory) {
             reconciler.request();
         }
         inventory.review_withheld(turn);
@@ -70,7 +72,11 @@ impl LineKeeper {
 }
 
 /// Gives what must be withdrawn on account of this replacement, and whether that is all for good.
-fn judge(number: u32, is_reconciled: bool, inventory: &mut Inventory) -> (Vec<Digest>, bool) {
+fn judge(
+    number: u32,
+    reconciler: &DirectoryReconciler,
+    inventory: &mut Inventory,
+) -> (Vec<Digest>, bool) {
     let (ledger, lines) = (inventory.ledger(), inventory.lines());
     let own = ledger.record(number).expect("the index is of this ledger");
     let (digest, Some(replaces)) = (own.digest, own.reading.provenance.replaces) else {
@@ -80,13 +86,13 @@ fn judge(number: u32, is_reconciled: bool, inventory: &mut Inventory) -> (Vec<Di
         return (Vec::new(), true);
     }
     if number > ledger.published() {
-        if lines.is_barred(digest, replaces) {
+        if lines.is_stopped(own) && !reconciler.has_yet_to_read(number) {
             close(digest, inventory);
         }
         return (Vec::new(), false);
     }
     let mut verdict = (Vec::new(), !is_live(own, ledger));
-    if is_reconciled && is_live(own, ledger) && inventory.holds(&digest) {
+    if reconciler.is_reconciled() && is_live(own, ledger) && inventory.holds(&digest) {
         let earlier = lines.earlier(own);
         // The record of a predecessor may still come, and so may a mark.
         let is_whole = earlier.iter().chain([&own]).all(|it| {
@@ -106,22 +112,20 @@ pub fn close(digest: Digest, inventory: &mut Inventory) {
     inventory.withdraw(digest);
 }
 
-/// The next reading of the same files needs no mark, since its digest says what it is.
+/// A revival is also marked under the plain name of its predecessor.
 pub fn mean_to_replace(digest: Digest, replaces: ShortDigest, inventory: &mut Inventory) {
-    let Some(old) = inventory.lines().named_by(digest, replaces).map(|it| it.digest) else {
-        return;
-    };
-    if (digest, replaces) != (successor(&old), shorten(&old)) {
+    if let Some(old) = inventory.lines().named_by(digest, replaces).map(|it| it.digest) {
         inventory.ledger_mut().mark(LineMark::Meant(digest, shorten(&old)));
-        inventory.ledger_mut().mark(LineMark::Meant(digest, replaces));
     }
+    inventory.ledger_mut().mark(LineMark::Meant(digest, replaces));
 }
 
-/// Whether the directory has yet to hear that an unpublished replacement is withdrawn.
-pub fn holds_up_publishing(ledger: &Ledger) -> bool {
+/// Whether the directory has yet to hear that an unpublished replacement is withdrawn, or will be.
+pub fn holds_up_publishing(inventory: &Inventory) -> bool {
+    let ledger = inventory.ledger();
     ledger.records_after(ledger.published()).any(|it| {
         it.reading.provenance.replaces.is_some()
-            && ledger.is_withdrawn(&it.digest)
+            && (ledger.is_withdrawn(&it.digest) || inventory.lines().is_stopped(it))
             && !ledger.is_retired(it.number)
     })
 }

@@ -113,6 +113,15 @@ impl<'a> LinesOf<'a> {
             && self.named_by(new, replaces).is_none_or(|old| self.ledger.is_withdrawn(&old.digest))
     }
 
+    /// Whether this unpublished record must stay so. A revival at a node of 0.3.0 looks like a barred
+    /// replacement, and may get its receipt at any moment. Only a newer node leaves the mark.
+    pub fn is_stopped(self, new: &RecordedDeposit) -> bool {
+        new.reading.provenance.replaces.is_some_and(|replaces| {
+            self.is_barred(new.digest, replaces)
+                && self.ledger.has_mark(LineMark::Meant(new.digest, replaces))
+        })
+    }
+
     pub fn predecessor(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
         self.named_by(new.digest, new.reading.provenance.replaces?)
     }
@@ -139,23 +148,19 @@ impl<'a> LinesOf<'a> {
         self.predecessor(new).filter(|old| self.takes_over(new, old))
     }
 
-    /// The deposits that are known to be the same run as this one, and give way to it.
+    /// The deposits that this one is known to replace, however indirectly.
     pub fn earlier(self, own: &'a RecordedDeposit) -> Vec<&'a RecordedDeposit> {
         let later = self.later(own.digest);
         let is_earlier = |it: &&RecordedDeposit| it.number != own.number && !later.contains(it);
         self.same_run(own).into_iter().filter(is_earlier).collect()
     }
 
-    /// All that have replaced this file, however indirectly. Of two replacements of one deposit,
-    /// the one with the higher number is later too.
+    /// All that have replaced this file, however indirectly, and its [rivals](Self::rivals_of),
+    /// which may have been sent later.
     pub fn later(self, digest: Digest) -> Vec<&'a RecordedDeposit> {
         let mut later = reach(self.replacements(digest), |it| self.replacements(it.digest));
         if let Some(own) = self.ledger.number_of(&digest).and_then(|it| self.ledger.record(it)) {
-            let before = reach([own], |it| self.predecessor(it));
-            let mut rivals = self.same_run(own);
-            rivals
-                .retain(|it| it.number > own.number && !before.contains(it) && !later.contains(it));
-            later.extend(rivals);
+            later.extend(self.rivals_of(own));
         }
         later.retain(|it| it.digest != digest);
         later
@@ -165,6 +170,28 @@ impl<'a> LinesOf<'a> {
     pub fn searched_later(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
         let (later, ledger) = (self.later(digest).into_iter(), self.ledger);
         later.filter(move |it| it.number <= ledger.published() && is_live(it, ledger))
+    }
+
+    /// The readings of its run that neither replace it nor are replaced by it. Numbers do not tell
+    /// which the curator sent last, since an abandoned upload gets one whenever its node returns.
+    pub fn rivals_of(self, own: &'a RecordedDeposit) -> Vec<&'a RecordedDeposit> {
+        let before = reach([own], |it| self.predecessor(it));
+        let after = reach([own], |it| self.replacements(it.digest));
+        let mut rivals = self.same_run(own);
+        rivals.retain(|it| !before.contains(it) && !after.contains(it));
+        rivals
+    }
+
+    /// The pairs of [rivals](Self::rivals_of) that are both searched, until a curator chooses.
+    pub fn searched_rivals(self) -> Vec<(u32, u32)> {
+        let ledger = self.ledger;
+        let is_searched =
+            |it: &&RecordedDeposit| it.number <= ledger.published() && is_live(it, ledger);
+        let all = self.index.replacements.iter().filter_map(|it| ledger.record(it.1));
+        let pairs = all.filter(is_searched).flat_map(|own| {
+            self.rivals_of(own).into_iter().filter(is_searched).map(|it| (own.number, it.number))
+        });
+        pairs.filter(|(one, other)| one < other).collect()
     }
 
     fn same_run(self, own: &'a RecordedDeposit) -> Vec<&'a RecordedDeposit> {
@@ -190,7 +217,7 @@ impl<'a> LinesOf<'a> {
             .filter(|old| shorten(old) == replaces)
         {
             _ if ledger.has_mark(LineMark::Closed(replaces)) => Fate::Discarded,
-            // Another replacement was quicker, and will give way to this one.
+            // Another replacement was quicker. The two will be rivals.
             Some(old) if self.searched_later(*old).next().is_some() => Fate::Numbered,
             Some(_) => Fate::Withheld,
             None => Fate::Numbered,

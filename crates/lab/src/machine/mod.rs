@@ -255,7 +255,7 @@ impl LabMachine {
             services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let era = reconciler.era().filter(|_| !holds_up_publishing(inventory.ledger()));
+        let era = reconciler.era().filter(|_| !holds_up_publishing(inventory));
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory.ledger(), turn);

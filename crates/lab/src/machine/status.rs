@@ -75,6 +75,8 @@ pub struct OperatorReport {
     pub lost_contexts: Vec<u32>,
     /// Live deposits whose replacements 0.3.0 did not finish, each with its replacement.
     pub half_replaced: Vec<(u32, u32)>,
+    /// Pairs of live replacements of one run, of which neither replaces the other.
+    pub rivals: Vec<(u32, u32)>,
     /// The withdrawn deposits of which an unfinished replacement lies here, unsearched.
     pub withheld: Vec<u32>,
     pub has_left: bool,

@@ -191,6 +191,7 @@ impl Upkeep {
             uncommitted: inventory.uncommitted().len(),
             lost: inventory.lost().iter().copied().collect(),
             half_replaced: inventory.lines().left_in_doubt(),
+            rivals: inventory.lines().searched_rivals(),
             withheld: inventory.withheld().collect(),
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),

@@ -42,6 +42,8 @@ pub struct Promises {
     pub is_blocked: bool,
 
     pub asked_to_withdraw: BTreeSet<Digest>,
+    /// The nodes that have been given an old, empty or damaged ledger.
+    pub lost_ledgers: BTreeSet<NodeId>,
     pub asked_to_retire: BTreeSet<Digest>,
     pub was_asked_to_leave: bool,
     numbers_being_withdrawn: Vec<u32>,

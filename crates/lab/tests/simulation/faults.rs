@@ -147,6 +147,7 @@ impl World {
         let lab = self.nodes[node].lab;
         self.stop_for_a_while(node, false);
         (self.nodes[node].disk, self.promises[lab].has_lost_a_disk) = (disk, true);
+        self.promises[lab].lost_ledgers.insert(node);
         self.drop_lost_promises(lab);
     }
 

@@ -1,12 +1,17 @@
-//! Scenes in which a lab meets a replacement that has no marks, as 0.3.0 left them.
+//! Scenes in which a lab meets a half-done replacement. Those that 0.3.0 left have no marks.
 
+use directory::LabChange;
 use library::Digest;
 use spectra::{Provenance, shorten};
 use spectramesh_lab::machine::{DepositName, Fact, LabMachine, Refusal, Request};
 
-use crate::files::digest;
+use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
 use crate::world::{World, ms};
+
+fn of_a_replacement() -> Provenance {
+    Provenance { replaces: Some(shorten(&digest(1))), ..Default::default() }
+}
 
 impl World {
     fn first_machine(&self) -> &LabMachine {
@@ -16,12 +21,16 @@ impl World {
     /// The first node starts again, with a file that is to replace file 1, and with these facts.
     fn find_replacement(&mut self, file: Digest, facts: impl IntoIterator<Item = Fact>) {
         self.stop_node(0, false);
-        let replaces = Some(shorten(&digest(1)));
-        self.nodes[0].disk.write_file(file, Provenance { replaces, ..Default::default() });
+        self.nodes[0].disk.write_file(file, of_a_replacement());
         self.nodes[0].disk.ledger.extend(facts);
         self.promises[0].asked_to_withdraw.extend([digest(1), file]);
         self.start_node(0);
         self.run_for(ms(30_000));
+    }
+
+    fn mean_to_replace(&mut self, file: Digest) {
+        self.request(0, Request::MeanToReplace(file, shorten(&digest(1))), |_, _| ());
+        self.run_for(ms(3000));
     }
 
     fn withdraw_number(&mut self, number: u32, expected: Option<Refusal>) {
@@ -76,5 +85,55 @@ fn the_replacement_of_a_withdrawn_run_is_not_searched_and_a_second_withdrawal_er
         world.withdraw_number(1, None);
         assert!(world.nodes.iter().all(|node| node.disk.files.is_empty()));
         assert!(world.first_machine().report().withheld.is_empty());
+    }
+}
+
+#[test]
+fn an_abandoned_replacement_spares_a_later_one_and_either_can_be_withdrawn_alone() {
+    for (mut world, (unwanted, kept)) in worlds().zip([(2, 3), (3, 2)].into_iter().cycle()) {
+        world.save([1]);
+        world.mean_to_replace(digest(3));
+        world.mean_to_replace(digest(2));
+        world.find_replacement(digest(2), None);
+        world.find_replacement(digest(3), None);
+        assert_eq!(world.published(), (3, vec![1]));
+        assert_eq!(world.first_machine().report().rivals, [(2, 3)]);
+        world.promises[0].asked_to_withdraw.remove(&digest(kept));
+        world.withdraw_number(unwanted, Some(Refusal::Replaced(u32::from(kept), digest(kept))));
+        assert_eq!(world.published(), (3, vec![1, unwanted]));
+        assert_eq!(world.first_machine().report().rivals, []);
+    }
+}
+
+#[test]
+fn a_record_that_follows_a_withdrawal_is_withdrawn_only_if_it_is_known_to_be_no_revival() {
+    for (mut world, is_marked) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save([1]);
+        let next = world.first_machine().recognise(digest(1), None).next;
+        if is_marked {
+            world.mean_to_replace(next);
+        }
+        world.promises[0].asked_to_withdraw.extend([digest(1), next]);
+        world.withdraw_number(1, None);
+        let era = world.directory.page(0).unwrap().era;
+        let record = LabChange::Record(describe_as(next, of_a_replacement()));
+        world.change_lab(0, Some(era), record).unwrap();
+        world.find_replacement(next, None);
+        assert_eq!(world.published(), (2, if is_marked { vec![1, 2] } else { vec![1] }));
+    }
+}
+
+#[test]
+fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_have_them() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 3) {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.request(0, Request::MeanToReplace(digest(2), shorten(&digest(1))), |world, _| {
+            world.deposit_as(0, digest(2), of_a_replacement());
+        });
+        world.run_until(|it| it.nodes[1..].iter().any(|it| it.disk.files.contains_key(&digest(2))));
+        world.stop_node(0, false);
+        world.run_for(ms(120_000));
+        assert_eq!(world.published(), (2, vec![1]));
     }
 }

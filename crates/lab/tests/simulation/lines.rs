@@ -7,7 +7,7 @@ use std::time::Duration;
 use directory::{DepositPage, RecordedDeposit};
 use library::Digest;
 use rand::prelude::*;
-use spectra::{Provenance, shorten};
+use spectra::{Provenance, ShortDigest, shorten};
 use spectramesh_lab::machine::{DepositName, Fact, Refusal, Request, Response};
 
 use crate::files;
@@ -38,11 +38,11 @@ impl Run {
         own.filter_map(|it| it.reading.provenance.replaces).any(|old| !replaced.insert(old))
     }
 
-    fn searched_in(&self, page: &DepositPage) -> usize {
+    fn searched_in<'a>(&self, page: &'a DepositPage) -> Vec<&'a RecordedDeposit> {
         let is_searched = |it: &&RecordedDeposit| {
             self.digests.contains(&it.digest) && !page.retired.contains(&it.number)
         };
-        page.deposits.iter().take(page.published as usize).filter(is_searched).count()
+        page.deposits.iter().take(page.published as usize).filter(is_searched).collect()
     }
 }
 
@@ -92,8 +92,7 @@ impl World {
             let Some((digest, provenance)) = upload else { return };
             trace!(world, "curator: sends run {run} to node {node} as {}", files::name(&digest));
             world.run_at(node, run).digests.insert(digest);
-            // The checks by run say which of them may go.
-            world.promises[world.nodes[node].lab].asked_to_withdraw.insert(digest);
+            world.allow_erasing(node, run, provenance.replaces);
             let keep =
                 move |world: &mut World| world.keep_run(node, run, (digest, provenance), gives_up);
             let parsing = ms(world.random.random_range(0..600));
@@ -106,6 +105,14 @@ impl World {
                 None => keep(world),
             });
         });
+    }
+
+    /// Until a curator withdraws the run, only a deposit that an upload `replaces` may be erased.
+    fn allow_erasing(&mut self, node: NodeId, run: u8, replaces: Option<ShortDigest>) {
+        let lab = self.nodes[node].lab;
+        let model = &self.lines.0[&(lab, run)];
+        let may_go = |it: &&Digest| model.was_asked_to_withdraw || replaces == Some(shorten(it));
+        self.promises[lab].asked_to_withdraw.extend(model.digests.iter().filter(may_go));
     }
 
     /// An upload that `gives_up` leaves its context, and perhaps its file.
@@ -184,6 +191,7 @@ impl World {
         };
         model.was_asked_to_withdraw = true;
         let revivals = model.revivals;
+        self.allow_erasing(node, run, None);
         trace!(self, "curator: withdraws run {run} at node {node} as {number}");
         self.request(node, request, move |world, outcome| match outcome {
             Ok(_) => {
@@ -203,6 +211,7 @@ impl World {
         let machine = &self.nodes[node].running.as_ref().unwrap().machine;
         if machine.recognise(lost, None).removal.is_some() {
             self.run_at(node, run).was_asked_to_withdraw = true;
+            self.allow_erasing(node, run, None);
             self.at_node(node, move |world, node| {
                 world.request(node, Request::WithdrawFile(lost), |_, _| ())
             });
@@ -214,6 +223,11 @@ impl World {
         self.promises[lab].has_lost_a_disk && self.directory.restores > 0
     }
 
+    /// A mark is in two ledgers, if the lab has two, before its file is recorded.
+    fn may_have_lost_marks(&self, lab: usize) -> bool {
+        self.promises[lab].lost_ledgers.len() >= self.labs[lab].len().min(2)
+    }
+
     /// After every change of the directory.
     pub fn check_lines(&self, lab: usize, page: &DepositPage) {
         if !page.is_confirmed || self.may_have_forgotten_lines(lab) {
@@ -222,13 +236,25 @@ impl World {
         for (_, run) in self.lines.of(lab) {
             let is_removed = run.was_asked_to_withdraw
                 || !run.digests.is_disjoint(&self.promises[lab].asked_to_retire);
-            match run.searched_in(page) {
+            match run.searched_in(page).len() {
                 0 => assert!(!run.has_receipt || is_removed, "a run has no deposit"),
                 // Only a mark ties two replacements of one deposit to each other.
-                _ if self.promises[lab].has_lost_a_disk && run.has_rivals_in(page) => {}
+                _ if self.may_have_lost_marks(lab) && run.has_rivals_in(page) => {}
                 _ => assert!(!run.is_withdrawn, "a withdrawn run is searched"),
             }
         }
+    }
+
+    /// Two readings may both stay only if neither replaces the other, and every node names the pair.
+    fn is_double(&self, lab: usize, run: &Run, page: &DepositPage) -> bool {
+        let nodes = || self.labs[lab].iter().filter_map(|&it| self.nodes[it].running.as_ref());
+        let are_rivals = |one: &RecordedDeposit, other: &RecordedDeposit| {
+            other.reading.provenance.replaces != Some(shorten(&one.digest))
+                && nodes()
+                    .all(|it| it.machine.report().rivals.contains(&(one.number, other.number)))
+        };
+        let all = run.searched_in(page);
+        all.iter().any(|one| all.iter().any(|it| one.number < it.number && !are_rivals(one, it)))
     }
 
     /// Some time after the last fault, in a lab that is a member.
@@ -240,9 +266,9 @@ impl World {
             let is_gone = |it| run.is_withdrawn && !has_lost_a_disk && run.digests.contains(it);
             let mut facts = disks().flat_map(|disk| &disk.ledger);
             // Only the ledgers know that a curator meant other files to replace a deposit.
-            let may_be_double =
-                number % 2 == 1 && has_lost_a_disk || self.may_have_forgotten_lines(lab);
-            let fault = if run.searched_in(page) > 1 && !may_be_double {
+            let may_be_double = number % 2 == 1 && self.may_have_lost_marks(lab)
+                || self.may_have_forgotten_lines(lab);
+            let fault = if self.is_double(lab, run, page) && !may_be_double {
                 Some("a run is searched twice")
             } else if disks().any(|disk| disk.files.keys().any(is_gone)) {
                 Some("a withdrawn run's file is not erased")

@@ -34,7 +34,7 @@ impl World {
         }
     }
 
-    fn run_until(&mut self, has_happened: impl Fn(&World) -> bool) {
+    pub fn run_until(&mut self, has_happened: impl Fn(&World) -> bool) {
         let end = self.now + ms(20_000);
         while !has_happened(self) {
             assert!(self.now < end, "the scene did not come about");

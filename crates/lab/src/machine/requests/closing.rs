@@ -7,7 +7,7 @@ use library::Digest;
 use crate::machine::inventory::Inventory;
 use crate::machine::line_keeper::close;
 use crate::machine::line_marks::LineMark;
-use crate::machine::lines::{next_revival, successor};
+use crate::machine::lines::{is_live, next_revival, successor};
 use crate::machine::refusal::Refusal;
 
 /// A replacement is not withdrawn by its predecessor's number, because a curator who repeats an old
@@ -24,8 +24,11 @@ pub fn withdraw_deposit(digest: Digest, inventory: &mut Inventory) -> Result<(),
         return Ok(());
     };
     // It may be another run than its replacement, and must not have to stay for as long as that.
+    // Or the curator is choosing between two rivals.
     let number = inventory.ledger().number_of(&digest);
-    if !inventory.lines().left_in_doubt().iter().any(|(old, _)| Some(*old) == number) {
+    let doubted = inventory.lines().left_in_doubt().into_iter().map(|(old, _)| old);
+    let rivals = inventory.lines().searched_rivals().into_iter().flat_map(<[u32; 2]>::from);
+    if !doubted.chain(rivals).any(|it| Some(it) == number) {
         return Err(refusal);
     }
     close(digest, inventory);
@@ -42,8 +45,12 @@ pub fn withdraw_line(digest: Digest, inventory: &mut Inventory) {
             || ledger.has_mark_like(LineMark::Published(next, Default::default()));
         (is_known && ledger.number_of(&next).is_none()).then_some(next)
     });
-    let later = lines.later(digest);
     let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
+    // A rival that is searched may be the reading that the curator wants to keep.
+    let mut spared = own.map(|own| lines.rivals_of(own)).unwrap_or_default();
+    spared.retain(|it| it.number <= ledger.published() && is_live(it, ledger));
+    let mut later = lines.later(digest);
+    later.retain(|it| !spared.contains(it));
     let standing = later.iter().copied().chain(own).filter(|it| !ledger.is_withdrawn(&it.digest));
     let mut earlier = Vec::from_iter(standing.flat_map(|it| lines.earlier(it)));
     // This node may not have heard of the mark that ties it to its predecessor.

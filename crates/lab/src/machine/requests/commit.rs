@@ -33,6 +33,8 @@ const ERA_TIMEOUT: Duration = Duration::from_secs(5);
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 enum Stage {
+    /// A peer that has a replacement's file may finish it alone, so the marks go first.
+    Marked,
     New,
     /// With the peers that have neither kept the file nor failed to.
     Copying(BTreeSet<PeerId>),
@@ -49,7 +51,7 @@ enum Stage {
         ticket: Ticket,
         deadline: Instant,
     },
-    /// A peer gives up another reading only for the record in its own ledger.
+    /// A peer gets the marks, or the record for which alone it gives up another reading.
     Telling(LedgerCopies),
     Publishing(Ticket, Instant),
     Confirming(u32, Confirmation),
@@ -100,7 +102,8 @@ fn refuse_late(
 
 impl Commit {
     pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
-        Commit { deposit, stage: Stage::New, other_reading: OtherReading::NoneMet, wants_receipt }
+        let stage = deposit.reading.provenance.replaces.map_or(Stage::New, |_| Stage::Marked);
+        Commit { deposit, stage, other_reading: OtherReading::NoneMet, wants_receipt }
     }
 
     pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<Provenance>) {
@@ -152,7 +155,11 @@ impl Commit {
                 return Err(Refusal::OtherRules);
             }
             self.stage = match (&mut self.stage, known) {
-                (Stage::New, _) if peers.count() == 0 => Stage::Copied,
+                (Stage::Marked | Stage::New, _) if peers.count() == 0 => Stage::Copied,
+                (Stage::Marked, _) => {
+                    let (all, ledger) = (Needed::Everything, inventory.ledger());
+                    Stage::Telling(LedgerCopies::begin(all, ledger, saver, peers, turn))
+                }
                 (Stage::New, _) => {
                     (0..peers.count()).for_each(|peer| turn.act(Action::Offer(peer, digest)));
                     Stage::Copying((0..peers.count()).collect())

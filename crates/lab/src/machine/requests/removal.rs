@@ -95,7 +95,10 @@ impl Removal {
             (Err(_), Removed::File(_)) => withdraw_line(digest, inventory),
             (outcome, _) => outcome?,
         }
-        Ok(!has_unrecorded_part(digest, inventory))
+        if has_unrecorded_part(digest, inventory) {
+            return Ok(false);
+        }
+        refuse_replaced(digest, inventory).map(|()| true)
     }
 
     fn enter(&mut self, services: &mut Services) -> Result<(), Refusal> {
