@@ -33,6 +33,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skips deposits in silence](Q1-after-skips-renumbered-deposits.md) |
 | Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
+| Y8 | [`follow --once` exits with 0 and lacks a match that the mesh still holds](Y8-follow-once-drops-a-held-match.md) |
+| Y9 | [The guess of the enzyme loses true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
