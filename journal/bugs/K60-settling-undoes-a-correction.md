@@ -18,3 +18,5 @@ The node must read the losing records' contexts by digest, and have them on two 
 ## Tests
 
 `checks/probes/directory/settling_undoes_a_correction.py` is expected to fail, and its control to pass.
+
+Another tester found the same by the probe `settling_loses_renumbered_contexts`, in which a filter misses the renumbered deposit. It is expected to fail too.

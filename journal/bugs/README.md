@@ -74,6 +74,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
 | M10 | [The guide's `/mnt/index` is read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | M4 | [The job `release` fails for every tag](M4-release-job-stops-at-unzip.md) |
+| V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
+| V6 | [A withdrawal in a dropped history erases the name of the deposit that gets its number](V6-dropped-withdrawal-erases-a-live-name.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |

@@ -11,6 +11,8 @@ Found by a tester of the fix of [S0](S0-replica-skips-a-withdrawal.md), before i
 For V1 we first thought of passing doubt on from replica to replica. Two sound ones would then keep each other in doubt for ever, after one of them had heard the wrong replica first.
 For V3, refusing admissions would have kept a restarted replica from comparing, and so from saying what is wrong.
 
+A second tester found two more ways into V2, which are [V5](V5-replayed-log-stops-replicas-that-agreed.md).
+
 ## Tests
 
 In `crates/directory/src`: the last test of `replica/findings.rs`, and the last two of `tests/differing.rs`. The tester's three scenes are probes.
