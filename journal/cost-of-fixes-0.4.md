@@ -63,7 +63,7 @@ Still, each new run used 8 to 14% more CPU than the old run just before it. In t
 A restart is timed from the start of the last process. Every run of `identify` found 19,744 spectra and 17,917 peptides.
 
 - **A restarted replica may take a little longer.** By the medians of all six, a follower went from 1.86 to 1.92 s, and the leader from 2.99 to 3.27 s. We did not trace the leader's 4.31 s.
-- **Small changes vary too much to show a cost.** By the medians, a lab of one did not change. At a lab of three, a deposit went from 0.84 to 1.09 s, and a withdrawal from 1.60 to 2.11 s.
+- **Small changes were slower, but within the noise.** By the medians, a deposit went from 0.89 to 0.91 s at a lab of one, and from 0.84 to 1.09 s at a lab of three. A withdrawal went from 1.63 to 1.93 s, and from 1.60 to 2.11 s.
   But the old code's own median varied twofold between runs, with the same seed and the same leader. We did not trace that, so a cost of a few round trips could hide here.
 - **A restart of all nodes and `identify` did not change.** The large deposit took 11% longer at a lab of one and 15% less at a lab of three, with overlapping ranges.
 
