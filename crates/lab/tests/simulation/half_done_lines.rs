@@ -129,7 +129,10 @@ fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_ha
         world.save([1]);
         world.promises[0].asked_to_withdraw.insert(digest(1));
         world.request(0, Request::MeanToReplace(digest(2), shorten(&digest(1))), |world, _| {
-            world.deposit_as(0, digest(2), of_a_replacement());
+            world.store_file(0, (digest(2), of_a_replacement()), |world, _| {
+                let deposit = describe_as(digest(2), of_a_replacement());
+                world.request(0, Request::Deposit(deposit), |_, _| ());
+            });
         });
         world.run_until(|it| it.nodes[1..].iter().any(|it| it.disk.files.contains_key(&digest(2))));
         world.stop_node(0, false);
