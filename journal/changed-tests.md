@@ -628,3 +628,20 @@ An independent tester of these fixes judged the tests that they changed. The pro
 | Its new excuse for a disputed receipt | Acceptable. Labs of three had it before, but it is new for labs of two |
 | Its `accept_losses` | It only counts the lost removals that need an operator although all disks were kept. That falls short of the requirement, as K3's page admits |
 | `mzid_calls_an_mzml_another_format`, which has other spectra for M9 | Sound |
+
+## The other fixes after 0.3.0
+
+A tester who wrote none of a fix judged the tests that it changed, mostly by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The test of `replica/lag.rs` | It went with that code (G2). Two tests on real replicas replace it | The rule is stricter. **The tests are not quite:** none has a follower that makes progress and stays behind |
+| `each_tools_peptides_are_read` | Its two columns name one peptide (R2) | As strict |
+| Two tests of places | `KE: Kisumu` and bare coordinates gave way to inputs that name Kenya (J11) | Acceptable. `KE: Kisumu` is given up |
+| `mztab_names_a_spectrum_as_the_format_of_its_run_does` | Its two files have different spectra (I9) | As strict |
+| `variants_come_with_their_shift_site_and_explanations` | It names a copy of the summary (L2) | As strict |
+| Two tests of `identify`'s warnings | They follow a split function | Narrower at first, and now as strict |
+| Seven probes, a test of filling, and `files_in` | They pass over the mark in `log/` (P3) | As strict. The mark had weakened the promise check's inspector and custody's backups, which is mended |
+| `idle_at_nodes`, `rejoining_forgets_a_block` | They pass `--add-node` or `--replace` (P2) | As strict |
+| `old_lab.rs` | A start reads 256 records, and not none (N5) | **Weaker,** by the cost of that fix. No hidden bug was seen |
+| `retired_deposit_returns_after_a_restore` | It empties the gateway's disk, since K3's fix hid H9 | It still fails, and its control passes |

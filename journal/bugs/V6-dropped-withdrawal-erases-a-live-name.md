@@ -8,7 +8,7 @@ The directory's history has withdrawn its number 1,022. The operator settles for
 
 ## Suspected cause
 
-`Archive::erased`, in `directory/storage/archive.rs`, holds numbers and never shrinks. So the volume's new file is written without that name. By reading, the context goes with it.
+`Archive::erased`, in `directory/storage/archive.rs`, holds numbers and never shrinks. So the volume's new file is written without that name. A deposit that has a context keeps its name. By reading, a later withdrawal of that number would pass over the file.
 
 ## What is left to try
 
