@@ -16,16 +16,19 @@ impl World {
             assert!(status.health == Health::Damaged && status.through == 0, "a dispute is hidden");
             assert!(self.directory.restores > 0, "there is a dispute without a restore");
             let promises = &self.promises[lab];
+            let has_receipt =
+                |file| promises.receipts.iter().any(|it| (it.0, it.1) == (number, file));
             // The races of readings restore the directory amid deposits, again and again. So they
-            // meet F783, which is open. Two readings of one file get no such excuse.
-            let may_be_f783 = self.readings.is_planned && in_directory != in_ledger;
+            // meet F783, which is open. That excuses neither two readings of one file, nor a receipt.
+            let may_be_f783 = self.readings.is_planned
+                && in_directory != in_ledger
+                && !has_receipt(in_directory)
+                && !has_receipt(in_ledger);
             assert!(
                 may_be_f783 || promises.has_lost_a_disk || self.directory.tails.was_any_restored(),
                 "an ordinary restore needs an operator"
             );
             // A real operator is shown only the first number that differs.
-            let has_receipt =
-                |file| promises.receipts.iter().any(|it| (it.0, it.1) == (number, file));
             let is_directorys = match in_directory == in_ledger {
                 true => self.does_directory_keep_more(node),
                 false => has_receipt(in_directory),
