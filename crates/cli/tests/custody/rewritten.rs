@@ -365,6 +365,9 @@ async fn a_run_with_other_sources_replaces_the_deposit_that_has_its_spectra() {
     let curator = lab.curator(LAB);
     let receipt = curator.save("name=run.mgf&replace=known", file(1)).await;
     says(&receipt.warnings.concat(), "nothing was replaced");
-    assert_eq!(send(&curator, 1, &read_otherwise(1).1, "&replace=known").await, Ok(2));
+    let corrected = read_otherwise(1).1;
+    says(&send(&curator, 1, &corrected, "&replace=known").await.unwrap_err(), "add --replace=1.");
+    assert_eq!(live(&curator).await, [1]);
+    assert_eq!(send(&curator, 1, &corrected, "&replace=1").await, Ok(2));
     assert_eq!(live(&curator).await, [2]);
 }

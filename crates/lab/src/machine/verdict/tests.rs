@@ -4,6 +4,7 @@ use super::*;
 
 const CONVERTED: Provenance =
     Provenance { converted: Some([7; 16]), ..Provenance::of(spectra::Revision::CURRENT) };
+const OF_020: Provenance = Provenance::of(spectra::Revision(0));
 
 fn record(number: u32) -> RecordedDeposit {
     let (digest, name) = ([number as u8; 32], SealedName::default());
@@ -11,6 +12,15 @@ fn record(number: u32) -> RecordedDeposit {
 }
 
 fn verdict(
+    replace: Option<Replace>,
+    record: Option<RecordedDeposit>,
+    evidence: Evidence<'_>,
+) -> Verdict {
+    verdict_on(CONVERTED, replace, record, evidence)
+}
+
+fn verdict_on(
+    upload: Provenance,
     replace: Option<Replace>,
     record: Option<RecordedDeposit>,
     evidence: Evidence<'_>,
@@ -26,15 +36,19 @@ fn verdict(
         is_in_doubt: false,
         next: [9; 32],
     };
-    judge_upload(&Answer { replace, ..Answer::default() }, CONVERTED, &found, evidence)
+    judge_upload(&Answer { replace, ..Answer::default() }, upload, &found, evidence)
 }
 
-/// Deposits 1, 2, .. each share spectra or not, unless they are lost, and have the name or not.
+/// Deposits 1, 2, .. of 0.2.0 share spectra or not, unless they are lost, and have the name or not.
 fn among(deposits: &[(Option<bool>, bool)], replace: Replace) -> Verdict {
+    verdict(Some(replace), None, Evidence::Unknown(&compared(deposits, OF_020)))
+}
+
+fn compared(deposits: &[(Option<bool>, bool)], provenance: Provenance) -> Comparison {
     let candidate = |(number, &(shares_spectra, has_same_name)): (u32, &(Option<bool>, bool))| {
         let (record, is_lost) = (record(number), shares_spectra.is_none());
         let deposit = ListedDeposit {
-            record,
+            record: RecordedDeposit { reading: Reading::new(1, provenance), ..record },
             is_retired: false,
             is_withdrawn: false,
             is_lost,
@@ -43,11 +57,7 @@ fn among(deposits: &[(Option<bool>, bool)], replace: Replace) -> Verdict {
         Candidate { deposit, shares_spectra, has_same_name }
     };
     let candidates = (1..).zip(deposits).map(candidate).collect();
-    verdict(
-        Some(replace),
-        None,
-        Evidence::Unknown(&Comparison { candidates, ..Comparison::default() }),
-    )
+    Comparison { candidates, ..Comparison::default() }
 }
 
 #[test]
@@ -90,5 +100,18 @@ fn without_a_number_only_the_one_deposit_with_both_the_spectra_and_the_name_is_r
     assert_eq!(among(&[neither], Replace::Known), Verdict::New);
     for deposits in [&[both, both][..], &[(Some(true), false)], &[(Some(false), true)]] {
         assert!(matches!(among(deposits, Replace::Known), Verdict::Ask(_)), "{deposits:?}");
+    }
+}
+
+#[test]
+fn a_namesake_with_shared_spectra_needs_its_number_unless_it_may_be_an_old_conversion() {
+    let library = Provenance::of(spectra::Revision::CURRENT);
+    for (upload, deposit) in [(CONVERTED, CONVERTED), (library, library), (library, OF_020)] {
+        let comparison = compared(&[(Some(true), true)], deposit);
+        let judge =
+            |replace| verdict_on(upload, Some(replace), None, Evidence::Unknown(&comparison));
+        let doubt = Doubt::Similar { same: vec![1], possible: None, is_known: false };
+        assert_eq!(judge(Replace::Known), Verdict::Ask(doubt));
+        assert_eq!(judge(Replace::Deposit(1)), Verdict::Replaces([1; 32]));
     }
 }
