@@ -116,7 +116,7 @@ pub fn judge_upload(
             (is_held, has_same_entries, had_same_entries)
         }
         Evidence::Unknown(comparison) => {
-            return judge_unknown(answer, comparison).unwrap_or_else(Verdict::Refuse);
+            return judge_unknown(answer, provenance, comparison).unwrap_or_else(Verdict::Refuse);
         }
     };
     match (recorded.is_some(), is_held, is_same) {
@@ -136,14 +136,24 @@ pub fn judge_upload(
     }
 }
 
-fn judge_unknown(answer: &Answer, comparison: &Comparison) -> Result<Verdict, Objection> {
+fn judge_unknown(
+    answer: &Answer,
+    provenance: Provenance,
+    comparison: &Comparison,
+) -> Result<Verdict, Objection> {
     if comparison.repeats_unnumbered {
         return Err(Objection::AfterAnother);
     }
     let all = || comparison.candidates.iter();
     let mut same = Vec::from_iter(all().filter(|it| it.shares_spectra == Some(true)));
-    // One of another name may be a larger library, which only its number may withdraw.
-    let is_known = matches!(same[..], [only] if only.has_same_name && !only.deposit.is_retired);
+    // Shared spectra and a name also fit another library, or another run of one file. So they stand
+    // in for a number only where no digest could tell: a run whose sources were not recorded.
+    let is_old_conversion = |it: &Candidate| {
+        provenance.converted.is_some()
+            && !it.deposit.record.reading.provenance.revision.has_digests()
+    };
+    let is_known = matches!(same[..], [only]
+        if is_old_conversion(only) && only.has_same_name && !only.deposit.is_retired);
     same.retain(|it| !answer.beside.contains(&it.number()));
     let replaced = match answer.replace {
         Some(Replace::Deposit(number)) if answer.beside.contains(&number) => {
