@@ -371,3 +371,19 @@ async fn a_run_with_other_sources_replaces_the_deposit_that_has_its_spectra() {
     assert_eq!(send(&curator, 1, &corrected, "&replace=1").await, Ok(2));
     assert_eq!(live(&curator).await, [2]);
 }
+
+#[tokio::test]
+async fn a_replaced_deposit_is_not_revived_beside_its_replacement() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, (first, second)) = (lab.curator(LAB), read_otherwise(1));
+    assert_eq!(send(&curator, 1, &first, "").await, Ok(1));
+    assert_eq!(send(&curator, 2, &second, "&replace=1").await, Ok(2));
+    for answer in ["", "&replace=known", "&replace=1", "&replace=2"] {
+        let refusal = send(&curator, 1, &file(3), answer).await.unwrap_err();
+        says(&refusal, "withdraw deposit 2, and then add --replace=1");
+    }
+    assert_eq!(live(&curator).await, [2]);
+    curator.client().withdraw(2, None).await.unwrap();
+    assert_eq!(send(&curator, 1, &file(3), "&replace=1").await, Ok(3));
+    assert_eq!(live(&curator).await, [3]);
+}

@@ -31,6 +31,12 @@ pub enum DepositError {
     )]
     Removed(u32),
     #[error(
+        "these files are deposit {old}, which was withdrawn or retired, and deposit {new} is \
+         searched in its place. To go back to them, withdraw deposit {new}, and then add \
+         --replace={old} (replace={old})"
+    )]
+    Replaced { old: u32, new: u32 },
+    #[error(
         "this file is deposit {number}, which is lost, but this release cannot read it: {reason}. \
          Copy the deposit's file from a backup of log/, or withdraw the deposit"
     )]
@@ -80,6 +86,7 @@ impl From<DepositError> for Problem {
                 return Problem { question, ..Problem::new(StatusCode::CONFLICT, words) };
             }
             DepositError::Removed(_)
+            | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother

@@ -61,6 +61,7 @@ impl From<Objection> for DepositError {
         match objection {
             Objection::Refusal(refusal) => refusal.into(),
             Objection::Removed(number) => DepositError::Removed(number),
+            Objection::Replaced { old, new } => DepositError::Replaced { old, new },
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
             Objection::AfterAnother => DepositError::AfterAnother,
         }

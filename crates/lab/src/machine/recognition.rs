@@ -21,6 +21,8 @@ pub struct Recognised {
     pub record: Option<RecordedDeposit>,
     /// The number of the deposit that the record replaces.
     pub replaced: Option<u32>,
+    /// The number of the deposit that is searched in its place.
+    pub replaced_by: Option<u32>,
     /// Why that deposit cannot be saved.
     pub removal: Option<Refusal>,
     /// No node of the lab has its file.
@@ -71,6 +73,7 @@ impl LabMachine {
             is_in_doubt: !inventory.holds(&digest)
                 && !self.services.reconciler.allows_copy(&digest, ledger),
             replaced: self.replaced_record(&digest).map(|old| old.number),
+            replaced_by: inventory.lines().searched_later(digest).map(|it| it.number).max(),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             record,

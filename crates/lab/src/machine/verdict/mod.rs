@@ -79,6 +79,11 @@ pub enum Objection {
     Refusal(Refusal),
     /// Only its number brings it back.
     Removed(u32),
+    /// Bringing back the `old` deposit would double the run.
+    Replaced {
+        old: u32,
+        new: u32,
+    },
     NotOfTheseFiles(u32),
     AfterAnother,
 }
@@ -97,6 +102,7 @@ pub fn judge_upload(
     if let Some((number, record)) = named.zip(found.record.as_ref())
         && number != record.number
         && named != found.replaced
+        && (named != found.replaced_by || found.removal.is_none())
     {
         return Verdict::Refuse(Objection::NotOfTheseFiles(number));
     }
@@ -107,8 +113,11 @@ pub fn judge_upload(
         let may_differ = is_earlier || converted.is_some_and(|it| it != found.bytes);
         return match found.record.as_ref().filter(|_| may_differ && *refusal != Refusal::Left) {
             None => Verdict::Refuse(Objection::Refusal(refusal.clone())),
-            Some(record) if named == Some(record.number) => Verdict::Replaces(found.digest),
-            Some(record) => Verdict::Refuse(Objection::Removed(record.number)),
+            Some(record) => match found.replaced_by {
+                Some(new) => Verdict::Refuse(Objection::Replaced { old: record.number, new }),
+                None if named == Some(record.number) => Verdict::Replaces(found.digest),
+                None => Verdict::Refuse(Objection::Removed(record.number)),
+            },
         };
     }
     let (is_held, is_same, was_same) = match evidence {

@@ -31,6 +31,7 @@ fn verdict_on(
         is_known: matches!(evidence, Evidence::Known { .. }),
         record,
         replaced: None,
+        replaced_by: None,
         removal: None,
         is_lost: false,
         is_in_doubt: false,
