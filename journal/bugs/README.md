@@ -15,6 +15,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
 | S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
+| Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
+| Z7 | [A `--replace` with another table that is still retrying revives a withdrawn run](Z7-retried-replacement-revives-a-run.md) |
 | O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
 | P5 | [A ledger that gives way forgets a retirement, and the file is searched under a new number](P5-retired-file-gets-a-new-number.md) |
@@ -568,6 +570,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N5 | [After a restore, two readings of a run share a number](N5-two-readings-share-a-number.md) |
 | K13 | [`--replace=N` withdraws another run for good](K13-replace-withdraws-another-run.md) |
 | S7 | [`--replace` with a corrected flag replaces nothing, and doubles the run](S7-replace-replaces-nothing.md) |
+| Z1 | [`--replace` withdraws another run of the same file](Z1-replace-withdraws-another-run-of-the-file.md) |
+| Z2 | [`--replace` withdraws a library of the same name for one shared spectrum](Z2-replace-withdraws-a-namesake.md) |
+| Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |

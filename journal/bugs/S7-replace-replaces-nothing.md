@@ -12,7 +12,8 @@ Such a flag gives the file another digest. The lab compared unknown files only w
 
 ## Fix
 
-With `--replace`, unknown files are compared with a sample of every live deposit. If just one has their spectra, and it has their name too, it is replaced. Any other match is a question.
+With `--replace`, unknown files are compared with a sample of every live deposit. A match is a question, which `--replace=N` or `--beside N` answers.
+Our first fix replaced the only match unasked if it had the same name, and so erased other runs ([Z1](Z1-replace-withdraws-another-run-of-the-file.md), [Z2](Z2-replace-withdraws-a-namesake.md)).
 Whenever `--replace` replaces nothing, the receipt has a warning.
 
 Such an upload is parsed once more. The first one after a start also reads up to four blocks of each deposit, and the node keeps 2 KB for each. We did not time that.
