@@ -16,7 +16,7 @@ A deposit is not revived while the node knows of a later one of its line that is
 
 ## Tests
 
-`a_replaced_deposit_is_not_revived_beside_its_replacement` in `cli/tests/custody/rewritten.rs` failed without the fix. The probe is `going_back_to_the_first_table_doubles_the_run`.
+`a_replaced_deposit_is_not_revived_beside_its_replacement` in `cli/tests/custody/rewritten.rs`, which was not run without the fix, and the probe `going_back_to_the_first_table_doubles_the_run`.
 
 ## Cost and limits
 

@@ -375,7 +375,7 @@ async fn a_run_with_other_sources_replaces_the_deposit_that_has_its_spectra() {
 #[tokio::test]
 async fn a_replaced_deposit_is_not_revived_beside_its_replacement() {
     let lab = Lab::of_nodes(1).await;
-    let (curator, (first, second)) = (lab.curator(LAB), read_otherwise(1));
+    let (curator, first, second) = (lab.curator(LAB), file(1), read_otherwise(1).1);
     assert_eq!(send(&curator, 1, &first, "").await, Ok(1));
     assert_eq!(send(&curator, 2, &second, "&replace=1").await, Ok(2));
     for answer in ["", "&replace=known", "&replace=1", "&replace=2"] {
