@@ -25,7 +25,7 @@ def deposit(mesh, rows, *flags, binary=BINARY):
 
 
 with staged("--labs", 1) as mesh:
-    need("the first two readings", deposit(mesh, 20) and deposit(mesh, 30, "--replace"))
+    need("the first two readings", deposit(mesh, 20) and deposit(mesh, 30, "--replace=1"))
     any(deposit(mesh, 21 if CONTROL else 20, "--column", "peptide=Best", flag) for flag in ("--replace", "--replace=2", "--replace=1"))
     time.sleep(11)
     print("the run is searched in", before := searched(mesh))
