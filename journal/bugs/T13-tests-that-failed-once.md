@@ -9,6 +9,7 @@ It is open. A reader of the project's journal listed them.
 | `late_lab_makes_an_idle_mesh_refuse`, `a_short_run_of_faults_breaks_no_promise` | They count good batches, so they need cores of their own |
 | `restart_forgets_a_dropped_log` | Its scene needs a log of over 5,000 entries, which it now always makes |
 | `directory_outgrows_any_machine` | It measures a peak of memory that varies, and is near its limit |
-| `a_round_through_a_gateway_that_may_lack_a_member_is_not_complete` | `follow` exited with 0 once, on a machine with twelve runnable threads for each core. The gateway may have been stale for want of CPU, and then taken a reply from before the replicas were paused. That was not traced |
+| `a_round_through_a_gateway_that_may_lack_a_member_is_not_complete`, `a_deposit_whose_record_timed_out_is_settled_without_the_client` | Each failed once on very busy cores, as if replicas had worked after they were paused. SIGSTOP goes to one thread, and the others run until that has had a core. `Mesh::pause` now waits for the stop. That cause is inferred |
+| Two tests of `custody/rewritten.rs` | They failed together once under heavy load, and their messages were lost. Over 50 repeats passed |
 
 None of these can be made to fail at will, so there is no expected failure.

@@ -267,8 +267,10 @@ impl Mesh {
         self.folder.replace(MeshFile::NAME, &self.file)
     }
 
+    /// Returns once the node has stopped.
     pub fn pause(&self, name: &str) {
         assert!(self.signal(name, Signal::STOP), "{name} is not running here");
+        self.node(name).inspect(|node| process::await_stop(node.pid));
     }
 
     pub fn resume(&self, name: &str) {

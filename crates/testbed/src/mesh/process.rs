@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, mpsc};
 
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 
 use super::Cores;
 
@@ -98,6 +98,13 @@ fn fix_addresses(_are_fixed: bool) {
 /// Whether there was such a process.
 pub(super) fn signal(pid: u32, signal: Signal) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
+}
+
+/// SIGSTOP goes to one thread, and the others run on until that one has had a core.
+pub(super) fn await_stop(pid: u32) {
+    let Some(pid) = Pid::from_raw(pid as i32) else { return };
+    let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    let _ = rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::Pid(pid), until));
 }
 
 /// A directory replica has a connection from every lab. Nodes inherit the limit.
