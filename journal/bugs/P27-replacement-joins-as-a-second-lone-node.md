@@ -1,6 +1,6 @@
 # P27: a replacement that was invited early joins as a second lone node
 
-Found by an independent tester of the fixes of joining. It is in 0.3.0 too. It is open.
+Found by an independent tester of the fixes of joining. It is in 0.3.0 too.
 
 ## How it showed
 
@@ -10,6 +10,14 @@ A lab's only machine was lost and revoked, and its replacement was invited. A fu
 
 The registrar counted the peers only of a node whose name had never had a key.
 
+## Fix
+
+It counts those of every node that has no live key.
+
 ## Tests
 
-The probe `replacement_joins_as_a_second_lone_node` is expected to fail, and its control to pass.
+`a_revoked_nodes_replacement_must_know_of_a_node_that_joined_meanwhile` in `cli/tests/operating/names.rs`, and the probe `replacement_joins_as_a_second_lone_node`.
+
+## Cost
+
+A revoked node that comes back on its old folder must list its lab's live nodes too. The `join` of 0.3.0 sends no count, which is part of [P26](P26-first-node-does-not-know-the-second.md).

@@ -1,6 +1,6 @@
 # P28: `--replace` with the new machine's name adds a node
 
-Found by an independent tester of the fixes of joining. 0.3.0, which has no such flag, leaks too. The fix of P22 reopened it. It is open.
+Found by an independent tester of the fixes of joining. 0.3.0, which has no such flag, leaks too. The fix of P22 reopened it.
 
 ## How it showed
 
@@ -10,6 +10,14 @@ Found by an independent tester of the fixes of joining. 0.3.0, which has no such
 
 `invite` takes any name that is typed, because a restored folder may have forgotten it. Only today's `join` then asks for peers, but the invitation had a format that 0.3.0 reads.
 
+## Fix
+
+Such an invitation has the format that 0.3.0 refuses, and `invite` says that the lab's other nodes keep their keys. Refusing the name would bring P22 back.
+
 ## Tests
 
-The probe `replace_with_a_wrong_name_adds_a_node` is expected to fail, and its control to pass.
+`an_earlier_join_cannot_replace_an_unknown_node` in `cli/tests/operating/names.rs`, and the probe `replace_with_a_wrong_name_adds_a_node`.
+
+## Cost
+
+A node that a restored folder has forgotten needs today's `join` for `--replace`.

@@ -1,6 +1,6 @@
 # P29: `--add-node` with a mistyped lab founds a new lab
 
-Found by an independent tester of the fixes of joining. 0.3.0, which has no such flag, does the same. The fix of P15 reopened it. It is open.
+Found by an independent tester of the fixes of joining. 0.3.0, which has no such flag, does the same. The fix of P15 reopened it.
 
 ## How it showed
 
@@ -10,6 +10,14 @@ Found by an independent tester of the fixes of joining. 0.3.0, which has no such
 
 With a contact, `invite` did not require that the lab had been invited, and wrote an invitation for a new lab.
 
+## Fix
+
+`--add-node` needs a member, or an unused invitation of the lab's first node. It never makes an invitation for a new lab.
+
 ## Tests
 
-The probe `add_node_founds_a_lab` is expected to fail, and its control to pass.
+`a_further_node_founds_no_lab` in `cli/tests/operating/names.rs`, and the probe `add_node_founds_a_lab`.
+
+## Cost
+
+The first node must be invited first.

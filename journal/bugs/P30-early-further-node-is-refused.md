@@ -1,6 +1,6 @@
 # P30: the registrar refuses a further node that was invited early
 
-Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is open.
+Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is partly fixed, and open.
 
 ## How it showed
 
@@ -14,6 +14,17 @@ Two nodes of a lab were invited before either joined, and the second was told th
 
 `invite` took any contact for a tie to the lab, but the registrar takes only the lab's own, if no other lab has it. Without a contact, the tie was to one invitation alone.
 
+## What is fixed
+
+`invite` refuses the first and third cases at once, and says what to pass. To let the first through would bring P15 back, so a script of 0.3.0 needs `--add-node` there.
+In the second case, the further node's invitation now takes over the first one's contact, and works.
+
+## What is left
+
+The registrar still refuses if the first invitation is written again and the lab has no contact of its own. It also does if only the contact ties the node to its lab, and another lab with that contact joins meanwhile.
+Nothing then tells the lab from a second one of that name. A new invitation with `--add-node`, once the first node has joined, works.
+
 ## Tests
 
-The probe `early_further_node_is_refused` is expected to fail, and its control to pass.
+`a_shared_contact_ties_no_early_node_to_its_lab` and `a_further_node_follows_a_first_invitation_that_was_written_again` in `cli/tests/operating/names.rs`, and the probe `early_further_node_is_refused`.
+The probe `further_node_follows_a_lost_invitation` is expected to fail, and its control to pass.

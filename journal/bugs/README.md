@@ -44,9 +44,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
-| P27 | [A replacement that was invited early joins as a second lone node](P27-replacement-joins-as-a-second-lone-node.md) |
-| P28 | [`--replace` with the new machine's name adds a node](P28-replace-with-a-wrong-name-adds-a-node.md) |
-| P29 | [`--add-node` with a mistyped lab founds a new lab](P29-add-node-founds-a-lab.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
@@ -180,6 +177,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P9 | [Cancelling one lab's invitation revoked another lab's node](P9-cancelled-invitation-revokes-another-lab.md) |
 | P11 | [A new key renamed a node](P11-new-key-renames-a-node.md) |
 | P15, P18, P21, P24 | [Invitations that were written early joined the wrong lab, or none](P15-early-invitations-join-the-wrong-lab.md) |
+| P27 | [A replacement that was invited early joins as a second lone node](P27-replacement-joins-as-a-second-lone-node.md) |
+| P28 | [`--replace` with the new machine's name adds a node](P28-replace-with-a-wrong-name-adds-a-node.md) |
+| P29 | [`--add-node` with a mistyped lab founds a new lab](P29-add-node-founds-a-lab.md) |
 | P16, P17, P19, P20, P22, P23 | [An invitation revoked the wrong key, or none, or was refused](P16-invitation-revokes-a-node-that-nobody-named.md) |
 | P25 | [A stranger marked an old log, and its owner could not start](P25-stranger-marks-an-old-log.md) |
 | H7 | [With `log/` on a disk of its own, a lab took no deposit](H7-log-on-its-own-disk.md) |

@@ -4,27 +4,31 @@
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
+use directory::Roster;
 use net::Role;
 
 use crate::purpose::{Purpose, Standing};
 use crate::{AdminFolder, InvitationTerms};
 
 impl AdminFolder {
-    /// The serial number of the invitation that must found the lab, if one on these `terms` is to work.
+    /// The invitation that must found the lab, with its serial number, if one on these `terms` is to work.
     /// It fails if nothing tells which lab is meant.
     pub(crate) fn invitation_to_follow(
         &self,
         terms: &InvitationTerms,
         purpose: Purpose,
         standing: &Standing,
-    ) -> anyhow::Result<Option<u64>> {
+        roster: &Roster,
+    ) -> anyhow::Result<Option<(u64, InvitationTerms)>> {
         let InvitationTerms { lab, node, contact, .. } = terms;
         let mut firsts = self.unused_first_invitations(lab)?;
         firsts.retain(|_, first| contact.is_none() || first.contact == *contact);
+        let has_own_contact =
+            contact.as_ref().is_some_and(|it| roster.labs.iter().all(|other| other.contact != *it));
         match purpose {
             Purpose::NewKey => {}
             Purpose::NewLab => ensure!(
-                contact.is_some() || firsts.values().all(|first| first.node == *node),
+                has_own_contact || firsts.values().all(|first| first.node == *node),
                 "a lab named {lab} has been invited already, so give a new lab another name. For a \
                  further node of that lab, pass --add-node"
             ),
@@ -35,12 +39,16 @@ impl AdminFolder {
                 firsts.keys()
             ),
             Purpose::FurtherNode => match firsts.len() {
-                1 => return Ok(firsts.into_keys().next()),
-                _ if contact.is_some() => {}
+                1 => return Ok(firsts.pop_first()),
+                0 if contact.is_some() => bail!(
+                    "no lab named {lab} is a member, or has been invited with that contact; correct \
+                     the name or the contact, or invite its first node without --add-node"
+                ),
                 0 => bail!("no lab is named {lab}; invite its first node without --add-node"),
+                _ if has_own_contact => {}
                 _ => bail!(
                     "{lab} has been invited several times; give the --contact of the lab that you \
-                     mean, or wait until its first node has joined"
+                     mean, if no other has the same, or wait until its first node has joined"
                 ),
             },
         }

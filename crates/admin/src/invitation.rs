@@ -15,7 +15,7 @@ use crate::AdminFolder;
 use crate::files::{is_present, parse_toml, read_text, read_toml, write_toml};
 use crate::purpose::{InvitationTerms, Purpose, Standing};
 
-/// It only keeps out release 0.3.0, which would pass over `old_key`.
+/// It only keeps out release 0.3.0, which would pass over `old_key` and `peers`.
 const VERSION: u32 = 3;
 /// Version 1 had no `hosts`.
 const VERSION_FOR_ALL: u32 = 2;
@@ -117,7 +117,7 @@ impl AdminFolder {
     /// `registrar` defaults to the settings', and so do `leaves` unless a `region` is given.
     pub async fn invite(
         &self,
-        terms: InvitationTerms,
+        mut terms: InvitationTerms,
         said: Option<Purpose>,
         registrar: Option<String>,
         leaves: Vec<String>,
@@ -148,17 +148,19 @@ impl AdminFolder {
             read => read?,
         };
         let standing = self.standing_of(&terms.lab, &roster, &directory).await?;
-        let (node, contact) = (&terms.node, terms.contact.as_deref());
         let purpose = standing.purpose(&terms, said)?;
-        let follows = self.invitation_to_follow(&terms, purpose, &standing)?;
-        // With no lab to be tied to, it rests on its contact, like any invitation for a new lab.
-        let purpose =
-            if standing.is_member || follows.is_some() { purpose } else { Purpose::NewLab };
+        let (follows, first) =
+            self.invitation_to_follow(&terms, purpose, &standing, &roster)?.unzip();
+        // The contact still tells the lab if the first node's invitation is written again.
+        terms.contact = terms.contact.or(first.and_then(|first| first.contact));
+        let (node, contact) = (&terms.node, terms.contact.as_deref());
         let replaces = standing.live_keys_of(node);
         // A contact tells which lab is meant, but not that one of its machines is to be shut out.
         let old_key = replaces.first().copied().filter(|_| said.is_none());
         let needs_old_folder = old_key.is_some()
             || (standing.is_member && said.is_none() && !standing.has_contact(contact));
+        // If the name is a slip, this adds a node, which must then list its peers.
+        let may_add_node = purpose == Purpose::NewKey && standing.is_further(node);
         let made = match said {
             Some(_) if !replaces.is_empty() => Made::ToReplace { to_replace: SystemTime::now() },
             _ => Made::ForAnyRegistrar(SystemTime::now()),
@@ -166,7 +168,7 @@ impl AdminFolder {
 
         let identity = self.new_identity(Role::Guest, &terms.node).await?;
         let invitation = Invitation {
-            version: if old_key.is_some() { VERSION } else { VERSION_FOR_ALL },
+            version: if old_key.is_some() || may_add_node { VERSION } else { VERSION_FOR_ALL },
             lab: terms.lab.clone(),
             registrar,
             directory: self.replicas.in_use(),

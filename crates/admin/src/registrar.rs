@@ -225,10 +225,11 @@ fn require_peers(
     standing: &Standing,
 ) -> anyhow::Result<()> {
     let others = standing.nodes_beside(&terms.node);
+    let is_live = !standing.live_keys_of(&terms.node).is_empty();
     ensure!(
-        !standing.is_further(&terms.node) || peers.is_none_or(|peers| peers >= others.len()),
-        "{} already has other nodes ({}), so give --peer-listen, and a --peer for each. If one is gone \
-         for good, ask the administrator to revoke it",
+        is_live || peers.is_none_or(|peers| peers >= others.len()),
+        "{} already has other nodes ({}), so give --peer-listen, and a --peer for each, or list them \
+         in the node.toml that this node already has. If one is gone for good, ask the administrator to revoke it",
         terms.lab,
         others.join(", ")
     );

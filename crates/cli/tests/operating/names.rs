@@ -308,3 +308,56 @@ async fn an_invitation_whose_use_the_folder_has_forgotten_is_not_called_cancelle
     let serial = Identity::from_pem(&office.read("hill/node.pem")).unwrap().serial;
     assert!(office.operator.fail("admin revoke-certificate last").contains(&serial.to_string()));
 }
+
+#[tokio::test]
+async fn a_revoked_nodes_replacement_must_know_of_a_node_that_joined_meanwhile() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.admit("hill", "lost");
+    operator.run("admin revoke-certificate hill");
+    office.invite("hill --replace", "early");
+    office.admit("hill --node hill-2 --add-node", "second");
+    assert!(operator.fail(&join("early", "new")).contains("--peer"));
+    operator.run(&join("early", &format!("new {PEERS}")));
+}
+
+#[tokio::test]
+async fn an_earlier_join_cannot_replace_an_unknown_node() {
+    let office = Office::open().await;
+    office.admit("hill", "hill");
+    for (node, version) in [("hill", "version = 2"), ("hill-new", "version = 3")] {
+        office.invite(&format!("hill --node {node} --replace"), "key");
+        assert!(office.read("key").starts_with(version), "{node}");
+    }
+}
+
+#[tokio::test]
+async fn a_further_node_founds_no_lab() {
+    let office = Office::open().await;
+    let terms = "hill --node hill-2 --add-node --contact ada@hill.example";
+    assert!(office.refuses(terms).contains("no lab"));
+    office.invite("hill", "other");
+    assert!(office.refuses(terms).contains("no lab"));
+    office.invite("hill --contact ada@hill.example", "first");
+    office.invite(terms, "further");
+}
+
+#[tokio::test]
+async fn a_shared_contact_ties_no_early_node_to_its_lab() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.admit("dale --contact desk@mesh.example", "dale");
+    office.invite("hill --contact desk@mesh.example", "founding");
+    let terms = "hill --node hill-2 --contact desk@mesh.example";
+    assert!(office.refuses(terms).contains("--add-node"));
+    office.invite(&format!("{terms} --add-node"), "further");
+    operator.run(&join("founding", "first"));
+    operator.run(&join("further", &format!("second {PEERS}")));
+}
+
+#[tokio::test]
+async fn a_further_node_follows_a_first_invitation_that_was_written_again() {
+    let office = Office::open().await;
+    office.invite("hill --contact ada@hill.example", "lost");
+    office.invite("hill --node hill-2 --add-node", "further");
+    office.admit("hill --contact ada@hill.example", "first");
+    office.operator.run(&join("further", &format!("second {PEERS}")));
+}

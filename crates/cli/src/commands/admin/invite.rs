@@ -86,4 +86,13 @@ fn say_what_it_changes(invited: &Invited, node: &str) {
              revoked when the invitation is used. A registrar that still runs 0.3.0 refuses it."
         ),
     }
+    if invited.purpose == Purpose::NewKey
+        && invited.replaces.is_empty()
+        && invited.invitation.peers > 0
+    {
+        eprintln!(
+            "The lab's other nodes keep their keys. If this machine takes the place of one, invite it \
+             under that node's name."
+        );
+    }
 }
