@@ -164,6 +164,19 @@ def test_follow_prints_no_match_that_was_withdrawn_within_the_round(study, tmp_p
         assert (only.communicate()[0], only.returncode) == (b"", 0)
 
 
+def test_follow_once_prints_the_match_that_a_withdrawn_one_had_hidden(study, tmp_path):
+    mesh, folder, _ = study
+
+    def withdraw(_):
+        mesh.run("withdraw", first, "--lab", "lab-0001", "--yes")
+        return eventually(lambda: first in mesh.json("search", folder / "blank.mgf")["coverage"].get("retired", {}).get("lab-0001", []), "it is retired")
+
+    (library := tmp_path / "first.mgf").write_text(mgf_entry(spectrum("FDETLNVSAGHK"), SEQ="FDETLNVSAGHK") + mgf_entry(spectrum("WYEDGK"), SEQ="WYEDGK"))
+    first = mesh.json("deposit", library, "--lab", "lab-0001")["deposit"]
+    with two_batches(mesh, tmp_path, "FDETLNVSAGHK", withdraw) as follow, follow() as only:
+        assert ([json.loads(it)["deposit"] for it in only.communicate()[0].splitlines()], only.returncode) == ([first + 1], 0)
+
+
 def test_follow_keeps_context_and_contact_across_a_stop_within_the_round(study, tmp_path):
     def stop(_):
         first.terminate()

@@ -28,6 +28,9 @@ use crate::connection::Connection;
 use crate::output::warn;
 use crate::protein_input::ProteinInput;
 
+/// With `--once`, a round within which a hit has gone is followed by another, up to this many in all.
+const MOST_ROUNDS: usize = 3;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The spectra to look for: MGF, mzML or mzXML, gzipped or not.
@@ -83,6 +86,8 @@ struct Follower {
     state: State,
     state_path: PathBuf,
     prints_json: bool,
+    /// A remembered hit went within the last round. It may have hidden another.
+    has_lost_a_hit: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -116,7 +121,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     state.forget_batches(|saved| !subject.has_batch(saved));
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
-    let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
+    let mut follower = Follower {
+        gateways,
+        request,
+        options,
+        state,
+        state_path,
+        prints_json,
+        has_lost_a_hit: false,
+    };
 
     if arguments.file.is_some() {
         warn("A match that is printed has no error rate. It is a candidate, so confirm it.");
@@ -179,7 +192,7 @@ impl Follower {
         subject: &Subject,
         pause: Option<Duration>,
     ) -> anyhow::Result<ExitCode> {
-        let mut last_notice = String::new();
+        let (mut last_notice, mut rounds) = (String::new(), 1);
         loop {
             let round = match subject {
                 Subject::Spectra(batches) => self.round(batches).await,
@@ -203,8 +216,13 @@ impl Follower {
             }
             match pause {
                 Some(pause) => tokio::time::sleep(pause).await,
-                None if is_complete => return Ok(ExitCode::SUCCESS),
-                None => return Ok(ExitCode::from(INCOMPLETE)),
+                None if !is_complete => return Ok(ExitCode::from(INCOMPLETE)),
+                None if !self.has_lost_a_hit => return Ok(ExitCode::SUCCESS),
+                None if rounds < MOST_ROUNDS => rounds += 1,
+                None => {
+                    warn("Hits were withdrawn meanwhile, so a match may be missing. Run it again.");
+                    return Ok(ExitCode::from(INCOMPLETE));
+                }
             }
         }
     }
@@ -243,6 +261,7 @@ impl Follower {
                 self.state.judged_with = None;
             }
         }
+        self.has_lost_a_hit = false;
         if self.state.judged_with.as_ref() != Some(&open) {
             let (spectra, mut assessed) = self.judge(batches);
             // A round can take long, and a deposit or a lab may have gone since its batch.
@@ -253,10 +272,11 @@ impl Follower {
             let wanted = open.keys().filter(|lab| labs.contains(lab.as_str()));
             lacked.missing.extend(now.silent_about(&wanted.cloned().collect()));
             open.retain(|lab, _| now.covered.contains_key(lab));
+            self.has_lost_a_hit = self.state.batches.values().any(|it| it.has_lost_a_hit(&now));
             assessed.search.coverage = Coverage { covered: open.clone(), ..now };
             self.report(spectra, &assessed)?;
             self.state.forget_unused_sources();
-            (self.state.judged_with, is_unsaved) = (Some(open), true);
+            (self.state.judged_with, is_unsaved) = ((!self.has_lost_a_hit).then_some(open), true);
         }
         if is_unsaved {
             self.state.save(&self.state_path)?;

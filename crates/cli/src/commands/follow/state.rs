@@ -124,13 +124,12 @@ impl Progress {
     /// Whether a remembered hit would be in no search from the start, where it may have hidden
     /// others, or a lab has lost deposits.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
+        coverage.has_fewer_than(&self.searched) || self.has_lost_a_hit(coverage)
+    }
+
+    pub fn has_lost_a_hit(&self, coverage: &Coverage) -> bool {
         let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
-        coverage.has_fewer_than(&self.searched)
-            || self
-                .hits
-                .iter()
-                .flatten()
-                .any(|hit| may_be_retired(hit, coverage) || is_out(&hit.lab))
+        self.hits.iter().flatten().any(|hit| may_be_retired(hit, coverage) || is_out(&hit.lab))
     }
 
     pub fn labs_with_hits(&self) -> BTreeSet<&str> {
