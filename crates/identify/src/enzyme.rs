@@ -14,7 +14,8 @@ pub(crate) struct Enzyme {
 
 impl Enzyme {
     /// Trypsin, if half of the `peptides` end as its do. Otherwise it cuts after each residue that
-    /// ends a tenth of them, and before one that begins half.
+    /// ends a tenth of them, and before one that begins half. K and R count together there, as for
+    /// LysargiNase, but each must begin a tenth.
     pub fn of(peptides: &[&[u8]]) -> Enzyme {
         let is_one_in = |few: usize, test: &dyn Fn(&[u8]) -> bool| {
             peptides.iter().filter(|it| !it.is_empty() && test(it)).count() * few >= peptides.len()
@@ -23,7 +24,10 @@ impl Enzyme {
             return Enzyme::default();
         }
         let after = (b'A'..=b'Z').filter(|&last| is_one_in(10, &|it| it.ends_with(&[last])));
-        let before = (b'A'..=b'Z').filter(|&first| is_one_in(2, &|it| it[0] == first));
+        let kind = |residue| if residue == b'R' { b'K' } else { residue };
+        let before = (b'A'..=b'Z').filter(|&first| {
+            is_one_in(2, &|it| kind(it[0]) == kind(first)) && is_one_in(10, &|it| it[0] == first)
+        });
         Enzyme { after: after.collect(), before: before.collect() }
     }
 

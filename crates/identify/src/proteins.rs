@@ -80,14 +80,33 @@ impl Proteins {
     /// A piece that is [no evidence](Occurrence::is_evidence) is found only in a protein for which
     /// an accepted one is. No piece spans a stop.
     pub fn infer(fasta: impl BufRead, sequences: &BTreeMap<String, bool>) -> io::Result<Proteins> {
+        Proteins::infer_from_files(fasta, sequences, &[])
+    }
+
+    /// As [`Proteins::infer`]. `files` has the accepted sequences of each file, whose enzyme may be
+    /// another than that of the rest.
+    pub fn infer_from_files(
+        fasta: impl BufRead,
+        sequences: &BTreeMap<String, bool>,
+        files: &[BTreeSet<String>],
+    ) -> io::Result<Proteins> {
         let listed: Vec<_> = sequences.iter().collect();
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
         let accepted = listed.iter().filter(|it| *it.1).map(|it| it.0.as_bytes());
         let enzyme = Enzyme::of(&Vec::from_iter(accepted));
+        let files =
+            Vec::from_iter(files.iter().map(|file| {
+                (file, Enzyme::of(&Vec::from_iter(file.iter().map(String::as_bytes))))
+            }));
+        let is_cut = |number: usize, chain: &[u8], ends: [usize; 2]| {
+            let cuts = |enzyme: &Enzyme| ends.iter().all(|&at| enzyme.can_end(chain, at));
+            cuts(&enzyme)
+                || files.iter().any(|(file, own)| cuts(own) && file.contains(listed[number].0))
+        };
         let mut found = Proteins::default();
         read_fasta(fasta, |header, residues| {
             let protein = found.proteins.len();
-            let mut pieces = pieces_of(protein, residues, &finder, &enzyme);
+            let mut pieces = pieces_of(protein, residues, &finder, is_cut);
             let doubtful = pieces.iter().filter(|it| !it.1.is_evidence && *listed[it.0].1);
             if are_unmistakable(lengths_apart(doubtful.map(|it| (listed[it.0].0, it.1.start)))) {
                 pieces.iter_mut().for_each(|it| it.1.is_evidence = true);
@@ -179,14 +198,14 @@ fn pieces_of(
     protein: usize,
     residues: &[u8],
     finder: &AhoCorasick,
-    enzyme: &Enzyme,
+    is_cut: impl Fn(usize, &[u8], [usize; 2]) -> bool,
 ) -> Vec<(usize, Occurrence)> {
     let (mut pieces, mut offset) = (Vec::new(), 0);
     for chain in residues.split(|&it| it == STOP) {
         let plain = Vec::from_iter(chain.iter().map(|&it| if it == b'I' { b'L' } else { it }));
         let residue_at = |at: usize| chain.get(at).map_or('-', |&residue| residue.into());
         for place in finder.find_overlapping_iter(&plain) {
-            let is_cut = [place.start(), place.end()].iter().all(|&at| enzyme.can_end(&plain, at));
+            let is_cut = is_cut(place.pattern().as_usize(), &plain, [place.start(), place.end()]);
             let piece = Occurrence {
                 protein,
                 start: offset + place.start() + 1,

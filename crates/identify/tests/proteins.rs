@@ -1,5 +1,7 @@
 //! Which proteins some accepted peptides are a reason to report.
 
+use std::collections::BTreeSet;
+
 use spectramesh_identify::Proteins;
 
 fn infer(fasta: &str, accepted: &str) -> Proteins {
@@ -80,4 +82,26 @@ fn the_ends_of_another_enzyme_count_as_trypsins_do() {
 fn a_peptide_is_explained_anew_when_the_protein_with_its_piece_is_dropped() {
     let fasta = ">a\nAAKCCKGAEFVEVTKG\n>b\nAAKDDK\n>c\nCCKEEK\n>virus\nGRAEFVEVTKG\n";
     assert_eq!(groups(fasta, "AAK CCK DDK EEK AEFVEVTK"), ["b[a]", "c[a]", "virus[a]"]);
+}
+
+#[test]
+fn lysarginase_cuts_before_both_its_residues_and_lys_n_before_one() {
+    let fasta = ">host\nGERVVVVAKG\n";
+    let others = "KAC KAD KAE KAF KAG KAH KAL KAM KAN KAP";
+    assert_eq!(groups(fasta, &format!("RVVVVA RAC RAD {others}")), ["host[]"]);
+    assert!(groups(fasta, &format!("RVVVVA {others}")).is_empty());
+}
+
+#[test]
+fn a_files_enzyme_counts_for_that_files_peptides_alone() {
+    let digest = |pattern: &str, residues: &str| {
+        BTreeSet::from_iter(residues.chars().map(|it| pattern.replace('x', &it.to_string())))
+    };
+    let mut files = [digest("xVVVxE", "ACFGHLMNPQ"), digest("xTTTxK", "ACFGHLMNPQST")];
+    files[1].insert("WWWWWE".to_owned());
+    let sequences = files.iter().flatten().map(|it| (it.clone(), true)).collect();
+    let fasta = ">host\nGEAVVVAEG\n>uncut\nGEWWWWWEG\n".as_bytes();
+    let found = Proteins::infer_from_files(fasta, &sequences, &files).unwrap();
+    assert_eq!((found.groups.len(), found.accessions_of("AVVVAE")), (1, vec!["host"]));
+    assert!(Proteins::infer(fasta, &sequences).unwrap().groups.is_empty());
 }

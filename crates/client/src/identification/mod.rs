@@ -214,17 +214,21 @@ impl Identification {
     pub fn infer_proteins(&mut self, fasta: impl BufRead) -> io::Result<()> {
         let has_identified = self.counts().identified_spectra > 0;
         let mut sequences = BTreeMap::new();
+        let mut files = vec![BTreeSet::new(); self.settings.files.len()];
         for psm in self.psms() {
             let is_accepted =
                 if has_identified { psm.spectrum.q_values.identified } else { psm.is_confident() };
             if let Some(sequence) = sequence_of(&psm.target.peptide) {
+                if is_accepted {
+                    files[psm.spectrum.scan.file].insert(sequence.clone());
+                }
                 *sequences.entry(sequence).or_default() |= is_accepted;
             }
         }
         for sequence in self.variants.iter().flat_map(VariantSearch::sequences) {
             sequences.entry(sequence).or_default();
         }
-        self.proteins = Proteins::infer(fasta, &sequences)?;
+        self.proteins = Proteins::infer_from_files(fasta, &sequences, &files)?;
         if !has_identified && !self.proteins.groups.is_empty() {
             self.warnings.push(
                 "No spectrum is identified, so the protein groups rest on confident matches. They \
