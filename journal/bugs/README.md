@@ -35,8 +35,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skips deposits in silence](Q1-after-skips-renumbered-deposits.md) |
 | Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
-| Y8 | [`follow --once` exits with 0 and lacks a match that the mesh still holds](Y8-follow-once-drops-a-held-match.md) |
-| Y9 | [The guess of the enzyme loses true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
@@ -148,6 +146,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y1, Y7 | [True variants were refuted by their own isotope peaks, and a held peptide still passed for a variant](Y1-isotope-peaks-refute-true-variants.md) |
 | Y2, Y4, Y6 | [`follow` printed a withdrawn match, lost contexts at a stop, and withheld a match](Y2-follow-prints-from-a-stale-round.md) |
 | Y3, Y5 | [The rule for short peptides lost true proteins, and gave a host's peptide to a pathogen](Y3-short-pieces-lose-true-proteins.md) |
+| Y8 | [`follow --once` exited with 0 and lacked a match that the mesh still held](Y8-follow-once-drops-a-held-match.md) |
+| Y9 | [The guess of the enzyme lost true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

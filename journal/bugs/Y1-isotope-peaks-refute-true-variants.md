@@ -29,3 +29,5 @@ The first two drafts of that last test had one pair of residues each, and passed
 ## Cost
 
 A spectrum with a modification or an unexplained shift now also costs two or three more spectra of the budget.
+
+With both fixes, `planted_variants` finds 168, 166, 167, 165, 173 and 161 for the seeds 11 to 16. It places 965 rightly, against 960 before them and 1,046 in 0.3.0.
