@@ -35,6 +35,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skips deposits in silence](Q1-after-skips-renumbered-deposits.md) |
 | Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
+| Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |

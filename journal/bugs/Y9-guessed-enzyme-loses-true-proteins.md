@@ -22,5 +22,4 @@ Each file also gets a guess of its own, which counts only for that file's peptid
 
 ## What is left
 
-The enzyme is still a guess. By the code, it misses another enzyme in a run of under ten peptides, a second one within a mostly tryptic file, and a digest with no usual ends.
-There, one peptide of under nine residues is no reason to report a protein unless trypsin could have cut it.
+The enzyme is still a guess, and [Y10](Y10-second-enzyme-in-a-file-is-missed.md) says what it misses.
