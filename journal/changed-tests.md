@@ -645,3 +645,9 @@ A tester who wrote none of a fix judged the tests that it changed, mostly by rea
 | `idle_at_nodes`, `rejoining_forgets_a_block` | They pass `--add-node` or `--replace` (P2) | As strict |
 | `old_lab.rs` | A start reads 256 records, and not none (N5) | **Weaker,** by the cost of that fix. No hidden bug was seen |
 | `retired_deposit_returns_after_a_restore` | It empties the gateway's disk, since K3's fix hid H9 | It still fails, and its control passes |
+| `superseding_drops_a_deposit_with_a_receipt`, in its new scene | It gives the number away again (K3) | Strict enough |
+| `a_run_with_other_sources_replaces…`, and `among` in the verdict's tests | They expect a question (Z1) | Stricter, and sound |
+| The probes of Z3 and Z6 | They pass `--replace=1`, since a bare one is now asked about (Z1) | Their fixes hold in that form |
+| The simulation's `may_be_f783` | It excuses a dispute only if neither file has a receipt | Stricter than at first, but it sees only the first disputed number |
+| The excuses in `simulation/lines.rs` | They were narrowed (Z3, Z6) | **Not strict enough.** They may excuse the erasing of a later revival |
+| `unrecorded_old_upload_is_duplicated` | Two nodes of three may refuse the file while they wait for the third (K3) | Nobody else has read this. That refusal now comes before F312's own guard |

@@ -44,7 +44,7 @@ def abandon_and_replace(mesh: Scene, is_control: bool) -> None:
     time.sleep(3)
     files = lambda node: len(list(Path(node["data_dir"], "log").glob("*.deposit")))
     if not is_control:
-        replacing = ThreadPoolExecutor().submit(deposit, mesh, 5, "--replace", "--url", first["status_url"], "--retry-for", 1)
+        replacing = ThreadPoolExecutor().submit(deposit, mesh, 5, "--replace=1", "--url", first["status_url"], "--retry-for", 1)
         need("the upload begins", within(10, lambda: os.listdir(Path(first["data_dir"], "drafts")), pause=0.0001))
         for node in others:
             os.kill(node["pid"], signal.SIGSTOP)
@@ -54,7 +54,7 @@ def abandon_and_replace(mesh: Scene, is_control: bool) -> None:
     for node in others:
         start(mesh, node)
     all_well(others, 60)
-    need("the right table gets a receipt", deposit(mesh, 40, "--replace", "--url", others[0]["status_url"]))
+    need("the right table gets a receipt", deposit(mesh, 40, "--replace=1", "--url", others[0]["status_url"]))
     need("it is searched", searched(mesh, 40) == [2])
     start(mesh, first)
     all_well([first], 60)

@@ -15,6 +15,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
 | S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
+| Z9 | [In a lab of mixed releases, a revived run can get its receipt with one copy](Z9-revival-gets-a-receipt-with-one-copy.md) |
+| Z10, Z11 | [The lab's advice on replacements can double a run, or erase the right reading](Z10-advice-on-replacements-misleads.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | Z7 | [A `--replace` with another table that is still retrying revives a withdrawn run](Z7-retried-replacement-revives-a-run.md) |
 | O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |

@@ -1,6 +1,6 @@
 # Z8: Going back to the first table doubles a run
 
-Found by an independent tester of replacements. It did not come from a fix: 0.3.0 has it.
+Found by an independent tester of replacements. The first tester saw it in 0.3.0 too. The present probe cannot be staged there.
 
 ## How it shows
 

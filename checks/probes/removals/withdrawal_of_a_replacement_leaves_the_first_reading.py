@@ -20,7 +20,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh, ThreadPoolExecutor() as p
     need("the first deposit", deposit(mesh, 20))
     time.sleep(3)
     with paused(*mesh.nodes("directory")):  # This only holds the replacement still, so that the crash meets it.
-        replacing = pool.submit(deposit, mesh, 30, "--replace", "--url", first["status_url"], "--retry-for", 1)
+        replacing = pool.submit(deposit, mesh, 30, "--replace=1", "--url", first["status_url"], "--retry-for", 1)
         need("a peer has the file", within(10, lambda: len(list(Path(second["data_dir"], "log").glob("*.deposit"))) == 2, pause=0.0002))
         if not CONTROL:
             stop(mesh, first)

@@ -4,7 +4,7 @@ import os, sys, tempfile, time
 from pathlib import Path
 
 from checks.harness.machine import BINARY
-from checks.harness.nodes import until_healthy
+from checks.harness.nodes import is_well, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.users import at_node, listed
 from checks.harness.verdict import need, within
@@ -35,11 +35,11 @@ with tempfile.TemporaryDirectory() as scratch:
         for node in mesh.layout["nodes"]:
             if node is not first:
                 start(mesh, node)
-        until_healthy(*others)
+        within(15, lambda: all(map(is_well, others)))  # They may also wait for the third node, and refuse the file.
 
         (file := mesh.folder / "library.mgf").write_text(ENTRY.format("PEPK"))
         deposit = lambda *flags: mesh.run("deposit", file, "--fixed-modification", "+70.0419@K", "--lab", "lab-0000", *flags)
-        print(deposit().stderr)
+        print(deposit("--retry-for", 10).stderr)
         start(mesh, first)
         until_healthy(first)
         copies = lambda: [row["deposit"] for row in listed(mesh) if row["name"] == file.name]
