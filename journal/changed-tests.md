@@ -650,4 +650,6 @@ A tester who wrote none of a fix judged the tests that it changed, mostly by rea
 | The probes of Z3 and Z6 | They pass `--replace=1`, since a bare one is now asked about (Z1) | Their fixes hold in that form |
 | The simulation's `may_be_f783` | It excuses a dispute only if neither file has a receipt | Stricter than at first, but it sees only the first disputed number |
 | The excuses in `simulation/lines.rs` | They were narrowed (Z3, Z6) | **Not strict enough.** They may excuse the erasing of a later revival |
-| `unrecorded_old_upload_is_duplicated` | Two nodes of three may refuse the file while they wait for the third (K3) | Nobody else has read this. That refusal now comes before F312's own guard |
+| `unrecorded_old_upload_is_duplicated` | Two nodes of three may refuse the file while they wait for the third (K3) | Acceptable. That refusal comes before F312's own guard, which `an_old_upload_on_a_node_that_is_down_is_not_doubled` still tests |
+| `Mesh::pause` | It waits for the stop (T13) | As strict |
+| `checks/run --check` | An open bug may name a test, or say why it has none | As strict for every earlier probe. It used to require a probe |

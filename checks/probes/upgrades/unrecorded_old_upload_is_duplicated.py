@@ -39,7 +39,7 @@ with tempfile.TemporaryDirectory() as scratch:
 
         (file := mesh.folder / "library.mgf").write_text(ENTRY.format("PEPK"))
         deposit = lambda *flags: mesh.run("deposit", file, "--fixed-modification", "+70.0419@K", "--lab", "lab-0000", *flags)
-        print(deposit("--retry-for", 10).stderr)
+        print(deposit().stderr)
         start(mesh, first)
         until_healthy(first)
         copies = lambda: [row["deposit"] for row in listed(mesh) if row["name"] == file.name]
