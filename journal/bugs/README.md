@@ -38,6 +38,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
+| L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
@@ -100,6 +101,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | L10 | [Crux's second ranks are deposited](L10-second-ranks-are-deposited.md) |
+| J17 | [An mzSpecLib's targets are dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
+| J18 | [A rev gene of GenBank is taken for a decoy](J18-genbank-rev-gene-is-taken-for-a-decoy.md) |
+| J19 | [The receipt of a resent library of 0.3.0 invents decoys](J19-receipt-of-030-library-invents-decoys.md) |
+| J20 | [An SDRF loses a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
