@@ -102,7 +102,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | L10 | [Crux's second ranks are deposited](L10-second-ranks-are-deposited.md) |
 | J17 | [An mzSpecLib's targets are dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
-| J18 | [A rev gene of GenBank is taken for a decoy](J18-genbank-rev-gene-is-taken-for-a-decoy.md) |
 | J19 | [The receipt of a resent library of 0.3.0 invents decoys](J19-receipt-of-030-library-invents-decoys.md) |
 | J20 | [An SDRF loses a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
@@ -551,6 +550,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X7 | [A database of 40 KB stopped all of a node's deposits, or filled its disk](X7-looping-database-stops-all-deposits.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
 | J1, J2, J12 | [Decoys and targets were confused](J1-decoys-and-targets-are-confused.md) |
+| J18 | [A rev gene of GenBank is taken for a decoy](J18-genbank-rev-gene-is-taken-for-a-decoy.md) |
 | J3, J7, J11, J14, R25 | [An SDRF gave a wrong context](J3-sdrf-gives-a-wrong-context.md) |
 | J5, J6 | [A lost deposit of 0.3.0 was not restored from its file](J5-deposit-of-030-is-not-restored.md) |
 | J8, J9, J10 | [New checks refused sound files](J8-sound-files-are-refused.md) |

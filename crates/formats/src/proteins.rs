@@ -86,6 +86,8 @@ fn is_decoy_in_library(name: &str) -> bool {
         (Some((_, entry_name)), _) => {
             (rest.starts_with("sp|") || rest.starts_with("tr|")) && entry_name.contains('_')
         }
+        // GenBank's accessions, such as `K03455`.
+        (None, [b'A'..=b'N' | b'R'..=b'Z', _, b'0'..=b'9', ..]) => false,
         (None, [b'A'..=b'Z', b'0'..=b'9', .., b'0'..=b'9']) => matches!(rest.len(), 6 | 10),
         _ => false,
     };

@@ -112,10 +112,10 @@ fn an_mzspeclibs_decoy_may_name_its_kind_or_a_second_origin() {
 
 #[test]
 fn a_protein_called_rev_is_a_target_in_a_library() {
-    for protein in ["HXB2_Rev", "HIV-1_NL4-3_REV", "P04618_Rev"] {
+    for protein in ["HXB2_Rev", "HIV-1_NL4-3_REV", "P04618_Rev", "K03455_rev", "M19921_REV"] {
         files_with(protein).iter().for_each(|file| assert_ne!(read(file)[0], "decoy", "{protein}"));
     }
-    for protein in ["P02769_rev", "sp|O15304|SIVA_HUMAN_REV"] {
+    for protein in ["P02769_rev", "A2BC19_rev", "sp|O15304|SIVA_HUMAN_REV"] {
         files_with(protein).iter().for_each(|file| assert_eq!(read(file)[0], "decoy", "{protein}"));
     }
     let file = table("ModifiedPeptide,ProteinGroup,ProteinName", &["PEPK,Q9SE43,REV_ARATH"]);
