@@ -106,7 +106,11 @@ def assert_mokapot_finds_the_held_peptides(pin, folder):
     if "MOKAPOT" not in os.environ:
         pytest.skip("MOKAPOT NOT RUN: set MOKAPOT to its command")
     lenient = ["--train_fdr", "0.05", "--test_fdr", "0.05", "--max_iter", "2"]
-    subprocess.run([os.environ["MOKAPOT"], pin, "--dest_dir", folder, *lenient], check=True)
+    # mokapot's seed, 1 by default, does not reach the generator that splits its folds.
+    seeded = ("import numpy; make = numpy.random.default_rng; numpy.random.default_rng = lambda seed=None: make(1 if seed is None else seed); "
+              "from mokapot.mokapot import main; main()")
+    python = os.path.join(os.path.dirname(os.environ["MOKAPOT"]), "python")
+    subprocess.run([python, "-c", seeded, pin, "--dest_dir", folder, *lenient], check=True)
     rescored = pandas.read_csv(folder / "mokapot.psms.txt", sep="\t")
     accepted = rescored[rescored["mokapot q-value"] <= 0.01]
     assert (accepted.Peptide == "-." + accepted.SpecId.str.split(":target:").str[1] + ".-").sum() > max(0.9 * HELD, 0.95 * len(accepted))
