@@ -10,12 +10,13 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
+use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::config::AUTHORITY_FILE;
 use crate::file::replace_file;
 use crate::identity::MESH_HOST;
 use crate::identity::{der_of, validity_of};
-use crate::{Identity, NetConfig, NetError, Result};
+use crate::{Identity, Level, NetConfig, NetError, Result, WireVersions};
 
 const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);
 const CERTIFICATE_LIFE: Duration = Duration::days(365);
@@ -23,6 +24,8 @@ const CERTIFICATE_LIFE: Duration = Duration::days(365);
 const BACKDATING: Duration = Duration::days(7);
 /// Apple's systems refuse a server's certificate that spans more than 825 days.
 const LONGEST_SPAN: Duration = Duration::days(824);
+
+const LEVEL: &str = "founded at level ";
 
 pub struct Authority {
     certificate: String,
@@ -50,11 +53,18 @@ impl Authority {
     pub const KEY_FILE: &str = "authority.key";
 
     pub fn generate() -> Result<Self> {
-        Self::starting(OffsetDateTime::now_utc() - BACKDATING)
+        Self::at_level(WireVersions::SPOKEN.newest)
     }
 
-    fn starting(starts: OffsetDateTime) -> Result<Self> {
+    /// Its certificate names the level at which its mesh begins. Empty disks alone would not tell
+    /// a new mesh from an old one that has lost its directory, and may have older nodes.
+    pub fn at_level(level: u16) -> Result<Self> {
+        Self::starting(OffsetDateTime::now_utc() - BACKDATING, level)
+    }
+
+    fn starting(starts: OffsetDateTime, level: u16) -> Result<Self> {
         let mut params = params_for("SpectraMesh authority", starts, AUTHORITY_LIFE);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, format!("{LEVEL}{level}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key()?;
@@ -155,6 +165,14 @@ impl Credentials {
     }
 }
 
+/// The authorities of 0.3 and before name none.
+pub(crate) fn founding_level(der: &[u8]) -> Result<u16> {
+    let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
+    let mut units = certificate.subject().iter_organizational_unit();
+    let named = units.find_map(|unit| unit.as_str().ok()?.strip_prefix(LEVEL)?.parse().ok());
+    Ok(named.unwrap_or(Level::FIRST))
+}
+
 /// P-256, which browsers accept too. rcgen's default, P-384, makes a handshake many times dearer.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
@@ -178,7 +196,10 @@ mod tests {
     #[test]
     fn a_certificate_is_valid_by_a_clock_that_is_far_behind_its_signers() {
         let (folder, now) = (tempfile::tempdir().unwrap(), OffsetDateTime::now_utc());
-        Authority::starting(now - Duration::days(700)).unwrap().save(folder.path()).unwrap();
+        Authority::starting(now - Duration::days(700), Level::FIRST)
+            .unwrap()
+            .save(folder.path())
+            .unwrap();
         let admin = Identity::node(Role::Admin, "admin");
         let issued = Authority::load(folder.path()).unwrap().issue(&admin, &[]).unwrap();
         let validity = validity_of(&der_of(&issued.certificate).unwrap()).unwrap();
@@ -188,7 +209,8 @@ mod tests {
     #[test]
     fn a_certificate_of_an_old_mesh_spans_no_more_than_apple_accepts() {
         let authority =
-            Authority::starting(OffsetDateTime::now_utc() - Duration::days(700)).unwrap();
+            Authority::starting(OffsetDateTime::now_utc() - Duration::days(700), Level::FIRST)
+                .unwrap();
         let issued = authority.issue(&Identity::node(Role::Gateway, "gateway"), &[]).unwrap();
         let validity = validity_of(&der_of(&issued.certificate).unwrap()).unwrap();
         assert!(validity.end.duration_since(validity.start).unwrap() < Duration::days(825));

@@ -138,6 +138,11 @@ impl Endpoint {
         &self.0.level
     }
 
+    /// The newest level of the release that made the mesh's authority.
+    pub fn founding_level(&self) -> u16 {
+        self.tls().founding_level
+    }
+
     /// When the certificate in use ends.
     pub fn expires(&self) -> SystemTime {
         self.tls().expires

@@ -20,8 +20,10 @@ impl Default for Level {
 }
 
 impl Level {
-    /// That of release 0.3, and of every mesh whose level has never been raised.
+    /// That of release 0.3, and of every mesh from then or before until its level is raised.
     pub const FIRST: u16 = 15;
+    /// That of release 0.4.
+    pub const SECOND: u16 = 16;
 
     /// The highest that the mesh is known to have reached. It may be beyond this release.
     pub fn heard(&self) -> u16 {

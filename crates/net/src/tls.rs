@@ -13,12 +13,14 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::SigningKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::authority::founding_level;
 use crate::identity::validity_of;
 use crate::{Identity, NetConfig, NetError, Result};
 
 pub(crate) struct Tls {
     pub identity: Identity,
     pub expires: SystemTime,
+    pub founding_level: u16,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub certificate: CertificateDer<'static>,
@@ -45,7 +47,10 @@ impl Tls {
     /// `chain` takes the place of the certificate's file, and is not empty.
     pub fn with_chain(config: &NetConfig, chain: Vec<CertificateDer<'static>>) -> Result<Self> {
         let mut roots = RootCertStore::empty();
-        for authority in read_certificates(&config.authority)? {
+        let authorities = read_certificates(&config.authority)?;
+        let founding_level = founding_level(&authorities[0])
+            .map_err(|error| NetError::file(&config.authority, error))?;
+        for authority in authorities {
             roots.add(authority).map_err(|error| NetError::file(&config.authority, error))?;
         }
         let roots = Arc::new(roots);
@@ -80,7 +85,7 @@ impl Tls {
         (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         let (client, server) = (Arc::new(client), Arc::new(server));
         let key = provider.key_provider.load_private_key(key)?;
-        Ok(Self { identity, expires, client, server, certificate, key, verifier })
+        Ok(Self { identity, expires, founding_level, client, server, certificate, key, verifier })
     }
 }
 

@@ -3,14 +3,26 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use net::{Identity, Role};
+use net::{Identity, Level, Role};
 
 use super::Core;
+use super::peers::PeerStatus;
 use crate::DirectoryError;
 use crate::protocol::Request;
+use crate::revocation::SealKey;
 use crate::state::Command;
 
 impl Core {
+    /// What an empty log begins with, so that a new mesh has the newest level that its authority
+    /// and all its replicas know. A level is a revocation, and so needs the key that seals those.
+    pub fn founding_commands(&self, all: &[Option<PeerStatus>]) -> Vec<Command> {
+        let newest = all.iter().flatten().map(|one| one.build.versions.newest);
+        match newest.fold(self.endpoint.founding_level(), u16::min) {
+            ..=Level::FIRST => Vec::new(),
+            level => vec![Command::SetSealKey(SealKey::fresh()), Command::RaiseLevel(level)],
+        }
+    }
+
     /// A gateway that is too old could overlook what a later level takes away from researchers. So it
     /// reads no records, and may only hear the news that stops it.
     pub fn check_version(

@@ -159,11 +159,12 @@ impl Core {
             own.map_or_else(|| Incarnation::fresh(slot), |one| one.id)
         };
         let voters = (0..peer_statuses.len()).map(seat).collect();
+        let founding = highest_log.is_none().then(|| self.founding_commands(peer_statuses));
         // In this order, so that no log has the new members without their era.
-        let payloads = [
+        let payloads = founding.into_iter().flatten().map(EntryPayload::Normal).chain([
             EntryPayload::Normal(Command::BeginEra(era)),
             EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
-        ];
+        ]);
         let entries = (highest_log.map_or(0, |last| last.index + 1)..)
             .zip(payloads)
             .map(|(index, payload)| Entry { log_id: LogId::new(vote.leader_id, index), payload });

@@ -219,6 +219,10 @@ impl Log {
     pub fn holds_commands(&self) -> bool {
         let contents = self.contents();
         let is_command = |entry: &Arc<Entry>| match &entry.payload {
+            // A log may begin with these two.
+            EntryPayload::Normal(Command::SetSealKey(_) | Command::RaiseLevel(_)) => {
+                entry.log_id.index >= 2
+            }
             EntryPayload::Normal(command) => !matches!(command, Command::BeginEra(_)),
             _ => false,
         };

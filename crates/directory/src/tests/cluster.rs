@@ -66,6 +66,13 @@ pub struct Cluster {
 impl Cluster {
     /// Starts with `lab-0` as a member.
     pub async fn start(slots: usize, snapshot_every: u64) -> Cluster {
+        let newest = net::WireVersions::SPOKEN.newest;
+        Cluster::of_levels(newest, vec![newest; slots], snapshot_every).await
+    }
+
+    /// With an authority of one level, and a replica for each of `newest`.
+    pub async fn of_levels(authority: u16, newest: Vec<u16>, snapshot_every: u64) -> Cluster {
+        let slots = newest.len();
         let addresses = private_addresses(slots);
         let cuts = watch::Sender::new(Vec::new());
         let inlets: Vec<Arc<Inlet>> = (0..slots).map(|_| Arc::default()).collect();
@@ -78,14 +85,14 @@ impl Cluster {
         }
         let mut cluster = Cluster {
             folder: TempDir::new().unwrap(),
-            authority: Authority::generate().unwrap(),
+            authority: Authority::at_level(authority).unwrap(),
             addresses,
             routes,
             inlets,
             cuts,
             processes: (0..slots).map(|_| None).collect(),
             snapshot_every,
-            newest: vec![net::WireVersions::SPOKEN.newest; slots],
+            newest,
         };
         for slot in 0..slots {
             cluster.boot(slot).await;

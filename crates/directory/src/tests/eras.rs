@@ -42,7 +42,8 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
     let news = persist(check_in).await;
     assert!(news.has_gone_back);
     let revoked = news.revocations.into_iter().map(|sealed| sealed.revocation);
-    assert!(revoked.eq((1..=5).map(Revocation::Certificate)));
+    let level = Revocation::Level(net::WireVersions::SPOKEN.newest);
+    assert!(revoked.eq([level].into_iter().chain((1..=5).map(Revocation::Certificate))));
 }
 
 #[tokio::test]

@@ -27,8 +27,17 @@ fn keep_checking_in(cluster: &Cluster, node: &Endpoint) -> (TempDir, Arc<HeldRev
 }
 
 #[tokio::test]
+async fn a_mesh_begins_at_the_newest_level_of_its_authority_and_its_replicas() {
+    for (authority, last, level) in [(NEW, NEW, NEW), (NEW, OLD, OLD), (OLD, NEW, OLD)] {
+        let cluster = Cluster::of_levels(authority, vec![NEW, NEW, last], 1000).await;
+        let admin = cluster.admin();
+        assert_eq!(persist(|| admin.roster()).await.level, level);
+    }
+}
+
+#[tokio::test]
 async fn the_level_rises_only_when_every_replica_answers_and_supports_it() {
-    let mut cluster = Cluster::start(3, 1000).await;
+    let mut cluster = Cluster::of_levels(OLD, vec![OLD; 3], 1000).await;
     let admin = cluster.admin();
     let refusal = async || settled(|| admin.raise_level(NEW)).await.unwrap_err().to_string();
     upgrade(&mut cluster, 0, NEW).await;
@@ -52,8 +61,8 @@ async fn the_level_rises_only_when_every_replica_answers_and_supports_it() {
 
 #[tokio::test]
 async fn even_a_lab_that_lags_gives_the_level_back_after_a_restore() {
-    let mut cluster = Cluster::start(1, 1000).await;
-    let (admin, lab) = (cluster.admin(), cluster.endpoint(&lab_identity(0)));
+    let mut cluster = Cluster::of_levels(OLD, vec![OLD], 1000).await;
+    let (admin, lab) = (cluster.admin(), with_newest(OLD, &cluster.endpoint(&lab_identity(0))));
     let backup = cluster.copy_disk(0);
     let _kept = keep_checking_in(&cluster, &lab);
     upgrade(&mut cluster, 0, NEW).await;
@@ -72,9 +81,10 @@ async fn even_a_lab_that_lags_gives_the_level_back_after_a_restore() {
 
 #[tokio::test]
 async fn a_gateway_that_is_too_old_hears_so_and_reads_nothing() {
-    let mut cluster = Cluster::start(1, 1000).await;
+    let mut cluster = Cluster::of_levels(OLD, vec![OLD], 1000).await;
     upgrade(&mut cluster, 0, NEW).await;
-    let (admin, old) = (cluster.admin(), cluster.endpoint(&Identity::node(Role::Gateway, "g")));
+    let gateway = cluster.endpoint(&Identity::node(Role::Gateway, "g"));
+    let (admin, old) = (cluster.admin(), with_newest(OLD, &gateway));
     let client = |node| DirectoryClient::new(node, cluster.addresses.clone());
     let (of_old, of_new) = (client(old.clone()), client(with_newest(NEW, &old)));
     persist(|| of_old.changes_since(Cursor::default())).await;
