@@ -50,6 +50,8 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
 ) {
     let wait = if endpoint.identity().role == Role::Lab { WAIT_AT_A_LAB } else { WAIT };
     let (mut cursor, mut has_failed) = (None::<Cursor>, false);
+    // Where the last page ended if it was full, and what it and those before it have listed.
+    let (mut resumes_at, mut listed) = (None::<Cursor>, Vec::new());
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let mut report = NodeStatus { build: endpoint.build(), ..report() };
@@ -59,10 +61,11 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
         let wait = if report.problem.is_some() { WAIT } else { wait };
         // The first reply is not waited for, since the directory may lack something. Nor is that
         // of the next replica after a failure, which may be stalled too.
-        let wait = if cursor.is_some() && !has_failed { jitter(wait) } else { Duration::ZERO };
-        let began = Instant::now();
+        let is_idle = cursor.is_some() && resumes_at.is_none() && !has_failed;
+        let wait = if is_idle { jitter(wait) } else { Duration::ZERO };
+        let (began, from) = (Instant::now(), resumes_at.or(cursor).unwrap_or_default());
         let outcome = tokio::select! {
-            outcome = directory.check_in(report, cursor.unwrap_or_default(), wait) => outcome,
+            outcome = directory.check_in(report, from, wait) => outcome,
             () = report_changed() => continue,
         };
         has_failed = outcome.is_err();
@@ -75,10 +78,17 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                     let _ = directory.report_loss().await;
                 }
                 held.save().await;
+                if from.era != heard.cursor.era {
+                    listed.clear();
+                }
+                resumes_at = heard.is_full().then_some(heard.cursor);
+                listed.extend(heard.revocations);
+                if resumes_at.is_some() {
+                    continue;
+                }
+                let listed = std::mem::take(&mut listed);
                 let is_same_era = cursor.is_some_and(|seen| seen.era == heard.cursor.era);
-                if is_same_era
-                    || directory.give_back(&held.missing_from(&heard.revocations)).await.is_ok()
-                {
+                if is_same_era || directory.give_back(&held.missing_from(&listed)).await.is_ok() {
                     cursor = Some(heard.cursor);
                 } else {
                     tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await;

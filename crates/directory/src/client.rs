@@ -36,7 +36,7 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 const MAX_REVOCATIONS_AT_ONCE: usize = 256;
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
-/// until that fails. Every call tries for 5 to 8 s before it returns `Unavailable`.
+/// until that fails. A call that gets no reply tries for 5 to 8 s before it returns `Unavailable`.
 #[derive(Clone)]
 pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 
@@ -303,7 +303,8 @@ impl DirectoryClient {
         join_all((0..self.replicas().len()).map(|slot| self.ask(slot, &request))).await
     }
 
-    /// Waits long for a replica that is busy, and briefly for one that is stalled or cut off.
+    /// Waits long for a replica that is busy, and briefly for one that is stalled or cut off. A
+    /// reply that keeps coming is never given up, since the next try would take as long.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.replicas()[slot];
         let expected_silence = match request {
@@ -314,30 +315,32 @@ impl DirectoryClient {
             Request::CheckIn { wait, .. } => *wait,
             _ => Duration::ZERO,
         };
+        let limit = expected_silence + TIMEOUT + TRAVEL;
         let silent = async {
             sleep(expected_silence).await;
             loop {
                 sleep(PING_AFTER).await;
-                if let Err(error) = replica.call(&Request::Status, TRAVEL).await {
+                if let Err(error) = replica.call_patiently(&Request::Status, TRAVEL).await {
                     return error;
                 }
             }
         };
         tokio::select! {
             biased;
-            response = replica.call(request, expected_silence + TIMEOUT + TRAVEL) => response?,
+            response = replica.call_patiently(request, limit) => response?,
             error = silent => Err(error.into()),
         }
     }
 
-    /// Moves on to the next replica if this one is unavailable.
+    /// Moves on to the next replica if this one is unavailable, or if the thin line may be its own.
     async fn ask_preferred(&self, request: &Request) -> Response {
         let (slot, count) = (self.0.preferred.load(Relaxed), self.replicas().len());
         if count == 0 {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
         }
+        let began = Instant::now();
         let response = self.ask(slot, request).await;
-        if response.as_ref().is_err_and(DirectoryError::is_transient) {
+        if response.as_ref().is_err_and(DirectoryError::is_transient) || began.elapsed() > TIMEOUT {
             // Unless another call has moved on already.
             let _ = self.0.preferred.compare_exchange(slot, (slot + 1) % count, Relaxed, Relaxed);
         }

@@ -165,7 +165,8 @@ pub struct ResearcherUpdate {
 pub struct News {
     /// What to ask with next time.
     pub cursor: Cursor,
-    /// Those since the cursor that concern the node, or all of them if the era is another.
+    /// Those since the cursor that concern the node, or from the beginning if the era is another.
+    /// They end where the page [is full](News::is_full).
     pub revocations: Vec<SealedRevocation>,
     /// The directory has lost changes that it had at the node's last check-in.
     pub has_gone_back: bool,
@@ -180,6 +181,17 @@ pub struct News {
     /// The number of the latest [`RollCall`] that an administrator has asked for, or 0.
     pub roll_call: u64,
     pub tree: TreeNews,
+}
+
+impl News {
+    /// Most meshes never fill one, so a node learns in one round trip what a restore has lost.
+    pub(crate) const PAGE_BYTES: usize = if cfg!(test) { 64 << 10 } else { 4 << 20 };
+
+    /// Whether the directory may have more revocations after these.
+    pub(crate) fn is_full(&self) -> bool {
+        let sizes = self.revocations.iter().map(|one| SealedRevocation::size_of(&one.revocation));
+        sizes.sum::<usize>() > News::PAGE_BYTES
+    }
 }
 
 /// What a node says of itself when it checks in.

@@ -129,6 +129,14 @@ pub struct SealedRevocation {
     pub(crate) seal: Seal,
 }
 
+impl SealedRevocation {
+    /// What this one takes in a reply, once it is sealed.
+    pub(crate) fn size_of(revocation: &Revocation) -> usize {
+        let bare = postcard::experimental::serialized_size(revocation);
+        bare.expect("a revocation is plain data") + size_of::<Seal>()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seal {
     /// Tells the key of a directory that began again on empty disks from the one before.

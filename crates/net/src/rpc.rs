@@ -16,7 +16,8 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::{
-    Address, Connection, Endpoint, FrameReceiver, FrameSender, Identity, NetError, Result, Service,
+    Address, Connection, Endpoint, FrameReceiver, FrameSender, Identity, NetError, Received,
+    Result, Service,
 };
 
 /// Further requests of a connection wait in its socket.
@@ -24,6 +25,8 @@ const MAX_CALLS_SERVED: usize = 256;
 /// A connection that has answered nothing for this long is replaced when a call times out: after a
 /// partition, a new one gets through long before TCP's backed-off retransmissions do.
 const SILENCE: Duration = Duration::from_secs(3);
+/// A long reply of which nothing more has come for this long has stalled.
+const STALLED: Duration = Duration::from_secs(2);
 
 /// Answers the peer's calls concurrently, until it hangs up or sends something malformed.
 /// A call that has begun runs to its end, whatever becomes of the connection.
@@ -131,7 +134,13 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
 
     /// `limit` includes any dialling. After an error the peer may or may not have acted.
     pub async fn call(&self, request: &Request, limit: Duration) -> Result<Reply> {
-        Ok(self.exchange(request, limit).await?.1)
+        Ok(self.exchange(request, limit, Duration::ZERO).await?.1)
+    }
+
+    /// Like [`Client::call`], but it goes on past `limit` while a long reply keeps coming. That may
+    /// be another call's, behind which this one's has to wait.
+    pub async fn call_patiently(&self, request: &Request, limit: Duration) -> Result<Reply> {
+        Ok(self.exchange(request, limit, STALLED).await?.1)
     }
 
     /// Like [`Client::call`], and says who replied.
@@ -140,19 +149,29 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         request: &Request,
         limit: Duration,
     ) -> Result<(Identity, Reply)> {
-        let (channel, reply) = self.exchange(request, limit).await?;
+        let (channel, reply) = self.exchange(request, limit, Duration::ZERO).await?;
         Ok((channel.peer.clone(), reply))
     }
 
-    async fn exchange(&self, request: &Request, limit: Duration) -> Result<(Arc<Channel>, Reply)> {
+    /// Each part of a long reply earns the call `grace`, counted from its arrival.
+    async fn exchange(
+        &self,
+        request: &Request,
+        limit: Duration,
+        grace: Duration,
+    ) -> Result<(Arc<Channel>, Reply)> {
         let deadline = tokio::time::Instant::now() + limit;
         let channel = tokio::time::timeout_at(deadline, self.dialer.channel()).await;
         let channel = channel.map_err(|_| NetError::TimedOut)??;
-        let Ok(frame) = tokio::time::timeout_at(deadline, channel.exchange(request)).await else {
-            if channel.close_if_silent() {
-                self.dialer.endpoint.note_silent_link();
+        let frame = tokio::select! {
+            biased;
+            frame = channel.exchange(request) => frame,
+            () = channel.overdue(deadline, grace) => {
+                if channel.close_if_silent() {
+                    self.dialer.endpoint.note_silent_link();
+                }
+                return Err(NetError::TimedOut);
             }
-            return Err(NetError::TimedOut);
         };
         let (_, reply): (u64, Reply) = decode(&frame?)?;
         Ok((channel, reply))
@@ -205,8 +224,9 @@ struct Channel {
 struct Calls {
     last_number: u64,
     waiting: HashMap<u64, oneshot::Sender<Bytes>>,
-    /// When the first request since the last reply was sent.
+    /// When the first request since the last reply was sent, or a part of a reply came after that.
     silent_since: Option<Instant>,
+    last_part: Option<tokio::time::Instant>,
 }
 
 impl Channel {
@@ -223,6 +243,16 @@ impl Channel {
         };
         self.sender.send(encode(number, request)).await.map_err(|_| NetError::Closed)?;
         reply.await.map_err(|_| NetError::Closed)
+    }
+
+    async fn overdue(&self, mut deadline: tokio::time::Instant, grace: Duration) {
+        loop {
+            tokio::time::sleep_until(deadline).await;
+            match self.calls.lock().last_part {
+                Some(came) if came.elapsed() < grace => deadline = came + grace,
+                _ => return,
+            }
+        }
     }
 
     /// Says whether it was.
@@ -243,10 +273,14 @@ impl Drop for Channel {
 }
 
 async fn route_replies(mut receiver: FrameReceiver, sender: FrameSender, calls: Arc<Mutex<Calls>>) {
-    while let Ok(Some(frame)) = receiver.next().await
-        && let Ok(number) = decode::<u64>(&frame)
-    {
+    while let Ok(Some(received)) = receiver.next_or_part().await {
         let mut calls = calls.lock();
+        let Received::Frame(frame) = received else {
+            calls.silent_since = Some(Instant::now());
+            calls.last_part = Some(tokio::time::Instant::now());
+            continue;
+        };
+        let Ok(number) = decode::<u64>(&frame) else { break };
         calls.silent_since = None;
         if let Some(caller) = calls.waiting.remove(&number) {
             let _ = caller.send(frame);

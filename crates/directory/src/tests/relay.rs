@@ -51,10 +51,11 @@ pub async fn relay(
         while let Ok((near, _)) = listener.accept().await {
             let (target, inlet, mut cuts) = (target.clone(), inlet.clone(), cuts.clone());
             tokio::spawn(async move {
+                let back = Inlet::default();
                 tokio::select! {
                     biased;
                     _ = cuts.wait_for(|cut| cut.contains(&route)) => {}
-                    _ = forward(near, &target, &inlet) => {}
+                    _ = forward(near, &target, &inlet, &back) => {}
                 }
             });
         }
@@ -62,12 +63,26 @@ pub async fn relay(
     address
 }
 
-async fn forward(mut near: TcpStream, target: &str, inlet: &Inlet) -> io::Result<()> {
+/// Returns an address that leads to `target`, whose replies come no faster than this.
+pub async fn thin_line(target: String, bytes_per_second: u64) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let target = target.clone();
+            let back = Inlet { bytes_per_second: bytes_per_second.into(), ..Inlet::default() };
+            tokio::spawn(async move { forward(near, &target, &Inlet::default(), &back).await });
+        }
+    });
+    address
+}
+
+async fn forward(mut near: TcpStream, target: &str, inlet: &Inlet, back: &Inlet) -> io::Result<()> {
     let mut far = TcpStream::connect(target).await?;
     near.set_nodelay(true).and(far.set_nodelay(true))?;
-    let ((from_near, mut to_near), (mut from_far, to_far)) = (near.split(), far.split());
+    let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
     tokio::select! {
         sent = inlet.carry(from_near, to_far) => sent,
-        answered = tokio::io::copy(&mut from_far, &mut to_near) => answered.map(drop),
+        answered = back.carry(from_far, to_near) => answered,
     }
 }
