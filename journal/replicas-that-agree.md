@@ -18,6 +18,24 @@ The digests of a restoration had the same gap. Now one function says what a chan
 
 A surprise: our first probe of the healing found nothing to heal. The replica that had skipped the withdrawal had also skipped the snapshot that follows one, so the new release replayed its log rightly.
 
+## Making it impossible
+
+An entry could meet a name in two places: in itself, and in a record.
+
+| Option | Verdict |
+|---|---|
+| Names in a table beside the state | The cleanest, but snapshots have each name inside its record. It needs a second format, or a merged copy of all open records at each snapshot |
+| Commands that are generic over the type of their names | Six types that logs hold would change, to hide a field that can simply be empty |
+| **Take the names out before deciding, and hide those in records** | Taken. No format changes, and it holds at level 15 too |
+
+`State::apply` takes every name out of the entry, has the rest decided, and files the names afterwards. So an erased entry and a whole one are the same value to all that decides.
+A record shows itself as `Nameless`, and the fields that have names are private to `state/deposits`.
+The compiler does not stop deciding code from calling `State::ledger`, which serves the labs, or from comparing two whole labs. `a_state_that_never_had_a_name_differs_in_names_alone` guards that.
+
+Filing afterwards has two traps. An entry can add a record and seal it at once, and a restoration that fails halfway has added records all the same.
+
+We looked for the same mistake elsewhere. No entry reads a volume's file, or asks whether a volume is still in memory. The list of erased names outlived the records that it was for, which is [V6](bugs/V6-dropped-withdrawal-erases-a-live-name.md).
+
 ## Noticing it
 
 A fingerprint covers what decides answers and rights. It leaves out names, the records at hand, bins and the ends of eras, since sound replicas can hold those differently, and a false alarm stops a replica.

@@ -20,6 +20,7 @@ A replica that applied the erased entry let the record go, and the withdrawal th
 2. Every entry brings all the sealed records that it concerns, and a leader adds them to what a follower of 0.3.0 proposes. That protects the replicas that still run 0.3.0.
 3. Replicas compare fingerprints of their states, and one in doubt answers nothing. `raise-level` refuses meanwhile.
 4. A leader no longer takes more revisions from the same entries for a restore.
+5. Every entry is [decided without its names](../replicas-that-agree.md#making-it-impossible), over records that show none.
 
 [The decision](../replicas-that-agree.md) has the options, and [the design](../../docs/design/directory.md#when-the-replicas-differ) the steps that heal a mesh that has split.
 
@@ -36,7 +37,6 @@ The four scenes are probes. `mixed_replicas_skip_a_withdrawal` runs beside the r
 
 - A tester of the fix found [three holes](V1-split-gets-past-the-comparison.md), which are mended, and [V4](V4-gateway-keeps-what-it-missed.md).
 - A replica of 0.3.0 can still skip a withdrawal that 0.3.0 alone has logged. That shows once it is upgraded.
-- The types do not yet forbid the state to read a name. That needs another format of snapshots, and so a level.
 - The promise check does not play this scene yet.
 
 ## Cost

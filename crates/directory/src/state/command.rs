@@ -145,6 +145,14 @@ impl Command {
 
     /// Empties the names of the deposits that `is_erased` picks.
     pub fn erase_names(&mut self, is_erased: impl Fn(LabId, &[u8; 32]) -> bool) {
+        self.visit_names(|lab, digest, name| {
+            if is_erased(lab, digest) {
+                *name = SealedName::default();
+            }
+        });
+    }
+
+    pub(super) fn visit_names(&mut self, mut visit: impl FnMut(LabId, &[u8; 32], &mut SealedName)) {
         let (lab, names) = match self {
             Command::RecordDeposit { lab, deposit } => {
                 (*lab, vec![(&deposit.digest, &mut deposit.name)])
@@ -155,8 +163,7 @@ impl Command {
             }
             _ => return,
         };
-        let erased = names.into_iter().filter(|(digest, _)| is_erased(lab, digest));
-        erased.for_each(|(_, name)| *name = SealedName::default());
+        names.into_iter().for_each(|(digest, name)| visit(lab, digest, name));
     }
 
     /// Whether it gave a sealed record a name that has been erased since.

@@ -4,6 +4,8 @@
 //! end, for applying an entry never reads one: an entry [brings](super::Lookup) the sealed records
 //! that it concerns. So all replicas decide alike, whatever files each has at the moment.
 
+mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -17,6 +19,26 @@ use crate::{Reading, RecordedDeposit, SealedName, extend_running_hash};
 pub const VOLUME: u32 = if cfg!(test) { 4 } else { 1024 };
 
 pub type Volume = Arc<[RecordedDeposit]>;
+
+/// All that an entry's outcome may depend on, of a deposit's record. See [`names`].
+#[derive(Clone, Copy)]
+pub struct Nameless {
+    pub number: u32,
+    pub digest: [u8; 32],
+    pub reading: Reading,
+}
+
+impl From<&RecordedDeposit> for Nameless {
+    fn from(&RecordedDeposit { number, digest, reading, .. }: &RecordedDeposit) -> Nameless {
+        Nameless { number, digest, reading }
+    }
+}
+
+impl From<Nameless> for RecordedDeposit {
+    fn from(Nameless { number, digest, reading }: Nameless) -> RecordedDeposit {
+        RecordedDeposit { number, digest, name: SealedName::default(), reading }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deposits {
@@ -142,37 +164,34 @@ impl Deposits {
     }
 
     /// Nothing for a record that is only in its volume.
-    pub fn get(&self, number: u32) -> Option<&RecordedDeposit> {
+    pub fn get(&self, number: u32) -> Option<Nameless> {
+        self.with_name(number).map(Nameless::from)
+    }
+
+    fn with_name(&self, number: u32) -> Option<&RecordedDeposit> {
         match number.checked_sub(self.sealed_count() + 1) {
             Some(place) => self.open.get(place as usize),
             None => self.sealed.loose.get(&number),
         }
     }
 
-    /// Likewise.
+    /// Nothing for a record that is only in its volume.
     pub fn number_of(&self, digest: &[u8; 32]) -> Option<u32> {
         self.numbers.range((*digest, 0)..=(*digest, u32::MAX)).next().map(|(_, number)| *number)
     }
 
     /// Nothing if the next record is sealed.
-    pub fn open_after(&self, number: u32) -> &[RecordedDeposit] {
+    fn open_after(&self, number: u32) -> &[RecordedDeposit] {
         let place = number.checked_sub(self.sealed_count());
         place.and_then(|place| self.open.get(place as usize..)).unwrap_or_default()
     }
 
-    pub fn push(&mut self, digest: [u8; 32], name: SealedName, reading: Reading) {
+    pub fn push(&mut self, digest: [u8; 32], reading: Reading) {
         let number = self.count() + 1;
-        self.open.push(RecordedDeposit { number, digest, name, reading });
+        self.open.push(Nameless { number, digest, reading }.into());
         self.numbers.insert((digest, number));
         self.running_hash = extend_running_hash(&self.running_hash, &digest);
         self.open_hashes.push(History::shorten(&self.running_hash));
-    }
-
-    /// For a record that is at hand. A volume keeps the name that it was sealed with, since that may
-    /// have the later context. [`State::ledger_from`](super::State::ledger_from) joins the two.
-    pub fn amend_name(&mut self, number: u32, name: SealedName) {
-        let held = self.name_mut(number);
-        *held = held.amended_by(name);
     }
 
     /// For a record that is at hand.
@@ -259,8 +278,12 @@ impl Deposits {
         dropped
     }
 
-    pub fn recent(&self) -> &BTreeMap<u32, PackedVolume> {
-        &self.sealed.recent
+    pub fn recent(&self) -> impl Iterator<Item = u32> {
+        self.sealed.recent.keys().copied()
+    }
+
+    pub fn is_recent(&self, volume: u32) -> bool {
+        self.sealed.recent.contains_key(&volume)
     }
 
     /// For a volume whose file is durable. No entry's outcome depends on it.

@@ -7,13 +7,10 @@ use spectra::{Bins, LabId};
 
 use super::deposits::Deposits;
 use crate::era::Eras;
-use crate::{
-    DepositPage, DirectoryError, LabSummary, LabUpdate, NewDeposit, Numbering, SealedName,
-};
+use crate::{DepositPage, DirectoryError, LabSummary, LabUpdate, NewDeposit, Numbering};
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
-const DEPOSITS_PER_PAGE: usize = 1024;
 
 /// One change to a lab, or for the oldest step, all changes up to it.
 ///
@@ -90,8 +87,8 @@ impl Lab {
 
     /// Returns the bins that are new to the lab.
     pub fn record(&mut self, deposit: NewDeposit) -> Bins {
-        let NewDeposit { digest, name, reading, bins } = deposit;
-        self.deposits.push(digest, name, reading);
+        let NewDeposit { digest, reading, bins, .. } = deposit;
+        self.deposits.push(digest, reading);
         self.spectra += reading.spectra();
         self.unknown_bins(bins)
     }
@@ -133,12 +130,6 @@ impl Lab {
 
     pub fn is_withdrawn(&self, digest: &[u8; 32]) -> bool {
         self.number_of(digest).is_some_and(|number| self.withdrawn.contains(&number))
-    }
-
-    pub fn name_deposit(&mut self, digest: &[u8; 32], name: SealedName) {
-        if let Some(number) = self.number_of(digest).filter(|_| !self.is_withdrawn(digest)) {
-            self.deposits.amend_name(number, name);
-        }
     }
 
     /// Seals what is full, and lets go of the `loosened` records that are not retired.
@@ -183,13 +174,12 @@ impl Lab {
         }
     }
 
-    pub fn ledger_page(&self, after: u32, starts: u64, eras: &Eras) -> DepositPage {
-        let later = self.deposits.open_after(after);
+    pub fn page_without_records(&self, starts: u64, eras: &Eras) -> DepositPage {
         DepositPage {
             count: self.count(),
             published: self.published,
             running_hash: self.deposits.running_hash,
-            deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
+            deposits: Vec::new(),
             retired: self.retired.clone(),
             withdrawn: self.withdrawn.iter().copied().collect(),
             era: eras.current,

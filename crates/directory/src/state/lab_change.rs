@@ -182,15 +182,13 @@ impl State {
             LabChange::Restore(restoration, count) => self.restore(id, restoration, Some(count))?,
             LabChange::RecordAndPublish(deposit) => return self.record_deposit(id, deposit, true),
             LabChange::RestoreAndPublish(restoration) => self.restore(id, restoration, None)?,
-            LabChange::Name(names) => {
-                let lab = self.lab_mut(id);
+            LabChange::Name(_) => {
                 require(
-                    lab.deposits.loose_count() <= MAX_CHANGED,
+                    self.labs[&id].deposits.loose_count() <= MAX_CHANGED,
                     format_args!(
                         "a lab may rename or withdraw at most {MAX_CHANGED} older deposits"
                     ),
                 )?;
-                names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
             }
             LabChange::DropUnpublished => self.drop_unpublished(id)?,
             LabChange::Settle(word) => self.settle(id, word)?,

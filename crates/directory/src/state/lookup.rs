@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use super::deposits::{Deposits, VOLUME, volume_of};
+use super::deposits::{Deposits, Nameless, VOLUME, volume_of};
 use super::{Command, LabChange, Outcome, RecordBasis, State};
 use crate::{DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
@@ -66,12 +66,8 @@ impl Lookup {
         let mut numbers = BTreeSet::from_iter(concerned.numbers.iter().copied().chain(by_digest));
         self.found.iter().for_each(|record| _ = numbers.remove(&record.number));
         let sealed = numbers.range(..=deposits.sealed_count());
-        self.found.splice(..0, sealed.filter_map(|number| deposits.get(*number)).map(nameless));
+        self.found.splice(..0, sealed.filter_map(|number| deposits.get(*number)).map(Into::into));
     }
-}
-
-fn nameless(record: &RecordedDeposit) -> RecordedDeposit {
-    RecordedDeposit { name: SealedName::default(), ..*record }
 }
 
 /// A search that is under way.
@@ -108,7 +104,7 @@ impl Search {
     pub fn look_through(&mut self, volume: &[RecordedDeposit]) {
         for record in volume {
             if self.numbers.remove(&record.number) | self.digests.remove(&record.digest) {
-                self.lookup.found.push(nameless(record));
+                self.lookup.found.push(Nameless::from(record).into());
             }
         }
     }

@@ -12,7 +12,7 @@ use spectra::{Bins, LabId};
 
 use super::lab::Lab;
 use super::{Command, LabChange, State, VOLUME, VolumeId};
-use crate::{DirectoryError, RecordedDeposit, SealedName};
+use crate::DirectoryError;
 
 impl Lab {
     /// The records up to this one never change in this history, unless an operator settles a dispute.
@@ -43,22 +43,6 @@ impl State {
     /// The volume in which the records would end, if the unpublished ones were dropped.
     pub fn volume_to_reopen(&self, id: LabId) -> Option<VolumeId> {
         self.volume_after(id, self.labs.get(&id)?.final_count())
-    }
-
-    /// A volume is opened again from the records at hand, and an entry brings those without names. So
-    /// these names must be given anew before that.
-    pub fn names_only_in(
-        &self,
-        id: LabId,
-        volume: &[RecordedDeposit],
-    ) -> Result<Vec<([u8; 32], SealedName)>, DirectoryError> {
-        let (deposits, none) = (&self.member(id)?.deposits, SealedName::default());
-        let at_hand = |number| deposits.get(number).map_or(&none, |loose| &loose.name);
-        let latest = self.ledger_from(id, 0, volume)?.deposits.into_iter();
-        Ok(latest
-            .filter(|it| it.name != *at_hand(it.number))
-            .map(|it| (it.digest, it.name))
-            .collect())
     }
 
     /// It opens at most one volume, whose records the entry has brought. The lab asks again for more.

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use super::State;
-use super::deposits::{Bounds, Sealed, Volume, volume_of};
-use crate::{DepositPage, DirectoryError, RecordedDeposit, SealedName};
+use super::deposits::{Bounds, Sealed, volume_of};
 
 /// A lab's volumes are counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,25 +43,16 @@ impl State {
         self.labs.get(&id.lab)?.deposits.bounds(id.index)
     }
 
-    pub fn recent_volume(&self, id: VolumeId) -> Option<Volume> {
-        self.labs
-            .get(&id.lab)?
-            .deposits
-            .recent()
-            .get(&id.index)
-            .map(|volume| volume.unpack().into())
-    }
-
     pub fn recent_volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.labs.iter().flat_map(|(&lab, of)| {
-            of.deposits.recent().keys().map(move |&index| VolumeId { lab, index })
-        })
+        self.labs
+            .iter()
+            .flat_map(|(&lab, of)| of.deposits.recent().map(move |index| VolumeId { lab, index }))
     }
 
     /// The volumes that only a file has.
     pub fn filed_volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.labs.iter().flat_map(|(&lab, of)| {
-            let is_filed = |index: &u32| !of.deposits.recent().contains_key(index);
+            let is_filed = |index: &u32| !of.deposits.is_recent(*index);
             (0..of.deposits.volumes()).filter(is_filed).map(move |index| VolumeId { lab, index })
         })
     }
@@ -89,24 +79,5 @@ impl State {
     pub fn volume_after(&self, lab: LabId, after: u32) -> Option<VolumeId> {
         let id = VolumeId { lab, index: volume_of(after.saturating_add(1)) };
         self.bounds(id).map(|_| id)
-    }
-
-    /// As [`State::ledger`], for a page that begins in `volume`.
-    pub fn ledger_from(
-        &self,
-        id: LabId,
-        after: u32,
-        volume: &[RecordedDeposit],
-    ) -> Result<DepositPage, DirectoryError> {
-        let lab = self.member(id)?;
-        let latest = volume.iter().filter(|sealed| sealed.number > after).map(|sealed| {
-            let name = match lab.deposits.get(sealed.number).map(|loose| &loose.name) {
-                _ if lab.withdrawn.contains(&sealed.number) => SealedName::default(),
-                Some(later) if !later.0.is_empty() => sealed.name.amended_by(later.clone()),
-                _ => sealed.name.clone(),
-            };
-            RecordedDeposit { name, ..*sealed }
-        });
-        Ok(DepositPage { deposits: latest.collect(), ..self.ledger(id, u32::MAX)? })
     }
 }

@@ -127,7 +127,7 @@ fn apply_as_0_3_0(state: &mut State, entry: Command) -> Outcome {
     let outcome = state.apply(entry);
     let lab = state.lab_mut(LAB);
     for number in 1..=lab.deposits.sealed_count() {
-        let is_nameless = lab.deposits.get(number).is_some_and(|it| it.name.0.is_empty());
+        let is_nameless = lab.deposits.is_at_hand_without_name(number);
         if is_nameless && before.deposits.get(number).is_none() && !lab.retired.contains(&number) {
             lab.deposits.leave_to_volume(number);
         }
@@ -230,6 +230,32 @@ proptest! {
             prop_assert_eq!(apply_as_0_3_0(&mut state, entry), outcome);
         }
         prop_assert_eq!(&state, states.last().unwrap());
+    }
+
+    #[test]
+    fn a_state_that_never_had_a_name_differs_in_names_alone(events in events()) {
+        let (log, outcomes, states) = live(events, Authors::Old);
+        let mut state = states[0].clone();
+        for ((mut entry, outcome), due) in log.into_iter().zip(outcomes).zip(&states[1..]) {
+            entry.erase_names(|_, _| true);
+            prop_assert_eq!(state.apply(entry), outcome);
+            let mut due = due.clone();
+            due.lab_mut(LAB).deposits.erase_names();
+            prop_assert_eq!(&state, &due);
+        }
+    }
+
+    #[test]
+    fn a_new_record_has_the_name_that_came_with_it_unless_it_is_withdrawn(events in events()) {
+        let (log, _, states) = live(events, Authors::New);
+        for (mut entry, pair) in log.into_iter().zip(states.windows(2)) {
+            entry.erase_names(|lab, file| pair[1].is_name_erased(lab, file));
+            let mut given = BTreeMap::new();
+            entry.visit_names(|_, file, name| _ = given.insert(*file, name.clone()));
+            for new in records(&pair[1]).iter().skip(pair[0].labs[&LAB].count() as usize) {
+                prop_assert_eq!(&new.name, &given[&new.digest]);
+            }
+        }
     }
 
     #[test]
