@@ -75,7 +75,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | M10 | [The guide's `/mnt/index` is read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | M4 | [The job `release` fails for every tag](M4-release-job-stops-at-unzip.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
-| V6 | [A withdrawal in a dropped history erases the name of the deposit that gets its number](V6-dropped-withdrawal-erases-a-live-name.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
@@ -146,6 +145,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
+| V6 | [A withdrawal in a dropped history erased the name of the deposit that got its number](V6-dropped-withdrawal-erases-a-live-name.md) |
 | G4, O13, H3 | [A long reply of the directory was given up for ever](G4-long-reply-of-the-directory-never-arrives.md) |
 | I1, I2 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
 | I3, I5, I6 | [Wild types and known peptides were confident variants](I3-known-peptides-are-confident-variants.md) |

@@ -1,19 +1,23 @@
-# V6: A withdrawal in a dropped history erases the name of the deposit that gets its number
+# V6: A withdrawal in a dropped history erased the name of the deposit that got its number
 
-It is open. A tester of the fix of [G6](G6-reopened-volume-loses-its-names.md) found it. 0.3.0 has it too.
+A tester of the fix of [G6](G6-reopened-volume-loses-its-names.md) found it. 0.3.0 has it too.
 
-## How it shows
+## How it showed
 
-The directory's history has withdrawn its number 1,022. The operator settles for the lab's files, so another file has that number. Once the volume has left the snapshots and the lab has lost its disk, that deposit has no name.
+The directory's history had withdrawn its number 1,022. The operator settled for the lab's files, so another file had that number. Once the volume had left the snapshots and the lab had lost its disk, that deposit had no name.
 
-## Suspected cause
+## Cause
 
-`Archive::erased`, in `directory/storage/archive.rs`, holds numbers and never shrinks. So the volume's new file is written without that name. A deposit that has a context keeps its name. By reading, a later withdrawal of that number would pass over the file.
+`directory/storage/archive.rs` remembered the erased names by number alone, and never forgot one.
 
-## What is left to try
+## Fix
 
-Erase by digest, as the log does.
+It remembers number and digest, and takes the whole list anew from each snapshot's state.
 
-## Test
+## Tests
 
-The probe `dropped_withdrawal_erases_a_live_name` is expected to fail.
+`a_withdrawal_that_is_dropped_neither_erases_nor_shields_the_next_file_of_its_number`, in `directory/state/tests/determinism.rs`, and the probe `dropped_withdrawal_erases_a_live_name`.
+
+## Cost
+
+A replica keeps a digest more in memory for each withdrawn deposit. A name that 0.3.0 has erased in this way does not come back.

@@ -7,6 +7,7 @@ use spectra::LabId;
 
 use super::State;
 use super::deposits::{Bounds, Sealed, volume_of};
+use crate::RecordedDeposit;
 
 /// A lab's volumes are counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,9 +20,24 @@ pub struct VolumeId {
 pub type SealedParts = BTreeMap<LabId, Sealed>;
 
 /// Which of a lab's names must be in no file.
-pub enum Erased<'a> {
-    All,
-    Numbers(&'a BTreeSet<u32>),
+#[derive(Default)]
+pub struct Erased {
+    pub is_total: bool,
+    /// By number and digest, since a record may be dropped and its number given to another file.
+    pub records: BTreeSet<(u32, [u8; 32])>,
+}
+
+impl Erased {
+    /// Says whether it found any.
+    pub fn apply(&self, records: &mut [RecordedDeposit]) -> bool {
+        let mut has_found = false;
+        for record in records {
+            if self.is_total || self.records.contains(&(record.number, record.digest)) {
+                has_found |= !std::mem::take(&mut record.name).0.is_empty();
+            }
+        }
+        has_found
+    }
 }
 
 impl State {
@@ -64,9 +80,11 @@ impl State {
         }
     }
 
-    pub fn erased_names(&self) -> impl Iterator<Item = (LabId, Erased<'_>)> {
+    pub fn erased_names(&self) -> impl Iterator<Item = (LabId, Erased)> {
         self.labs.iter().map(|(id, lab)| {
-            (*id, if lab.revoked { Erased::All } else { Erased::Numbers(&lab.withdrawn) })
+            let withdrawn = lab.withdrawn.iter().filter_map(|number| lab.deposits.get(*number));
+            let records = withdrawn.map(|record| (record.number, record.digest)).collect();
+            (*id, Erased { is_total: lab.revoked, records })
         })
     }
 

@@ -18,45 +18,15 @@ use crate::state::{Bounds, Erased, State, Volume, VolumeId, volume_of};
 pub struct Archive {
     folder: PathBuf,
     /// Held while a file is written, so that none gets a name back.
-    erased: Mutex<BTreeMap<LabId, Erasure>>,
-}
-
-/// The names of one lab that no file is written with.
-#[derive(Default)]
-struct Erasure {
-    is_total: bool,
-    numbers: BTreeSet<u32>,
-}
-
-impl Erasure {
-    fn add(&mut self, erased: &Erased) {
-        match erased {
-            Erased::All => self.is_total = true,
-            Erased::Numbers(numbers) => self.numbers.extend(*numbers),
-        }
-    }
-
-    /// Says whether it found any.
-    fn apply(&self, records: &mut [RecordedDeposit]) -> bool {
-        let mut has_found = false;
-        for record in records {
-            if self.is_total || self.numbers.contains(&record.number) {
-                has_found |= !std::mem::take(&mut record.name).0.is_empty();
-            }
-        }
-        has_found
-    }
+    erased: Mutex<BTreeMap<LabId, Erased>>,
 }
 
 impl Archive {
     /// The files are taken to lack the names that `saved` has erased, until [`Archive::check`] looks.
     pub fn open(folder: PathBuf, saved: &State) -> io::Result<Archive> {
-        let archive = Archive { folder, erased: Mutex::default() };
+        let archive = Archive { folder, erased: Mutex::new(saved.erased_names().collect()) };
         // A crash may have left it, with names in it.
         file::remove_if_present(&archive.draft())?;
-        for (lab, erased) in saved.erased_names() {
-            archive.erased().entry(lab).or_default().add(&erased);
-        }
         Ok(archive)
     }
 
@@ -97,21 +67,15 @@ impl Archive {
         for (lab, due) in state.erased_names() {
             let mut erased = self.erased();
             let done = erased.entry(lab).or_default();
-            let mut new = Erasure::default();
-            match due {
+            let volumes = match due.is_total {
                 _ if done.is_total => continue,
-                Erased::All => new.is_total = true,
-                Erased::Numbers(all) => new.numbers = all - &done.numbers,
-            }
-            let volumes = match new.is_total {
                 true => numbers_in(&self.lab_folder(lab))?,
-                false => new.numbers.iter().copied().map(volume_of).collect(),
+                false => due.records.difference(&done.records).map(|it| volume_of(it.0)).collect(),
             };
             for index in volumes {
-                self.erase_from(VolumeId { lab, index }, &new)?;
+                self.erase_from(VolumeId { lab, index }, &due)?;
             }
-            done.is_total = new.is_total;
-            done.numbers.extend(new.numbers);
+            *done = due;
         }
         Ok(())
     }
@@ -128,7 +92,7 @@ impl Archive {
 
     /// A damaged file is never read, and its names cannot be erased one by one. So it goes whole,
     /// and so does one that opens and then cannot be read. A failure to open it may be the process's own.
-    fn erase_from(&self, id: VolumeId, erasure: &Erasure) -> io::Result<()> {
+    fn erase_from(&self, id: VolumeId, erasure: &Erased) -> io::Result<()> {
         let mut opened = match fs::File::open(self.path(id)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             opened => opened?,
@@ -164,7 +128,7 @@ impl Archive {
         self.lab_folder(id.lab).join(id.index.to_string())
     }
 
-    fn erased(&self) -> MutexGuard<'_, BTreeMap<LabId, Erasure>> {
+    fn erased(&self) -> MutexGuard<'_, BTreeMap<LabId, Erased>> {
         self.erased.lock().expect("writing a file does not panic")
     }
 }

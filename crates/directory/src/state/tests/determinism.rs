@@ -4,7 +4,7 @@
 use proptest::prelude::*;
 
 use crate::state::*;
-use crate::storage::through_snapshot;
+use crate::storage::{Archive, through_snapshot};
 use crate::{
     ContextVersion, Dispute, Reading, RecordedDeposit, Restoration, SealedName, Settlement, Side,
 };
@@ -284,4 +284,21 @@ fn a_fingerprint_is_the_same_in_every_release_and_shows_the_order_of_withdrawals
     let (one, other) = (after([1, 2]), after([2, 1]));
     assert!(one != other && !one.has_more_than(&other) && !other.has_more_than(&one));
     assert_eq!(u128::from_be_bytes(one.digest), 0xd07e9d3010ab53df970a0f719d9c265c);
+}
+
+#[test]
+fn a_withdrawal_that_is_dropped_neither_erases_nor_shields_the_next_file_of_its_number() {
+    let dropped = [Event::Record(0), Event::Withdraw(1), Event::Drop];
+    let events = dropped.into_iter().chain((1..=VOLUME).map(Event::Record));
+    let events = events.chain([Event::Withdraw(1)]).map(|event| (event, 0));
+    let states = live(events.collect(), Authors::New).2;
+    let [_, _, first_withdrawn, .., sealed, withdrawn_again] = &states[..] else { panic!() };
+
+    let (folder, id) = (tempfile::tempdir().unwrap(), VolumeId { lab: LAB, index: 0 });
+    let archive = Archive::open(folder.path().join("records"), first_withdrawn).unwrap();
+    let on_disk = || archive.read(id, sealed.bounds(id).unwrap()).unwrap().unwrap()[0].name.clone();
+    archive.write(id, &sealed.recent_volume(id).unwrap()).unwrap();
+    assert_eq!(on_disk(), deposit(1).name);
+    archive.erase_names(withdrawn_again).unwrap();
+    assert_eq!(on_disk(), SealedName::default());
 }
