@@ -1,22 +1,27 @@
-# K60: `lab settle` undoes a confirmed correction of a context
+# K60: `lab settle` undid a confirmed correction of a context
 
-An independent tester of the fixes for restores found it. It did not come from a fix: 0.3.0 has it too, and the fix of [K2](K2-settling-drops-a-receipt.md) left it. It is open.
+Two independent testers of the fixes for restores found it. 0.3.0 has it too, and the fix of [K2](K2-settling-drops-a-receipt.md) had left it.
 
-## How it shows
+## How it showed
 
-Both histories have a file after the disputed number, and its context was corrected in the directory's. The operator keeps the lab's side. `complete` answers then go by the old context, with no warning.
-A record that gets a new number loses its context too, which `lab deposits` and `/healthz` do say.
+Both histories have a file after the disputed number, and its context was corrected in the directory's. The operator keeps the lab's side. `complete` answers then went by the old context.
+A record that got a new number lost its context too.
 
-## Suspected cause
+## Cause
 
-`rescue_losers` skips a file that the ledger has, and opens no context of those that it appends (`lab/machine/directory_read.rs`). The node reads contexts only after the directory has dropped them.
+A node read no contexts while a number was in dispute, and so only after the directory had dropped them.
 
-## Leads
+## Fix
 
-The node must read the losing records' contexts by digest, and have them on two disks, before it settles. It also needs a rule for two versions from different histories. That is a new stage of settling, and has not been tried.
+A settlement first reads the contexts of the directory's history by digest, and saves them on two nodes (`lab/machine/requests/settlement.rs`). If both histories have one for a file, the one that was changed more often
+counts, whichever side is kept.
 
 ## Tests
 
-`checks/probes/directory/settling_undoes_a_correction.py` is expected to fail, and its control to pass.
+`of_two_histories_the_context_that_was_changed_more_often_counts` in `context_mirror.rs`. The probes are `settling_undoes_a_correction` and `settling_loses_renumbered_contexts`.
 
-Another tester found the same by the probe `settling_loses_renumbered_contexts`, in which a filter misses the renumbered deposit. It is expected to fail too.
+## What it cost, and what is left
+
+A settlement takes one more read and one more copy to a peer.
+
+Nothing orders two histories. So if a file's context was changed in both, one of the two is lost. The node's log names each deposit whose contexts differed, for the curator to check.

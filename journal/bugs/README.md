@@ -10,7 +10,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | K1 | [After a restore, a bare number withdraws another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
-| K60 | [`lab settle` undoes a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
@@ -25,9 +24,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | U1, U2, K7, K8 | [`lab watch` revives a withdrawn run, or sends a declined one](U1-watch-revives-a-withdrawn-run.md) |
-| S2, S5, S8, H2 | [A confirmed correction of a context is undone](S2-confirmed-correction-is-undone.md) |
-| S3, N2, S9 | [`--replace` loses the context, or brings back an earlier one](S3-replacement-takes-the-wrong-context.md) |
-| S4, O2, P12 | [After a new key, a lost disk loses contexts or names](S4-new-key-loses-contexts-and-names.md) |
 | S11 | [Files that got a receipt by their conversion are not replaced, and come back](S11-second-sources-are-not-recorded.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
@@ -590,6 +586,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
+| K60 | [`lab settle` undid a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
+| S4, O2, P12 | [After a new key, a lost disk lost contexts or names](S4-new-key-loses-contexts-and-names.md) |
+| S3, N2, S9 | [`--replace` lost the context, or brought back an earlier one](S3-replacement-takes-the-wrong-context.md) |
+| S2, S5, S8, H2 | [A confirmed correction of a context was undone](S2-confirmed-correction-is-undone.md) |
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | L2 | [`identify`, repeated as it advised, lost the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
 | L4, U5, U17 | [`--after` skipped deposits that were never searched, and `--as-of` overlooked another filter](L4-after-skips-deposits.md) |

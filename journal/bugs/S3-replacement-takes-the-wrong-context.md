@@ -1,26 +1,32 @@
-# S3, N2, S9: `--replace` loses the context, or brings back an earlier one
+# S3, N2, S9: `--replace` lost the context, or brought back an earlier one
 
-They were found by independent testers of storage and of clients' records. They are open.
+They were found by independent testers of storage and of clients' records.
 
-## How it shows
+## How it showed
 
-- S3, N2: a node starts on an empty or old disk while a replacement is trying to reach it. The new deposit gets no context, or the one from before a correction.
-- S9: a `--replace` fails, the curator corrects the context, and repeats it. The correction is lost.
+- S3, N2: a node starts on an empty or old disk while a replacement is trying to reach it. The new deposit got no context, or the one from before a correction.
+- S9: a `--replace` fails, the curator corrects the context, and repeats it. The correction was lost.
 
-## Suspected cause
+## Cause
 
-`lab/curators/given_context.rs` copies whatever the ledger holds when the file is first staged, without hearing the directory or the peers.
+`lab/curators/given_context.rs` copied whatever the ledger held when the file was first staged, and gave that copy a new version.
 
-## Leads
+## Fix
 
-The state machine could give the replacement the highest context of its line, with the version unchanged, and do so again before the publication. By reading, a correction during a `--replace` is lost too.
+The state machine gives a replacement the context of its line, with the version unchanged, so a stale copy never wins (`lab/machine/inheritance.rs`). It does so before the file is kept, and after every event until the
+old deposit is withdrawn. The number is published only when the directory has that context. A lost context is inherited as lost.
+
+A correction whose last read of the directory shows a replacement gets 409, which names that one. A correction also outranks the context of any replacement that is still waiting for its number.
+
+The simulation found four mistakes on the way, which [the journal](../context-versions.md) lists.
 
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
+`no_confirmed_context_is_undone_or_lost` in the lab's simulation corrects runs while they are being replaced. The probes are `replacement_loses_the_context`, `replacement_takes_a_stale_context` and
+`repeated_replace_loses_a_correction`.
 
-- `storage/replacement_loses_the_context.py`
-- `storage/replacement_takes_a_stale_context.py`
-- `storage/repeated_replace_loses_a_correction.py`
+## What it cost, and what is left
 
-The probe of S9, `repeated_replace_loses_a_correction.py`, passes since the fix of [K9](K9-interrupted-replacement-stays-double.md), because the lab finishes the replacement before the correction comes. A correction during the replacement has not been staged, so S9 stays open.
+A replacement with a context adds one line to the ledger. A node that has just started reads its names before it publishes a replacement.
+
+A replacement that a node of 0.3.0 has given a context keeps that one. After a restart of the directory, the lab publishes all its records at once, and gives back their contexts just after that.

@@ -1,24 +1,28 @@
-# S4, O2, P12: After a new key, a lost disk loses contexts or names
+# S4, O2, P12: After a new key, a lost disk lost contexts or names
 
-They were found by independent testers of storage and of the operator's tools. They are open.
+They were found by independent testers of storage and of the operator's tools.
 
-## How it shows
+## How it showed
 
-- S4, O2: a lab gets a new key. At any later time it loses its disk, and restores `log/`. Every earlier context is lost, and the lab is `behind` for searches with `where`. The directory's copies also stay readable with the old key.
-- P12: one machine of two is replaced. After a later loss of both copies, with no restart between, `lab deposits` names none of the files.
+- S4, O2: a lab gets a new key. At any later time it loses its disk, and restores `log/`. Every earlier context was lost, and an old script could then give a removed value again.
+- P12: one machine of two is replaced. After a later loss of both copies, with no restart between, `lab deposits` named none of the files.
 
-## Suspected cause
+## Cause
 
-`lab/chores/names.rs` seals the names again, and keeps each context as the old key sealed it. `machine/context_mirror.rs` writes a context only if its version is higher. For P12, `backfill` runs once for each start, before the refill has brought the files.
+A chore sealed the names again once for each start, before a refill had brought the files. It kept each context as the old key had sealed it. A file that was sent again took a lost context for none.
 
-## Leads
+## Fix
 
-The mirror alone could write names and contexts, and seal again whatever no present key opens. By reading, shrinking a lab to one node has the same effect as a new key.
+`lab/machine/context_mirror.rs` notes every name and context that no present key opens, and seals it anew as soon as the node has it. It looks at each start, in each era of the directory, and when a peer's
+key is revoked. The node then forgets that key. An upload no longer gives a context to a deposit whose context is lost, and its receipt says so.
+
+At first such an upload was refused. The simulation showed that this would stop an operator from restoring a lost file.
 
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
+`no_confirmed_context_is_undone_or_lost` in the lab's simulation gives nodes new keys, and the present keys must open every confirmed context in the end. `a_name_is_sealed_anew_when_its_file_comes` has P12.
+The probes are `new_key_and_lost_disk_lose_contexts`, `new_key_loses_the_contexts` and `new_machine_never_seals_the_names_again`.
 
-- `storage/new_key_and_lost_disk_lose_contexts.py`
-- `storage/new_key_loses_the_contexts.py`
-- `storage/new_machine_never_seals_the_names_again.py`
+## What it cost
+
+A lab without contexts now also reads its names again after the directory has restarted. A node that starts while a peer is down seals that peer's contexts anew, as it did with its names.

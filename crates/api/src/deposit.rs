@@ -48,6 +48,18 @@ pub struct ContextRecord {
     pub warnings: Vec<String>,
 }
 
+/// The header in which a correction names the `context_version` that it is based on.
+pub const CONTEXT_VERSION: &str = "spectramesh-context-version";
+
+/// A deposit's context, as the list of deposits would show it now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PresentContext {
+    pub context: BTreeMap<String, String>,
+    pub context_version: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub context_lost: bool,
+}
+
 /// A majority of the directory has recorded that the deposit is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Withdrawal {
@@ -137,6 +149,9 @@ pub struct DepositRecord {
     pub restore: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub context: BTreeMap<String, String>,
+    /// Changes with the context. A correction may name it, so that it undoes no other.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub context_version: String,
     /// The deposit has a context that this node lacks. Start the lab's other nodes, or give it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub context_lost: bool,

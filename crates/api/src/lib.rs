@@ -27,8 +27,8 @@ pub use answer::{
 pub use body::parse_search;
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
-    AcceptedLoss, ContextRecord, Departure, DepositList, DepositReceipt, DepositRecord,
-    FileWithdrawal, SettledDeposit, Withdrawal,
+    AcceptedLoss, CONTEXT_VERSION, ContextRecord, Departure, DepositList, DepositReceipt,
+    DepositRecord, FileWithdrawal, PresentContext, SettledDeposit, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use identification::{

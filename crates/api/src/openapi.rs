@@ -185,7 +185,8 @@ fn list_deposits() {}
 /// The body replaces the whole context, with effect within 10 s. It is safe to retry.
 #[utoipa::path(put, path = "/v1/deposits/{number}/context", tag = "lab",
     params(("number" = u32, Path, description = "The deposit's number."),
-        ("If-Match" = Option<String>, Header, description = "The deposit's digest, as for a withdrawal.")),
+        ("If-Match" = Option<String>, Header, description = "The deposit's digest, as for a withdrawal."),
+        ("SpectraMesh-Context-Version" = Option<String>, Header, description = "The deposit's `context_version` in the list. With it, this request undoes no correction that was confirmed since.")),
     request_body(content = Object, description = "The fields are those that a deposit takes as query parameters.",
         example = json!({"organism": "human", "origin": "clinical"})),
     responses(
@@ -193,8 +194,8 @@ fn list_deposits() {}
         (status = 400, description = "A field or a value is wrong.", body = Problem, content_type = "application/problem+json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
         (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
-        (status = 409, description = "The deposit was withdrawn or retired.", body = Problem, content_type = "application/problem+json"),
-        (status = 412, description = "The deposit has another digest.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "The deposit was withdrawn, retired or replaced.", body = Problem, content_type = "application/problem+json"),
+        (status = 412, description = "The deposit has another digest, or its context has another version. Then `present` has that context.", body = Problem, content_type = "application/problem+json"),
         (status = 428, description = "The lab's numbers were given anew, so send If-Match.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Question, Refusal};
+use crate::{PresentContext, Question, Refusal};
 
 /// Why a request was not served, and what to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -26,6 +26,9 @@ pub struct Problem {
     /// With a 409 for a deposit: what the curator must decide.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub question: Option<Box<Question>>,
+    /// With a 412 for a correction: the context that the deposit has now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub present: Option<Box<PresentContext>>,
     /// For the node's own metrics. It is not sent.
     #[serde(skip)]
     pub refusal: Refusal,
@@ -43,6 +46,7 @@ impl Problem {
             detail: detail.into(),
             retry_after: is_refusal.then_some(1),
             question: None,
+            present: None,
             refusal: Refusal::Other,
         }
     }

@@ -146,11 +146,13 @@ impl Lab {
     }
 
     /// Replaces the whole context of the deposit that has this number and digest. After an error it
-    /// may still take effect; repeat it.
+    /// may still take effect; repeat it. It is refused if the context is no longer at the
+    /// `seen_version`, which is empty in the lists of 0.3.0.
     pub async fn set_context(
         &self,
         deposit: u32,
         digest: &str,
+        seen_version: &str,
         context: &ContextFields,
     ) -> Result<ContextRecord, Error> {
         let body = &serde_json::to_string(context).expect("a context is valid JSON");
@@ -158,6 +160,7 @@ impl Lab {
             let put = (self.failover.http.put(format!("{url}/v1/deposits/{deposit}/context")))
                 .header(CONTENT_TYPE, "application/json")
                 .header(IF_MATCH, format!("\"{digest}\""))
+                .header(api::CONTEXT_VERSION, seen_version)
                 .timeout(SILENCE)
                 .body(body.clone());
             exchange(&url, put).await

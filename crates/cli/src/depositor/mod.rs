@@ -20,7 +20,7 @@ use formats::{
 };
 use tokio::runtime::Runtime;
 
-pub use self::context_flags::ContextFlags;
+pub use self::context_flags::{ContextFlags, ContextSource};
 use self::library::Library;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;

@@ -1,9 +1,5 @@
-//! The names of deposits, which the ledger's file lacks and no search needs.
-//!
-//! The machine reads them from the directory while the node already serves. Then the node gives the directory those
-//! that it lacks, or that this node cannot read: release 0.1's were removed for being plain text,
-//! and a node with a new private key cannot read those of the old. Last, it adds the digest of the
-//! entries to the name of each deposit that was recorded without one, while it still has the log.
+//! Adds the digest of the entries to the name of each deposit that was recorded without one, while
+//! the node still has the log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +8,10 @@ use directory::{DirectoryClient, RecordedDeposit, SealedName};
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::machine::Event;
+use crate::machine::{Event, Health};
 use crate::storage::Storage;
 
 const RETRY: Duration = Duration::from_secs(1);
-/// Searches wait while the machine is asked, so it is asked for this many records at a time.
-const RECORDS_AT_ONCE: usize = 4096;
 /// Each is read whole, and what has been noted is not read again after a restart.
 const FILES_AT_ONCE: usize = 32;
 
@@ -25,33 +19,12 @@ const FILES_AT_ONCE: usize = 32;
 pub async fn run(driver: Arc<Driver>, directory: DirectoryClient) {
     // By then the peers have been tried, which have the keys to the names that they sealed.
     driver.until(|status| status.has_names && status.is_open && status.may_serve).await;
-    backfill(&driver, &directory).await;
-    note_entries(&driver, &directory).await;
-}
-
-async fn backfill(driver: &Driver, directory: &DirectoryClient) {
-    let mut names = Vec::new();
-    for after in (0..).step_by(RECORDS_AT_ONCE) {
-        let records = driver.query(|machine| {
-            Vec::from_iter(machine.records_after(after).take(RECORDS_AT_ONCE).cloned())
-        });
-        if records.is_empty() {
-            break;
-        }
-        let naming = driver.storage().blocking(move |disk| {
-            let unreadable = records.iter().filter(|record| disk.names.open(record).is_none());
-            let named = unreadable.filter_map(|record| {
-                let from_file = || disk.library.verify(&record.digest).ok().map(|file| file.name);
-                let name = disk.library.name_of(&record.digest).or_else(from_file)?;
-                Some((record.digest, renamed(record, disk.names.seal(&record.digest, &name))))
-            });
-            named.collect::<Vec<_>>()
-        });
-        names.extend(naming.await);
-    }
-    while directory.name_deposits(&names).await.is_err_and(|error| error.is_transient()) {
+    driver.until(|status| status.health != Health::CatchingUp).await;
+    // A name that is sealed anew has no such digest.
+    while driver.query(|machine| machine.is_resealing()) {
         sleep(RETRY).await;
     }
+    note_entries(&driver, &directory).await;
 }
 
 async fn note_entries(driver: &Arc<Driver>, directory: &DirectoryClient) {
@@ -63,7 +36,10 @@ async fn note_entries(driver: &Arc<Driver>, directory: &DirectoryClient) {
             Vec::from_iter(records.into_iter().filter_map(|record| with_entries(disk, record)))
         });
         let records = reading.await;
-        let names = Vec::from_iter(records.iter().map(|it| (it.digest, it.name.clone())));
+        // Without their contexts, which may have been sealed anew since they were read.
+        let bare =
+            |it: &RecordedDeposit| (it.digest, SealedName::of_parts(it.name.parts().0, None));
+        let names = Vec::from_iter(records.iter().map(bare));
         while let Err(error) = directory.name_deposits(&names).await {
             if !error.is_transient() {
                 return tracing::warn!(%error, "cannot record the digests of old deposits' entries");
@@ -85,11 +61,7 @@ fn with_entries(disk: &Storage, record: RecordedDeposit) -> Option<RecordedDepos
     }
     let (manifest, entries) = disk.library.digest_entries(&record.digest).ok()?;
     let name = disk.names.open(&record).unwrap_or(manifest.name);
-    let name = renamed(&record, disk.names.seal_with_entries(&record.digest, &name, entries));
+    let name = disk.names.seal_with_entries(&record.digest, &name, entries);
+    let name = SealedName::of_parts(&name.0, record.name.parts().1);
     (manifest.provenance == record.reading.provenance).then_some(RecordedDeposit { name, ..record })
-}
-
-/// It keeps the record's context.
-fn renamed(record: &RecordedDeposit, name: SealedName) -> SealedName {
-    SealedName::of_parts(&name.0, record.name.parts().1)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use api::{ContextRecord, Problem};
+use api::{CONTEXT_VERSION, ContextRecord, PresentContext, Problem};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -11,7 +11,7 @@ use context::{DepositContext, unknown_terms};
 
 use super::context::{CuratorApi, deposit_named};
 use super::given_context::set;
-use crate::machine::{ContextOf, DepositName, Refusal};
+use crate::machine::{ContextOf, DepositName, ListedContext, Refusal};
 
 /// Room for the longest context, even if JSON escapes all of it.
 const MAX_BODY_BYTES: usize = 16 * DepositContext::MAX_BYTES;
@@ -33,12 +33,22 @@ pub async fn correct(
     let body =
         axum::body::to_bytes(body, MAX_BODY_BYTES).await.map_err(|it| wrong(it.to_string()))?;
     let fields = serde_json::from_slice(&body).map_err(|error| wrong(error.to_string()))?;
-    let saving = set(&api.driver, ContextOf::Deposit(name), DepositContext::from_map(&fields)?);
+    let seen = headers.get(CONTEXT_VERSION).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
+    let saving =
+        set(&api.driver, ContextOf::Deposit(name, seen), DepositContext::from_map(&fields)?);
     let context = api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {
         Refusal::Withdrawn | Refusal::Retired(_) => Problem::new(
             StatusCode::CONFLICT,
             format!("deposit {deposit} was withdrawn or retired, and so takes no context"),
         ),
+        Refusal::ContextChanged(ListedContext { ref context, ref version }) => {
+            let present = PresentContext {
+                context: context.clone().unwrap_or_default().to_map(),
+                context_version: version.clone(),
+                context_lost: context.is_none(),
+            };
+            Problem { present: Some(Box::new(present)), ..it.into() }
+        }
         other => other.into(),
     })?;
     tracing::info!(deposit, "corrected a deposit's context");

@@ -229,7 +229,9 @@ pub async fn list(
 
 fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let storage = api.driver.storage();
-    let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost, context }| {
+    let describe = |row| {
+        let ListedDeposit { record, is_retired, is_withdrawn, is_lost, context, context_version } =
+            row;
         let name = storage.names.open(&record).or_else(|| storage.library.name_of(&record.digest));
         let revision = record.reading.provenance.revision;
         DepositRecord {
@@ -242,6 +244,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             revision: revision.0,
             earlier_revision: revision < Revision::CURRENT,
             replaced_by: api.driver.query(|machine| machine.replacement_of(record.digest)),
+            context_version,
             context_lost: context.is_none(),
             context: context.unwrap_or_default().to_map(),
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),

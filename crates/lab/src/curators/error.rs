@@ -111,6 +111,8 @@ impl From<Refusal> for Problem {
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
             Refusal::Replaced(..) | Refusal::LineClosed | Refusal::Withheld => StatusCode::CONFLICT,
             Refusal::NotThatDispute(_) | Refusal::NoDispute(_) => StatusCode::CONFLICT,
+            Refusal::ContextMoved(..) | Refusal::ContextLost => StatusCode::CONFLICT,
+            Refusal::ContextChanged(_) => StatusCode::PRECONDITION_FAILED,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
             Refusal::DigestNeeded => StatusCode::PRECONDITION_REQUIRED,

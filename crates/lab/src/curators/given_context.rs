@@ -1,13 +1,18 @@
 //! The context that comes with an upload.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::ContextFields;
 use context::{DepositContext, Field, unknown_terms};
+use directory::RecordedDeposit;
 use library::Digest;
+use tokio::time::timeout;
 
 use crate::driver::Driver;
-use crate::machine::{ContextOf, Refusal, Request, Response};
+use crate::machine::{ContextOf, LabMachine, Refusal, Request, Response};
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct GivenContext {
@@ -25,32 +30,42 @@ impl GivenContext {
         digest: Digest,
         replaces: Option<&Digest>,
     ) -> Result<(), Refusal> {
-        let inherited = replaces.and_then(|old| self.held(old)).filter(|_| self.context.is_empty());
-        let context = match &inherited {
-            Some(old) => old.without(&self.named),
-            None => self.context.clone(),
+        let subject = match replaces {
+            Some(&old) => ContextOf::Replacement { new: digest, old, emptied: self.named.clone() },
+            // An earlier upload that failed may have left one.
+            None if self.context.is_empty() && self.held(&digest).is_none() => return Ok(()),
+            None => ContextOf::Upload(digest),
         };
-        // Saved even if nothing is left, so that an old script cannot give the field again.
-        let is_emptied = inherited.is_some_and(|old| old != context);
-        // An earlier upload that failed may have left one. After a withdrawal, only a peer may have it.
-        let is_revival = replaces.is_some_and(|old| self.driver.query(|it| it.is_withdrawn(old)));
-        if !context.is_empty() || is_emptied || is_revival || self.held(&digest).is_some() {
-            let saving = set(&self.driver, ContextOf::Upload(digest), context);
-            tokio::runtime::Handle::current().block_on(saving)?;
-        }
-        Ok(())
+        let saving = set(&self.driver, subject, self.context.clone());
+        tokio::runtime::Handle::current().block_on(saving).map(drop)
     }
 
     /// Waits for the deposit's number. Returns the context that it then has, and what its curator should know of that.
     pub async fn confirm(&self, digest: Digest) -> Result<(ContextFields, Vec<String>), Refusal> {
-        if self.context.is_empty() {
-            return Ok((self.held(&digest).unwrap_or_default().to_map(), Vec::new()));
-        }
+        // A replacement may inherit until it is published.
+        let is_final = |machine: &LabMachine| {
+            let published = |old: &RecordedDeposit| machine.replacement_of(old.digest);
+            machine.record_of(&digest).is_some_and(|own| {
+                machine
+                    .replaced_record(&digest)
+                    .is_none_or(|old| published(old) >= Some(own.number))
+            })
+        };
         let mut changes = self.driver.status();
-        while self.driver.query(|machine| machine.record_of(&digest).is_none()) {
-            changes.changed().await.expect("the driver is alive");
+        while !self.driver.query(is_final) {
+            // A publication changes nothing in the status.
+            let _ = timeout(LOOK_EVERY, changes.changed()).await;
         }
-        let kept = set(&self.driver, ContextOf::Upload(digest), self.context.clone()).await?;
+        let kept = match self.context.is_empty() {
+            true => self.held(&digest).unwrap_or_default(),
+            false => set(&self.driver, ContextOf::Upload(digest), self.context.clone()).await?,
+        };
+        if self.driver.query(|machine| machine.has_lost_context(&digest)) {
+            return Ok((Default::default(), vec![Refusal::ContextLost.to_string()]));
+        }
+        if self.context.is_empty() && kept.without(&self.named) == kept {
+            return Ok((kept.to_map(), Vec::new()));
+        }
         let mut warnings = unknown_terms(&kept);
         if kept != self.context {
             warnings.push(

@@ -53,19 +53,21 @@ impl Effects {
                 Event::Read(reading.await)
             }
             Action::ReadNames { after } => {
-                Event::NamesRead(directory.ledger_page(after).await.map(|page| {
-                    let opened =
-                        page.deposits.iter().filter_map(|it| storage.names.open_context(it));
-                    let opened = opened.collect();
-                    (page, opened)
-                }))
+                let page = directory.ledger_page(after).await;
+                Event::NamesRead(page.map(|page| storage.names.open_page(page)))
             }
             Action::RecordContexts(era, all) => {
-                let seal = |(name, it): &(_, VersionedContext)| {
-                    (it.digest, storage.names.with_context(name, it))
-                };
-                let names = Vec::from_iter(all.iter().map(seal));
-                Event::ContextsRecorded(directory.in_era(era).name_deposits(&names).await)
+                let sealing = storage.blocking(|disk| {
+                    let name_of = |digest: &Digest| {
+                        let from_file = || disk.library.verify(digest).ok().map(|file| file.name);
+                        disk.library.name_of(digest).or_else(from_file)
+                    };
+                    Vec::from_iter(all.into_iter().filter_map(|it| disk.names.reseal(it, name_of)))
+                });
+                let records = sealing.await;
+                let names = Vec::from_iter(records.iter().map(|it| (it.digest, it.name.clone())));
+                let outcome = directory.in_era(era).name_deposits(&names).await;
+                Event::ContextsRecorded(outcome.map(|()| records))
             }
             Action::Change(change) => Event::Changed(match change {
                 DirectoryChange::Restore(era, lost, published) => {
@@ -93,7 +95,10 @@ impl Effects {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
             Action::Compare(peer, own) => match peers[peer].compare(own).await {
-                Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),
+                Err(LinkError::Revoked(_)) => {
+                    peers[peer].forget_name_key();
+                    Event::PeerRevoked(peer)
+                }
                 answer => Event::Compared(
                     peer,
                     answer.map_err(|error| format!("{}: {error}", peers[peer].address)),

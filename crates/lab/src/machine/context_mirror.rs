@@ -1,34 +1,72 @@
-//! Keeps the directory's encrypted copies of the contexts in line with the ledger's.
+//! Keeps the directory's encrypted copies of the names and contexts such that the lab can get them back.
 //!
 //! A node reads the names of all its records when it starts, while it already serves, and the contexts
 //! come with them. It does so again in each new era, and gives back those that a restore has lost.
+//! Whatever no present key opens is *resealed*, as soon as the node has it and has tried its peers,
+//! which bring their keys.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use directory::{DepositPage, DirectoryError, Era};
+use directory::{ContextVersion, DepositPage, DirectoryError, Era, RecordedDeposit};
 use library::Digest;
 
 use super::contexts::VersionedContext;
+use super::contexts::versions::{Basis, changes, copied, uncopied};
 use super::directory_reconciler::DirectoryReconciler;
+use super::inventory::Inventory;
 use super::ledger::Ledger;
-use super::protocol::Action;
+use super::peers::Peers;
+use super::protocol::{Action, PeerId};
+use super::rounds::{Rounds, Ticket};
 use super::turn::{RETRY, Turn};
 
 const WRITTEN_AT_ONCE: usize = 128;
 /// A context that only a peer's key opens is tried again after this long, if no peer has sent it.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
+/// One page of the lab's records, and what the node's present keys make of it.
+#[derive(Clone, Debug)]
+pub struct NamesPage {
+    pub page: DepositPage,
+    pub contexts: Vec<VersionedContext>,
+    /// The deposits whose names they do not open.
+    pub unnamed: Vec<Digest>,
+}
+
+/// What the directory is to keep with a record. Its name is sealed anew only if no key opens it.
+#[derive(Clone, Debug)]
+pub struct ToSeal {
+    pub record: RecordedDeposit,
+    pub context: Option<VersionedContext>,
+    /// The node lacks the context, so the directory gets only this version. It is below that of any
+    /// confirmed copy, and so takes the place of none.
+    pub lost: Option<ContextVersion>,
+    /// Otherwise it is left out if the keys open all of the record by now.
+    pub is_due: bool,
+}
+
 #[derive(Default)]
 pub struct ContextMirror {
     is_calling: bool,
     /// The era in which the names are being read, and the number up to which they have been.
     reading: Option<(Era, u32)>,
+    reads: Rounds,
     /// The latest era in which all were read.
     read_in: Option<Era>,
     read_again_at: Option<Instant>,
+    /// The era of a dispute that is about to be settled, and its number.
+    dispute: Option<(Era, u32)>,
+    /// The peers whose keys are gone.
+    revoked: BTreeSet<PeerId>,
     /// The directory may lack the latest contexts of these deposits.
     due: BTreeSet<Digest>,
+    /// The deposits whose names no key opened, and those whose contexts none did.
+    unnamed: BTreeSet<Digest>,
+    unopened: BTreeSet<Digest>,
+    /// When to look which of those the node has got since.
+    review_at: Option<Instant>,
+    resealable: BTreeSet<Digest>,
     writing: Vec<Digest>,
     retry_at: Option<Instant>,
 }
@@ -47,74 +85,169 @@ impl ContextMirror {
         self.read_in.filter(|_| !self.due.contains(digest) && !self.writing.contains(digest))
     }
 
+    pub fn is_resealing(&self, inventory: &Inventory) -> bool {
+        !self.resealable.is_empty()
+            || !self.writing.is_empty()
+            || self.unnamed.iter().any(|it| inventory.holds(it))
+    }
+
+    /// What that peer has sealed must not rest on a key that is only in this node's memory.
+    pub fn on_revoked(&mut self, peer: PeerId) {
+        if self.revoked.insert(peer) {
+            self.reads.ask();
+        }
+    }
+
+    pub fn on_answered(&mut self, peer: PeerId) {
+        self.revoked.remove(&peer);
+    }
+
+    /// Reads the contexts of the directory's history, which differs from this `number` on.
+    pub fn read_disputed(&mut self, era: Era, number: u32) -> Ticket {
+        self.dispute = Some((era, number));
+        self.reads.ask()
+    }
+
+    pub fn has_read_for(&self, ticket: Ticket) -> bool {
+        self.reads.outcome(ticket) == Some(true)
+    }
+
     /// `era` is the one in which the directory has all of the ledger's records, if that is known.
-    pub fn step(&mut self, era: Option<Era>, ledger: &Ledger, turn: &mut Turn) {
-        let Some(era) = era.filter(|_| !self.is_calling && !ledger.has_left()) else { return };
+    pub fn step(
+        &mut self,
+        era: Option<Era>,
+        inventory: &Inventory,
+        peers: &Peers,
+        turn: &mut Turn,
+    ) {
+        let ledger = inventory.ledger();
+        if self.is_calling || ledger.has_left() {
+            return;
+        }
+        if self.dispute.take_if(|_| era.is_some()).is_some() {
+            self.reading = None;
+        }
+        let Some(era) = era.or(self.dispute.map(|(era, _)| era)) else { return };
         if self.retry_at.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
         let lacks_some = !ledger.contexts().lacking().is_empty();
         let again_at = self.read_again_at.unwrap_or(turn.after(READ_AGAIN_AFTER));
         self.read_again_at = lacks_some.then_some(again_at);
-        if self.read_in != Some(era) || lacks_some && turn.has_reached(again_at) {
-            if self.has_read() && !lacks_some && ledger.contexts().lasting().next().is_none() {
-                return;
-            }
-            let (_, after) = self.reading.filter(|(it, _)| *it == era).unwrap_or((era, 0));
-            (self.reading, self.is_calling) = (Some((era, after)), true);
+        self.reading.take_if(|(it, _)| *it != era);
+        let is_stale = self.read_in != Some(era) || lacks_some && turn.has_reached(again_at);
+        if self.reading.is_none() && (is_stale || self.reads.is_awaited()) {
+            self.reads.begin();
+            self.reading = Some((era, self.dispute.map_or(0, |(_, number)| number - 1)));
+        }
+        if let Some((_, after)) = self.reading {
+            self.is_calling = true;
             return turn.act(Action::ReadNames { after });
         }
-        let with_name = |digest: &Digest| {
-            let record = ledger.record(ledger.number_of(digest)?)?;
-            let context = ledger.contexts().get(digest).filter(|_| !ledger.is_withdrawn(digest))?;
-            Some((record.name.clone(), context.clone()))
-        };
-        let due = std::iter::from_fn(|| self.due.pop_first()).filter_map(|it| with_name(&it));
-        let due = Vec::from_iter(due.take(WRITTEN_AT_ONCE));
-        if !due.is_empty() {
-            (self.writing, self.is_calling) = (due.iter().map(|(_, it)| it.digest).collect(), true);
-            turn.act(Action::RecordContexts(era, due));
+        if peers.are_all_tried(Ticket::FIRST) {
+            self.review(inventory, turn);
+        }
+        let due = std::iter::from_fn(|| Some((self.due.pop_first()?, true)));
+        let resealable = std::iter::from_fn(|| Some((self.resealable.pop_first()?, false)));
+        let all = due.chain(resealable).filter_map(|(it, is_due)| to_seal(&it, is_due, ledger));
+        let all = Vec::from_iter(all.take(WRITTEN_AT_ONCE));
+        if !all.is_empty() {
+            self.writing = all.iter().map(|it| it.record.digest).collect();
+            self.is_calling = true;
+            turn.act(Action::RecordContexts(era, all));
         }
     }
 
-    /// With the page come those of its contexts that this node can decrypt.
+    /// A refill may bring the files over hours, so they are not looked for after every event.
+    fn review(&mut self, inventory: &Inventory, turn: &mut Turn) {
+        if self.unnamed.is_empty() && self.unopened.is_empty()
+            || self.review_at.is_some_and(|time| !turn.has_reached(time))
+        {
+            return;
+        }
+        let ledger = inventory.ledger();
+        let has_name = |it: &Digest| inventory.holds(it) || ledger.is_withdrawn(it);
+        let has_context = |it: &Digest| !ledger.contexts().lacking().contains_key(it);
+        self.resealable.extend(self.unnamed.extract_if(.., has_name));
+        self.resealable.extend(self.unopened.extract_if(.., has_context));
+        turn.has_reached(*self.review_at.insert(turn.after(RETRY)));
+    }
+
     pub fn on_read(
         &mut self,
-        outcome: Result<(DepositPage, Vec<VersionedContext>), DirectoryError>,
+        outcome: Result<NamesPage, DirectoryError>,
         ledger: &mut Ledger,
         reconciler: &mut DirectoryReconciler,
         turn: &Turn,
     ) {
         let (era, _) = self.reading.expect("only a read that began can end");
         self.is_calling = false;
-        let Some((page, opened)) = outcome.ok().filter(|(page, _)| page.era == era) else {
+        let Some(NamesPage { page, contexts, unnamed }) =
+            outcome.ok().filter(|it| it.page.era == era)
+        else {
             return self.fail(reconciler, turn);
         };
-        opened.iter().for_each(|context| ledger.take_context(context));
+        self.unnamed.extend(unnamed);
         let after = page.deposits.last().map_or(page.count, |last| last.number);
+        let mut contexts = contexts.into_iter().peekable();
         for record in page.deposits {
-            let own = ledger.contexts().get(&record.digest).map(|it| it.version);
-            self.due.extend((own > record.name.context_version()).then_some(record.digest));
-            ledger.contexts_mut().forget_uncopied(&record.digest);
+            let (digest, theirs) = (record.digest, record.name.context_version());
+            let is_disputed = self.dispute.is_some_and(|(_, number)| record.number >= number);
+            let own = ledger.contexts().get(&digest).cloned();
+            match (contexts.next_if(|it| it.digest == digest), own) {
+                (Some(opened), Some(own)) if is_disputed => {
+                    if opened.context != own.context {
+                        tracing::warn!(
+                            digest = library::hex(&digest),
+                            "the two histories differ in this deposit's context; check it"
+                        );
+                    }
+                    keep_most_changed(opened, own, ledger);
+                }
+                (Some(opened), _) => ledger.take_context(&opened),
+                (None, own) => {
+                    // The directory would not take it again under the lower version.
+                    let own = own.map(|it| VersionedContext { version: copied(it.version), ..it });
+                    own.iter()
+                        .filter(|it| Some(it.version) == theirs)
+                        .for_each(|it| ledger.take_context(it));
+                    self.unopened.extend(theirs.map(|_| digest));
+                }
+            }
+            let own = ledger.contexts().get(&digest).map(|it| it.version);
+            self.due.extend((own > theirs).then_some(digest));
+            ledger.contexts_mut().forget_uncopied(&digest);
+            if let Some(version) =
+                theirs.filter(|_| is_disputed && ledger.number_of(&digest).is_some())
+            {
+                ledger.contexts_mut().expect(digest, version);
+            }
             ledger.take_name(record);
         }
         self.reading = (after < page.count).then_some((era, after));
         if self.reading.is_none() {
-            (self.read_in, self.read_again_at) = (Some(era), None);
+            self.reads.end(true);
+            self.read_again_at = None;
+            // A settlement changes the records within its era.
+            self.read_in = Some(era).filter(|_| self.dispute.take().is_none());
         }
     }
 
     pub fn on_written(
         &mut self,
-        outcome: Result<(), DirectoryError>,
+        outcome: Result<Vec<RecordedDeposit>, DirectoryError>,
+        ledger: &mut Ledger,
         reconciler: &mut DirectoryReconciler,
         turn: &Turn,
     ) {
         let written = std::mem::take(&mut self.writing);
         self.is_calling = false;
-        if outcome.is_err() {
-            self.due.extend(written);
-            self.fail(reconciler, turn);
+        match outcome {
+            Ok(records) => records.into_iter().for_each(|record| ledger.take_name(record)),
+            Err(_) => {
+                self.due.extend(written);
+                self.fail(reconciler, turn);
+            }
         }
     }
 
@@ -125,9 +258,33 @@ impl ContextMirror {
     }
 }
 
+fn to_seal(digest: &Digest, is_due: bool, ledger: &Ledger) -> Option<ToSeal> {
+    let record =
+        ledger.record(ledger.number_of(digest)?).filter(|_| !ledger.is_withdrawn(digest))?;
+    let context = ledger.contexts().get(digest).cloned();
+    let lost = ledger.contexts().lacking().get(digest).copied().map(uncopied);
+    let lost = lost.filter(|&lost| context.as_ref().is_none_or(|it| it.version < lost));
+    Some(ToSeal {
+        record: record.clone(),
+        context: context.filter(|_| lost.is_none()),
+        lost,
+        is_due,
+    })
+}
+
+/// Two histories have counted their epochs apart, so those say nothing of which context is the later.
+fn keep_most_changed(one: VersionedContext, other: VersionedContext, ledger: &mut Ledger) {
+    let epoch = one.version.max(other.version);
+    let mut kept = std::cmp::max_by_key(one, other, |it| (changes(it.version), it.version));
+    if kept.version < epoch {
+        kept.version = copied(ledger.contexts().next_version(Basis { epoch, known: kept.version }));
+    }
+    ledger.take_context(&kept);
+}
+
 #[cfg(test)]
 mod tests {
-    use directory::{ContextVersion, Reading, RecordedDeposit, SealedName};
+    use directory::{Reading, SealedName};
     use net::DualClockInstant;
 
     use super::*;
@@ -141,11 +298,63 @@ mod tests {
         ledger.append(record(SealedName::of_parts(&[], Some((version, &[0; 28])))));
 
         let (era, mut turn) = (Era::numbered(2), Turn::at(DualClockInstant::now()));
-        mirror.step(Some(era), &ledger, &mut turn);
+        let mut inventory = Inventory::new(ledger, Vec::new(), Default::default(), &turn);
+        mirror.step(Some(era), &inventory, &Peers::new(0), &mut turn);
+        let ledger = inventory.ledger_mut();
         let deposits = vec![record(SealedName::default())];
         let page = DepositPage { count: 1, deposits, era, ..DepositPage::default() };
-        mirror.on_read(Ok((page, Vec::new())), &mut ledger, &mut Default::default(), &turn);
+        let page = NamesPage { page, contexts: Vec::new(), unnamed: Vec::new() };
+        mirror.on_read(Ok(page), ledger, &mut Default::default(), &turn);
         !ledger.contexts().lacking().is_empty()
+    }
+
+    fn page_of(version: Option<ContextVersion>) -> NamesPage {
+        let name = SealedName::of_parts(&[0; 60], version.map(|it| (it, &[][..])));
+        let deposits =
+            vec![RecordedDeposit { number: 1, digest: [1; 32], name, reading: Reading::of(1) }];
+        let page = DepositPage { count: 1, deposits, ..DepositPage::default() };
+        NamesPage { page, contexts: Vec::new(), unnamed: vec![[1; 32]] }
+    }
+
+    #[test]
+    fn a_name_is_sealed_anew_when_its_file_comes() {
+        let (mut mirror, mut turn) = (ContextMirror::default(), Turn::at(DualClockInstant::now()));
+        let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default(), &turn);
+        let (era, peers, page) = (Some(Era::default()), Peers::new(0), page_of(None));
+        inventory.append(page.page.deposits[0].clone(), &mut turn);
+        mirror.step(era, &inventory, &peers, &mut turn);
+        mirror.on_read(Ok(page), inventory.ledger_mut(), &mut Default::default(), &turn);
+        for is_held in [false, true] {
+            turn.now.monotonic += RETRY;
+            inventory.note_file([1; 32], is_held, &mut turn);
+            mirror.step(era, &inventory, &peers, &mut turn);
+            assert_eq!(matches!(turn.actions.last(), Some(Action::RecordContexts(..))), is_held);
+        }
+    }
+
+    #[test]
+    fn of_two_histories_the_context_that_was_changed_more_often_counts() {
+        let context = |counter, text| VersionedContext {
+            digest: [1; 32],
+            version: ContextVersion { counter, author: 7 },
+            context: context::DepositContext::decode(text).unwrap(),
+        };
+        let (given, corrected) = (context(9 << 32 | 2, "human"), context(3 << 32 | 4, "mouse"));
+        for (own, theirs) in [(&given, &corrected), (&corrected, &given)] {
+            let (mut mirror, mut turn) =
+                (ContextMirror::default(), Turn::at(DualClockInstant::now()));
+            let mut inventory =
+                Inventory::new(Ledger::default(), vec![], Default::default(), &turn);
+            let read = mirror.read_disputed(Era::default(), 1);
+            mirror.step(None, &inventory, &Peers::new(0), &mut turn);
+            let page =
+                NamesPage { contexts: vec![theirs.clone()], ..page_of(Some(theirs.version)) };
+            let ledger = inventory.ledger_mut();
+            ledger.take_context(own);
+            mirror.on_read(Ok(page), ledger, &mut Default::default(), &turn);
+            assert!(mirror.has_read_for(read));
+            assert_eq!(ledger.contexts().get(&[1; 32]).unwrap().context, corrected.context);
+        }
     }
 
     #[test]

@@ -20,6 +20,7 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 use super::directory_reconciler::DirectoryReconciler;
+use super::inheritance;
 use super::inventory::Inventory;
 use super::line_marks::LineMark;
 use super::lines::{is_live, next_revival, successor};
@@ -41,6 +42,8 @@ impl LineKeeper {
         if !reconciler.has_read() || inventory.ledger().has_left() {
             return;
         }
+        inheritance::step(services);
+        let Services { inventory, reconciler, .. } = services;
         let mut has_withdrawn = false;
         for number in std::mem::take(inventory.unfinished_replacements()) {
             let (doomed, is_finished) = judge(number, reconciler, inventory);

@@ -22,6 +22,8 @@ pub enum LineMark {
     Meant(Digest, ShortDigest),
     /// That replacement has been published. It stands, whatever becomes of its number.
     Published(Digest, ShortDigest),
+    /// The versions of its context count on from those of the deposit that it replaces.
+    Inherits(Digest, ShortDigest),
 }
 
 impl LineMark {
@@ -30,6 +32,7 @@ impl LineMark {
             LineMark::Closed(replaces) => (0, &replaces[..], replaces),
             LineMark::Meant(digest, replaces) => (1, &digest[..], replaces),
             LineMark::Published(digest, replaces) => (2, &digest[..], replaces),
+            LineMark::Inherits(digest, replaces) => (16, &digest[..], replaces),
         };
         let mut hasher = blake3::Hasher::new();
         let mut mark = Digest::from(hasher.update(&[kind]).update(subject).finalize());

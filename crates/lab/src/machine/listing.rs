@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use directory::RecordedDeposit;
 use library::Digest;
 
-use super::{LabMachine, ListedDeposit, Refusal};
+use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
 
 const PAGE_ROWS: usize = 4096;
 
@@ -53,10 +53,10 @@ impl LabMachine {
             let is_withdrawn = ledger.is_withdrawn(&record.digest);
             // The lab would refuse such a file, and needs it no longer.
             let is_lost = listing.lost.contains(&record.number) && !is_retired && !is_withdrawn;
-            let held = self.context_of(&record.digest).map(|it| it.context.clone());
-            let is_latest = !ledger.contexts().lacking().contains_key(&record.digest);
-            let context = is_latest.then(|| held.unwrap_or_default());
-            ListedDeposit { record: record.clone(), is_retired, is_withdrawn, is_lost, context }
+            let ListedContext { context, version: context_version } =
+                ledger.contexts().listed(&record.digest);
+            let record = record.clone();
+            ListedDeposit { record, is_retired, is_withdrawn, is_lost, context, context_version }
         };
         let rows = PAGE_ROWS.min((listing.count - listing.listed) as usize);
         let page = Vec::from_iter(ledger.records_after(listing.listed).take(rows).map(listed));

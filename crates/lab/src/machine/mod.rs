@@ -29,6 +29,7 @@ mod grace;
 mod hints;
 mod index_check;
 mod indexer;
+mod inheritance;
 mod inventory;
 mod lease;
 mod ledger;
@@ -66,7 +67,8 @@ use search::{Decisions, Lease, PolicyVersion};
 use spectra::ShortDigest;
 
 pub use self::agreements::Agreement;
-pub use self::contexts::VersionedContext;
+pub use self::context_mirror::{NamesPage, ToSeal};
+pub use self::contexts::{ListedContext, VersionedContext};
 pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
@@ -176,7 +178,9 @@ impl LabMachine {
             Event::NamesRead(page) => {
                 mirror.on_read(page, inventory.ledger_mut(), reconciler, turn)
             }
-            Event::ContextsRecorded(outcome) => mirror.on_written(outcome, reconciler, turn),
+            Event::ContextsRecorded(outcome) => {
+                mirror.on_written(outcome, inventory.ledger_mut(), reconciler, turn)
+            }
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
                 // An error may hide a success, even if no commit waits for it any more.
@@ -190,6 +194,7 @@ impl LabMachine {
                 publisher.on_published(outcome, inventory.ledger_mut(), reconciler, turn);
             }
             Event::Compared(peer, Ok((name, theirs))) => {
+                mirror.on_answered(peer);
                 let agreement = comparison::take_in(&theirs, services, turn);
                 services.peers.on_answer(
                     peer,
@@ -200,7 +205,10 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
-            Event::PeerRevoked(peer) => peers.on_revoked(peer),
+            Event::PeerRevoked(peer) => {
+                peers.on_revoked(peer);
+                mirror.on_revoked(peer);
+            }
             Event::Hurried(peer, answer) => {
                 let round = peers.end_hurry(peer);
                 if let Ok((name, theirs)) = answer {
@@ -251,14 +259,15 @@ impl LabMachine {
         }
         upkeep.catch_up(services, turn);
         let standing = services.standing();
+        let has_inherited = inheritance::record_inherited(services);
         let Services { inventory, saver, policy, peers, reconciler, publisher, indexer, mirror } =
             services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let era = reconciler.era().filter(|_| !holds_up_publishing(inventory));
+        let era = reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory));
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
-        mirror.step(reconciler.era(), inventory.ledger(), turn);
+        mirror.step(reconciler.era(), inventory, peers, turn);
         peers.step(inventory.ledger(), standing, policy, turn);
         upkeep.index_check.step(inventory, indexer, turn);
         if inventory.unproven().next().is_none() {
@@ -322,6 +331,16 @@ impl LabMachine {
     pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
         let ledger = self.services.inventory.ledger();
         ledger.contexts().get(digest).filter(|_| !ledger.is_withdrawn(digest))
+    }
+
+    pub fn has_lost_context(&self, digest: &Digest) -> bool {
+        let Services { inventory, mirror, .. } = &self.services;
+        mirror.has_read() && inventory.ledger().contexts().lacking().contains_key(digest)
+    }
+
+    /// Whether names or contexts are about to be encrypted anew.
+    pub fn is_resealing(&self) -> bool {
+        self.services.mirror.is_resealing(&self.services.inventory)
     }
 
     /// Whether the node keeps a file that a peer offers.

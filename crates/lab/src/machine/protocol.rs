@@ -1,15 +1,15 @@
 //! What goes into the machine, and what comes out of it.
 
-use context::DepositContext;
+use context::{DepositContext, Field};
 use directory::{
     DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit, Restoration,
-    RetirementNotice, SealedName, Settlement,
+    RetirementNotice, Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 use spectra::{Provenance, ShortDigest};
 
-use super::contexts::VersionedContext;
+use super::context_mirror::{NamesPage, ToSeal};
 use super::ledger::Fact;
 use super::refusal::Refusal;
 use super::sync_message::SyncMessage;
@@ -51,11 +51,14 @@ pub enum Request {
 }
 
 /// What is given a context.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum ContextOf {
     /// A file that is being deposited. If it has a number and a context already, it keeps that.
     Upload(Digest),
-    Deposit(DepositName),
+    /// Likewise. If it is given none, it takes that of the `old` deposit, less the `emptied` fields.
+    Replacement { new: Digest, old: Digest, emptied: Vec<Field> },
+    /// With the [version](super::ListedContext::version) that the curator has seen, if that was said.
+    Deposit(DepositName, Option<String>),
 }
 
 /// How a curator names a deposit.
@@ -120,9 +123,9 @@ pub enum Event {
 
     Read(Result<DepositPage, DirectoryError>),
     Changed(Result<(), DirectoryError>),
-    /// With those of the page's contexts that the node can decrypt.
-    NamesRead(Result<(DepositPage, Vec<VersionedContext>), DirectoryError>),
-    ContextsRecorded(Result<(), DirectoryError>),
+    NamesRead(Result<NamesPage, DirectoryError>),
+    /// With the records that the directory was given new names for.
+    ContextsRecorded(Result<Vec<RecordedDeposit>, DirectoryError>),
     Recorded {
         digest: Digest,
         era: Era,
@@ -175,9 +178,9 @@ pub enum Action {
     Read { after: u32, notes_start: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
-    /// Encrypts each context, and has the directory keep it with that name. Ends in
+    /// Encrypts each name and context, and has the directory keep them. Ends in
     /// [`Event::ContextsRecorded`].
-    RecordContexts(Era, Vec<(SealedName, VersionedContext)>),
+    RecordContexts(Era, Vec<ToSeal>),
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
     /// The record takes the deposit's context along, so that every node which counts the deposit

@@ -106,6 +106,7 @@ impl LabMachine {
         }
         let lines = self.services.inventory.lines();
         let listed = |record: &RecordedDeposit| ListedDeposit {
+            context_version: String::new(),
             record: record.clone(),
             is_retired: ledger.is_retired(record.number),
             is_withdrawn: ledger.is_withdrawn(&record.digest),

@@ -3,6 +3,7 @@
 use directory::{DirectoryError, Dispute, Side};
 use library::{Digest, hex};
 
+use super::contexts::ListedContext;
 use super::dispute::name_of_side;
 
 pub(super) const MAX_POLICY_ENTRIES: usize = 3000;
@@ -111,6 +112,22 @@ pub enum Refusal {
          safe to try again"
     )]
     ContextUnrecorded,
+    #[error(
+        "the deposit's context has changed since you read it, so it was left as it is; apply your \
+         correction to the present one"
+    )]
+    ContextChanged(ListedContext),
+    #[error(
+        "deposit {0} has replaced that deposit. Correct its context instead, with `spectramesh lab \
+         context {digest}`",
+        digest = hex(.1)
+    )]
+    ContextMoved(u32, Digest),
+    #[error(
+        "this run has a context that the node lacks. Start the lab's other nodes, or give it again \
+         with `spectramesh lab context` (PUT /v1/deposits/N/context)"
+    )]
+    ContextLost,
     #[error("{}", DirectoryError::OtherRules)]
     OtherRules,
     #[error("the deposit is recorded but not confirmed, and may still appear; try again")]

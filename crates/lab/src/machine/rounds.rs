@@ -5,6 +5,8 @@
 pub struct Ticket(u64);
 
 impl Ticket {
+    pub const FIRST: Ticket = Ticket(1);
+
     pub fn next(self) -> Ticket {
         Ticket(self.0 + 1)
     }

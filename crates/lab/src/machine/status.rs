@@ -63,6 +63,7 @@ pub struct ListedDeposit {
     pub is_lost: bool,
     /// Nothing if the node lacks the latest, or if nobody will see it.
     pub context: Option<DepositContext>,
+    pub context_version: String,
 }
 
 /// What an operator is shown.

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::machine::SyncMessage;
 use crate::storage::Storage;
+use crate::storage::encrypted_names::NameKey;
 
 const MAX_IDLE_LINKS: usize = 4;
 /// Bounds the files that pile up for a peer that is slow, while another acknowledges.
@@ -35,13 +36,20 @@ pub struct Peer {
     /// A fetch that the peer has not begun to answer. The next try goes on waiting for the same
     /// one, since a large file takes minutes to check.
     unanswered: Mutex<Option<(Digest, Question)>>,
+    /// The key with which it last said that it seals names.
+    name_key: Mutex<Option<NameKey>>,
 }
 
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers, unanswered) = Default::default();
-        Arc::new(Peer { address, endpoint, storage, idle, offers, unanswered })
+        let (idle, offers, unanswered, name_key) = Default::default();
+        Arc::new(Peer { address, endpoint, storage, idle, offers, unanswered, name_key })
+    }
+
+    /// For a peer that is revoked.
+    pub fn forget_name_key(&self) {
+        self.name_key.lock().take().inspect(|key| self.storage.names.forget_peers_key(key));
     }
 
     /// Asks on an idle link, or on a new one if the peer has closed those.
@@ -88,6 +96,7 @@ impl Peer {
                 memory.note_peer(&self.address, Some(capacity));
                 let name = link.peer.clone();
                 names.add_peers_key(name_key);
+                *self.name_key.lock() = Some(name_key);
                 self.put_back(link);
                 return Ok((name, *theirs));
             }

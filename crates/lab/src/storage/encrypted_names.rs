@@ -11,12 +11,12 @@
 use std::sync::Mutex;
 
 use context::DepositContext;
-use directory::{ContextVersion, RecordedDeposit, SealedName};
+use directory::{ContextVersion, DepositPage, RecordedDeposit, SealedName};
 use library::Digest;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use spectra::ShortDigest;
 
-use crate::machine::VersionedContext;
+use crate::machine::{NamesPage, ToSeal, VersionedContext};
 
 /// A name is padded with zeros to a multiple of this, to hide its length.
 const PADDING: usize = 32;
@@ -46,6 +46,36 @@ impl EncryptedNames {
             keys.insert(0, key);
             keys.truncate(MAX_KEYS);
         }
+    }
+
+    pub fn forget_peers_key(&self, key: &NameKey) {
+        self.peers_keys.lock().unwrap().retain(|it| it != key);
+    }
+
+    pub fn open_page(&self, page: DepositPage) -> NamesPage {
+        let contexts = page.deposits.iter().filter_map(|it| self.open_context(it)).collect();
+        let unnamed = page.deposits.iter().filter(|it| self.decrypt(it).is_none());
+        NamesPage { contexts, unnamed: unnamed.map(|it| it.digest).collect(), page }
+    }
+
+    /// The record with the name that the directory must be given, if there is one. The directory
+    /// keeps its own context where that name has none.
+    pub fn reseal(
+        &self,
+        ToSeal { record, context, lost, is_due }: ToSeal,
+        name_of: impl Fn(&Digest) -> Option<String>,
+    ) -> Option<RecordedDeposit> {
+        let plain = self.decrypt(&record).is_none().then(|| name_of(&record.digest)).flatten();
+        if !is_due && plain.is_none() && (context.is_none() || self.open_context(&record).is_some())
+        {
+            return None;
+        }
+        let name = plain.map_or(record.name, |plain| self.seal(&record.digest, &plain));
+        let name = match context {
+            Some(context) => self.with_context(&name, &context),
+            None => SealedName::of_parts(name.parts().0, lost.map(|version| (version, &[][..]))),
+        };
+        (!name.0.is_empty()).then_some(RecordedDeposit { name, ..record })
     }
 
     pub fn seal(&self, digest: &Digest, name: &str) -> SealedName {

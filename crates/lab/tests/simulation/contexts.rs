@@ -18,37 +18,68 @@ use spectramesh_lab::machine::*;
 
 use crate::checker::Sent;
 use crate::files;
+use crate::node::Outcome;
 use crate::world::{Host, NodeId, World, trace};
 
 const NAMES_PER_PAGE: usize = 5;
 
-struct Change {
-    context: DepositContext,
+#[derive(Default)]
+pub struct Change {
+    pub context: DepositContext,
+    /// In place of that: whatever this deposit may have, but for these of its changes.
+    pub inherits: Option<(Digest, Vec<usize>)>,
     /// The run of a node that is still at work on it.
-    under_way_at: Option<(NodeId, u64)>,
-    outranked_at: Option<Instant>,
+    pub under_way_at: Option<(NodeId, u64)>,
+    /// Another node may carry it out at any time, unless it is confirmed.
+    pub has_stray_copy: bool,
+    pub outranked_at: Option<Instant>,
+}
+
+pub struct Begun {
+    pub context: DepositContext,
+    file: (usize, Digest),
+    place: usize,
+    /// The changes that it must outrank, if the deposit had its receipt.
+    ended: Option<Vec<usize>>,
 }
 
 #[derive(Default)]
 pub struct ContextModel {
     /// Otherwise a seed gives the schedule of labs that have no contexts.
     pub is_planned: bool,
+    pub may_inherit: bool,
+    /// How many new keys each node has got.
+    pub keys: BTreeMap<NodeId, u8>,
     /// By lab and file. The first stands for no context at all.
     changes: BTreeMap<(usize, Digest), Vec<Change>>,
     lost: BTreeSet<(usize, Digest)>,
 }
 
-/// Only the node that has encrypted a context can decrypt it.
-pub fn sealed(node: NodeId, new: &VersionedContext) -> SealedName {
-    let text = format!("{node}{:31}", new.context.encoded());
-    SealedName::of_parts(&[], Some((new.version, text.as_bytes())))
-}
+impl ContextModel {
+    pub fn changes_mut(&mut self, lab: usize, digest: Digest) -> &mut Vec<Change> {
+        self.changes.entry((lab, digest)).or_insert(vec![Change::default()])
+    }
 
-fn opened(node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
-    let (version, text) = record.name.parts().1?;
-    let text = str::from_utf8(text).unwrap().strip_prefix(&node.to_string())?;
-    let context = DepositContext::decode(text.trim_end()).unwrap();
-    Some(VersionedContext { digest: record.digest, version, context })
+    pub fn change_mut(&mut self, begun: &Begun) -> &mut Change {
+        &mut self.changes_mut(begun.file.0, begun.file.1)[begun.place]
+    }
+
+    fn key_of(&self, node: NodeId) -> String {
+        format!("{node}{:03}", self.keys.get(&node).unwrap_or(&0))
+    }
+
+    /// Only the node that has encrypted a context can decrypt it, until it gets a new key.
+    pub fn sealed(&self, node: NodeId, new: &VersionedContext) -> SealedName {
+        let text = format!("{}{:28}", self.key_of(node), new.context.encoded());
+        SealedName::of_parts(&[], Some((new.version, text.as_bytes())))
+    }
+
+    fn opened(&self, node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
+        let (version, text) = record.name.parts().1?;
+        let text = str::from_utf8(text).unwrap().strip_prefix(&self.key_of(node))?;
+        let context = DepositContext::decode(text.trim_end()).unwrap();
+        Some(VersionedContext { digest: record.digest, version, context })
+    }
 }
 
 impl World {
@@ -66,7 +97,7 @@ impl World {
         let receipts = self.promises[self.nodes[node].lab].receipts.iter().take(3);
         if let Some(&(number, digest, _)) = receipts.choose(&mut self.random) {
             let name = DepositName { number, digest: Some(digest) };
-            self.set_context(node, digest, ContextOf::Deposit(name), |_| ());
+            self.set_context(node, digest, ContextOf::Deposit(name, None), |_| ());
         }
     }
 
@@ -76,16 +107,23 @@ impl World {
         let records = self.directory.page(lab).unwrap_or_default().deposits;
         let is_held = |digest: &Digest| {
             let possible = self.possible_contexts(lab, digest, self.now + Duration::from_nanos(1));
+            let record = records.iter().find(|it| it.digest == *digest);
+            let latest = record
+                .and_then(|it| it.name.context_version())
+                .map(|it| it.counter + it.counter % 2);
             self.labs[lab].iter().any(|&node| {
-                let recorded =
-                    records.iter().find(|it| it.digest == *digest).and_then(|it| opened(node, it));
+                let recorded = record.and_then(|it| self.contexts.opened(node, it));
                 let mut held = recorded.iter().chain(self.nodes[node].disk.context_of(digest));
-                held.any(|it| possible.contains(&&it.context))
+                held.any(|it| {
+                    possible.contains(&&it.context) && Some(it.version.counter + 1) >= latest
+                })
             })
         };
         let files =
             self.contexts.changes.keys().filter(|(of, digest)| *of == lab && !is_held(digest));
-        let lost = Vec::from_iter(files.copied().filter(|_| self.directory.restores > 0));
+        let has_new_key = self.labs[lab].iter().any(|it| self.contexts.keys.contains_key(it));
+        let lost =
+            Vec::from_iter(files.copied().filter(|_| self.directory.restores > 0 || has_new_key));
         self.contexts.lost.extend(lost);
     }
 
@@ -98,7 +136,8 @@ impl World {
                 if !self.contexts.lost.contains(&(lab, digest)) {
                     continue;
                 }
-                let subject = ContextOf::Deposit(DepositName { number, digest: Some(digest) });
+                let subject =
+                    ContextOf::Deposit(DepositName { number, digest: Some(digest) }, None);
                 self.count("contexts given again");
                 self.at_node(node, move |world, node| {
                     world.set_context(node, digest, subject, |_| ())
@@ -120,35 +159,55 @@ impl World {
         }
     }
 
-    fn set_context(
+    pub fn set_context(
         &mut self,
         node: NodeId,
         digest: Digest,
         subject: ContextOf,
         then: impl FnOnce(&mut World) + 'static,
     ) {
+        let begun = self.begin_change(node, digest);
+        let request = Request::SetContext(subject, begun.context.clone());
+        self.request(node, request, move |world, outcome| {
+            world.end_change(begun, &outcome);
+            if outcome.is_ok() {
+                then(world);
+            }
+        });
+    }
+
+    pub fn ended_changes(&mut self, lab: usize, digest: Digest) -> Vec<usize> {
+        let changes = self.contexts.changes_mut(lab, digest);
+        let has_ended = |it: &Change| {
+            !it.has_stray_copy && it.under_way_at.is_none_or(|it| self.nodes[it.0].run != it.1)
+        };
+        (0..changes.len()).filter(|&it| has_ended(&changes[it])).collect()
+    }
+
+    pub fn begin_change(&mut self, node: NodeId, digest: Digest) -> Begun {
         let (lab, under_way_at) = (self.nodes[node].lab, Some((node, self.nodes[node].run)));
-        let none = Change { context: Default::default(), under_way_at: None, outranked_at: None };
-        let changes = self.contexts.changes.entry((lab, digest)).or_insert(vec![none]);
-        let has_ended = |it: &Change| it.under_way_at.is_none_or(|it| self.nodes[it.0].run != it.1);
-        let ended = Vec::from_iter((0..changes.len()).filter(|&it| has_ended(&changes[it])));
+        let ended = self.ended_changes(lab, digest);
+        let changes = self.contexts.changes_mut(lab, digest);
         let (place, organism) = (changes.len(), ["human", "mouse"].choose(&mut self.random));
-        let context = DepositContext::decode(&format!("{}\t{place}", organism.unwrap())).unwrap();
-        changes.push(Change { context: context.clone(), under_way_at, outranked_at: None });
+        let text = format!("{}\t{}-{place}", organism.unwrap(), files::name(&digest));
+        let context = DepositContext::decode(&text).unwrap();
+        changes.push(Change { context: context.clone(), under_way_at, ..Change::default() });
         trace!(self, "curator: gives {} {context:?} at node {node}", files::name(&digest));
         let is_recorded = self.promises[lab].receipts.iter().any(|it| it.1 == digest);
-        self.request(node, Request::SetContext(subject, context.clone()), move |world, outcome| {
-            let changes = world.contexts.changes.get_mut(&(lab, digest)).unwrap();
-            changes[place].under_way_at = None;
-            let Ok(Response::Context(kept)) = outcome else { return };
-            if is_recorded {
-                for earlier in ended.into_iter().filter(|&it| it == 0 || kept == context) {
-                    changes[earlier].outranked_at.get_or_insert(world.now);
-                }
-                world.count(if kept == context { "corrections" } else { "contexts that stay" });
-            }
-            then(world);
-        });
+        Begun { context, file: (lab, digest), place, ended: is_recorded.then_some(ended) }
+    }
+
+    pub fn end_change(&mut self, begun: Begun, outcome: &Outcome) {
+        let own = self.contexts.change_mut(&begun);
+        own.under_way_at = None;
+        let (Ok(Response::Context(kept)), Some(ended)) = (outcome, begun.ended) else { return };
+        own.has_stray_copy = false;
+        let (changes, is_own) =
+            (self.contexts.changes.get_mut(&begun.file).unwrap(), *kept == begun.context);
+        for earlier in ended.into_iter().filter(|&it| it == 0 || is_own) {
+            changes[earlier].outranked_at.get_or_insert(self.now);
+        }
+        self.count(if is_own { "corrections" } else { "contexts that stay" });
     }
 
     pub fn read_names(&mut self, node: NodeId, after: u32) {
@@ -156,28 +215,30 @@ impl World {
         let read = move |world: &mut World| {
             let mut page = world.directory.state.ledger(lab, after)?;
             page.deposits.truncate(NAMES_PER_PAGE);
-            let contexts = page.deposits.iter().filter_map(|it| opened(node, it)).collect();
-            Ok((page, contexts))
+            let contexts =
+                page.deposits.iter().filter_map(|it| world.contexts.opened(node, it)).collect();
+            Ok(NamesPage { page, contexts, unnamed: Vec::new() })
         };
         self.call_directory(Host::Node(node), read, move |world, page| {
             world.send(node, Event::NamesRead(page))
         });
     }
 
-    pub fn record_contexts(
-        &mut self,
-        node: NodeId,
-        era: directory::Era,
-        all: Vec<(SealedName, VersionedContext)>,
-    ) {
-        let names = all.iter().map(|(_, it)| (it.digest, sealed(node, it))).collect();
+    pub fn record_contexts(&mut self, node: NodeId, era: directory::Era, all: Vec<ToSeal>) {
+        let seal = |ToSeal { record, context, lost, .. }| {
+            let lost = lost.map(|version| SealedName::of_parts(&[], Some((version, &[]))));
+            let name = context.map(|it| self.contexts.sealed(node, &it)).or(lost)?;
+            Some(RecordedDeposit { name, ..record })
+        };
+        let records = Vec::from_iter(all.into_iter().filter_map(seal));
+        let names = records.iter().map(|it| (it.digest, it.name.clone())).collect();
         let write = move |world: &mut World| {
             let outcome =
                 world.change_lab(world.nodes[node].lab, Some(era), LabChange::Name(names));
             outcome.map(|_| world.after_change(node))
         };
         self.call_directory(Host::Node(node), write, move |world, outcome| {
-            world.send(node, Event::ContextsRecorded(outcome))
+            world.send(node, Event::ContextsRecorded(outcome.map(|()| records)))
         });
     }
 
@@ -188,13 +249,49 @@ impl World {
     }
 
     /// What a batch that was sent `at` that time may take for the deposit's context.
-    fn possible_contexts(&self, lab: usize, digest: &Digest, at: Instant) -> Vec<&DepositContext> {
-        let has_lost_a_disk = self.promises[lab].has_lost_a_disk;
-        let is_lost = self.contexts.lost.contains(&(lab, *digest));
-        let changes = self.contexts.changes[&(lab, *digest)].iter();
-        let changes = changes.skip(usize::from(!has_lost_a_disk));
-        let stands = |it: &&Change| is_lost || it.outranked_at.is_none_or(|time| at <= time);
-        changes.filter(stands).map(|it| &it.context).collect()
+    pub fn possible_contexts(
+        &self,
+        lab: usize,
+        digest: &Digest,
+        at: Instant,
+    ) -> Vec<&DepositContext> {
+        let ContextModel { changes, lost, .. } = &self.contexts;
+        let heirs = |old: Digest| {
+            let is_heir = move |it: &Change| it.inherits.as_ref().is_some_and(|it| it.0 == old);
+            let all =
+                changes.iter().filter(move |(file, all)| file.0 == lab && all.iter().any(is_heir));
+            all.map(|(file, _)| file.1)
+        };
+        let first = usize::from(!self.promises[lab].has_lost_a_disk);
+        let (mut left, mut seen, mut possible) =
+            (vec![(*digest, &[][..], false)], BTreeSet::new(), vec![]);
+        while let Some(source @ (file, overruled, is_rival)) = left.pop() {
+            let is_lost = lost.contains(&(lab, file));
+            let stands = |(place, it): &(usize, &Change)| {
+                let is_latest = it.outranked_at.is_none_or(|time| at <= time);
+                is_lost || is_rival || is_latest && !overruled.contains(place)
+            };
+            if !seen.insert(source) {
+                continue;
+            }
+            for (_, change) in changes[&(lab, file)].iter().enumerate().skip(first).filter(stands) {
+                let Some((old, overruled)) = &change.inherits else {
+                    possible.push(&change.context);
+                    continue;
+                };
+                left.push((*old, if is_lost { &[] } else { overruled }, false));
+                // Two readings that are both searched are corrected apart.
+                left.extend(
+                    heirs(*old)
+                        .filter(|it| *it != file && it != digest)
+                        .map(|it| (it, &[][..], true)),
+                );
+            }
+            if is_rival {
+                left.extend(heirs(file).map(|it| (it, &[][..], true)));
+            }
+        }
+        possible
     }
 
     /// Whether an exact answer may be over this deposit, if it has a hit, and must be if it has none.
@@ -234,6 +331,7 @@ impl World {
                 } else if !self.possible_contexts(lab, &record.digest, self.now).contains(&searched)
                     || saved.map(|it| it.context.clone()).unwrap_or_default() != *searched
                 {
+                    trace!(self, "recovery: {} has {searched:?}", files::name(&record.digest));
                     return Some("a context is lost");
                 }
             }
@@ -247,7 +345,7 @@ impl World {
             }
         }
         let lacks = |record: &RecordedDeposit| {
-            let held = self.labs[lab].iter().find_map(|&node| opened(node, record));
+            let held = self.labs[lab].iter().find_map(|&node| self.contexts.opened(node, record));
             let held = held.map(|it| it.context).unwrap_or_default();
             let is_confirmed =
                 self.contexts.changes[&(lab, record.digest)][0].outranked_at.is_some();

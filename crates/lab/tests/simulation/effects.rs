@@ -50,7 +50,7 @@ impl World {
             Action::Record(era, mut deposit, basis) => {
                 let digest = deposit.digest;
                 if let Some(context) = running.machine.context_of(&digest) {
-                    deposit.name = crate::contexts::sealed(id, context);
+                    deposit.name = self.contexts.sealed(id, context);
                 }
                 self.call_directory(
                     host,

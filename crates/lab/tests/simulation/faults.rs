@@ -95,7 +95,7 @@ impl World {
         self.after(duration, Host::Outside, task);
     }
 
-    fn stop_for_a_while(&mut self, node: NodeId, loses_power: bool) {
+    pub fn stop_for_a_while(&mut self, node: NodeId, loses_power: bool) {
         self.stop_node(node, loses_power);
         self.later(move |world| world.start_node(node));
     }
@@ -199,7 +199,7 @@ impl World {
     }
 
     /// Searches still reach it.
-    fn isolate(&mut self, node: NodeId) {
+    pub fn isolate(&mut self, node: NodeId) {
         let peers = self.nodes[node].peers.iter().map(|&peer| Host::Node(peer));
         self.cut(Host::Node(node), &Vec::from_iter(peers.chain([Host::Directory])));
     }

@@ -117,7 +117,7 @@ impl World {
 
     /// An upload that `gives_up` leaves its context, and perhaps its file.
     fn keep_run(&mut self, node: NodeId, run: u8, file: (Digest, Provenance), gives_up: bool) {
-        self.give_context(node, file.0, move |world| {
+        self.give_context_to_run(node, file, move |world| {
             if !gives_up || world.random.random() {
                 world.store_file(node, file, move |world, is_stored| {
                     if is_stored && !gives_up {

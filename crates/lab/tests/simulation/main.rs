@@ -6,6 +6,7 @@
 
 mod checker;
 mod contexts;
+mod corrections;
 mod curators;
 mod directory_host;
 mod disk;
@@ -150,6 +151,14 @@ fn they_do_so_too_if_deposits_have_contexts() {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&1000), "too few {what}");
     }
     assert!(seeds() != USUAL_SEEDS || total.get("contexts given again") < Some(&30));
+}
+
+#[test]
+fn no_confirmed_context_is_undone_or_lost() {
+    let total = run_all(|seed| run_with(seed, World::plan_corrections).tally);
+    for what in ["corrections", "corrections applied again", "contexts inherited", "new keys"] {
+        assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
+    }
 }
 
 #[test]

@@ -2,19 +2,21 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
-use api::{ContextRecord, DepositList, DepositRecord};
-use client::{describe_context, printable};
+use anyhow::{Context, bail, ensure};
+use api::{ContextFields, ContextRecord, DepositList, DepositRecord, Problem};
+use client::{Error, Lab, describe_context, printable};
 use context::DepositContext;
 use futures::StreamExt;
 use serde_json::json;
 
 use crate::commands::withdraw::Deposit;
-use crate::depositor::{ContextFlags, LabChoice};
+use crate::depositor::{ContextFlags, ContextSource, LabChoice};
 use crate::output::{say, warn};
 
 /// The lab saves those that come together in one go.
 const CORRECTIONS_AT_ONCE: usize = 8;
+/// Each try but the first follows another change of the same context.
+const MAX_TRIES: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -51,20 +53,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     // All are checked before any is changed.
     let wanted = chosen.into_iter().map(|record| {
-        if corrects && record.context_lost {
-            let deposit = record.deposit;
-            warn(format_args!(
-                "warning: the lab lacks the latest context of deposit {deposit}, so check all its fields"
-            ));
-        }
-        let context = source.apply(&record.name, &DepositContext::from_map(&record.context)?)?;
-        anyhow::Ok((record, context.to_map()))
+        let is_lost = corrects && record.context_lost;
+        anyhow::Ok((record, corrected(record, &record.context, is_lost, &source)?))
     });
     let outcomes =
         wanted.collect::<Result<Vec<_>, _>>()?.into_iter().map(async |(record, context)| {
-            let DepositRecord { deposit, digest, .. } = record;
+            let deposit = &record.deposit;
             let saved = match corrects {
-                true => lab.set_context(*deposit, digest, &context).await.with_context(|| {
+                true => correct(&lab, record, context, &source).await.with_context(|| {
                     format!("the context of deposit {deposit} is not confirmed")
                 })?,
                 false => ContextRecord {
@@ -93,6 +89,41 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         say(json!({"lab": list.lab, "deposits": all}));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What the flags make of the deposit's `present` context.
+fn corrected(
+    DepositRecord { deposit, name, .. }: &DepositRecord,
+    present: &ContextFields,
+    is_lost: bool,
+    source: &ContextSource,
+) -> anyhow::Result<ContextFields> {
+    if is_lost {
+        warn(format_args!(
+            "warning: the lab lacks the latest context of deposit {deposit}, so check all its fields"
+        ));
+    }
+    Ok(source.apply(name, &DepositContext::from_map(present)?)?.to_map())
+}
+
+/// If the listed context was not the latest, the flags are applied to the one that is.
+async fn correct(
+    lab: &Lab,
+    record: &DepositRecord,
+    mut wanted: ContextFields,
+    source: &ContextSource<'_>,
+) -> anyhow::Result<ContextRecord> {
+    let mut seen = record.context_version.clone();
+    for _ in 0..MAX_TRIES {
+        match lab.set_context(record.deposit, &record.digest, &seen, &wanted).await {
+            Err(Error::Rejected(Problem { present: Some(present), .. })) => {
+                wanted = corrected(record, &present.context, present.context_lost, source)?;
+                seen = present.context_version;
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+    bail!("others keep changing it; try again")
 }
 
 fn find<'a>(deposit: &Deposit, list: &'a DepositList) -> anyhow::Result<&'a DepositRecord> {

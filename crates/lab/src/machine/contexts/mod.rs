@@ -1,6 +1,6 @@
 //! The contexts of the lab's deposits, as one node's ledger holds them.
 //!
-//! Each deposit's context is one value with a version, and the highest version counts. It is kept by
+//! Each deposit's context is one value with a [version](versions), and the highest version counts. It is kept by
 //! digest, so that it follows its file whatever number that has or gets. The nodes
 //! [pass it on](exchange), and the directory has [an encrypted copy](super::context_mirror), from which a node with
 //! an old disk learns what it lacks.
@@ -13,6 +13,7 @@
 //! [`lease`](super::lease): a node of three must hear a peer after a search has come.
 
 pub mod exchange;
+pub mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use library::Digest;
 use serde::{Deserialize, Serialize};
 
 use self::exchange::ChangeList;
+use self::versions::{EPOCH, copied};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionedContext {
@@ -31,10 +33,13 @@ pub struct VersionedContext {
     pub context: DepositContext,
 }
 
-/// A version's counter is odd until two nodes have it, and then goes up by one. So a change that
-/// reached only one disk can never outrank a later one that is confirmed.
-pub fn copied(version: ContextVersion) -> ContextVersion {
-    ContextVersion { counter: version.counter.saturating_add(version.counter % 2), ..version }
+/// What a curator is shown of a deposit's context.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ListedContext {
+    /// Nothing if the node lacks the latest.
+    pub context: Option<DepositContext>,
+    /// A correction that names this is refused once it has changed.
+    pub version: String,
 }
 
 #[derive(Default)]
@@ -88,13 +93,30 @@ impl Contexts {
         &self.table
     }
 
-    /// It outranks all that is known, and all that was written before the latest of so many `starts`
-    /// of the lab's nodes, which an old disk may have forgotten.
-    pub fn next_version(&self, digest: &Digest, starts: u64) -> ContextVersion {
-        let known = self.get(digest).map(|it| it.version).max(self.lacking.get(digest).copied());
-        let known = known.max(self.discarded.get(digest).copied());
-        let counter = copied(known.unwrap_or_default()).counter.max(starts << 32) | 1;
-        ContextVersion { counter, author: self.held.author() as u32 }
+    /// The highest version that the deposit is known to have had.
+    pub fn known(&self, digest: &Digest) -> Option<ContextVersion> {
+        let elsewhere = self.lacking.get(digest).max(self.discarded.get(digest));
+        self.get(digest).map(|it| it.version).max(elsewhere.copied())
+    }
+
+    /// Nothing if the node lacks a later one.
+    pub fn latest(&self, digest: &Digest) -> Option<&VersionedContext> {
+        self.get(digest).filter(|_| !self.lacking.contains_key(digest))
+    }
+
+    /// The one of these deposits with the highest known version, if any has a context.
+    pub fn highest(&self, all: impl Iterator<Item = Digest>) -> Option<Digest> {
+        all.filter_map(|it| Some((self.known(&it)?, it))).max().map(|(_, digest)| digest)
+    }
+
+    pub fn listed(&self, digest: &Digest) -> ListedContext {
+        let held = self.get(digest).filter(|_| !self.withdrawn.contains(digest));
+        let context = held.map(|it| it.context.clone()).unwrap_or_default();
+        let context = Some(context).filter(|_| !self.lacking.contains_key(digest));
+        let ContextVersion { counter, author } = copied(self.known(digest).unwrap_or_default());
+        // Whoever was not shown the fields has not seen what another node may have under this version.
+        let loss = if context.is_none() { "-lost" } else { "" };
+        ListedContext { context, version: format!("{counter:x}-{author:x}{loss}") }
     }
 
     /// Says whether it was news. `number` is that of its deposit, if that has one.
@@ -103,7 +125,7 @@ impl Contexts {
             return false;
         }
         self.held.insert(new.clone());
-        self.unnumbered.extend(number.is_none().then_some(new.digest));
+        self.unnumbered.extend((number.is_none() && new.digest != EPOCH).then_some(new.digest));
         if let Some(version) = self.lacking.remove(&new.digest) {
             self.expect(new.digest, version);
         }

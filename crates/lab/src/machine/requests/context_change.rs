@@ -1,7 +1,9 @@
 //! Giving a deposit its context, and correcting that. Both may be repeated. The steps:
 //!
-//! 1. The directory and enough peers are heard, so that the new version outranks every confirmed one.
-//! 2. It enters the ledger, and a second node copies it. From then on it is marked as [`copied`].
+//! 1. The directory and enough peers are heard, and the node [chooses](super::context_choice) what to
+//!    write. If no second node is known to have its [`Basis`], one copies that, and they are heard again.
+//! 2. It enters the ledger, and a second node copies it. From then on it is marked as [`copied`],
+//!    unless that node has a higher one. Then all begins again.
 //! 3. The directory is given it, encrypted.
 //! 4. It is [confirmed](super::confirmation), and the curator is told.
 //!
@@ -12,13 +14,16 @@ use std::time::Instant;
 
 use context::DepositContext;
 use directory::Era;
-use library::Digest;
+use spectra::shorten;
 
-use super::commit::refuse_removed;
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
+use super::context_choice::{Choice, choose, refuse_gone, to_outrank};
 use super::removal::digest_named;
-use crate::machine::contexts::{VersionedContext, copied};
+use crate::machine::contexts::VersionedContext;
+use crate::machine::contexts::versions::{Basis, copied};
+use crate::machine::inheritance::inherit;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
+use crate::machine::line_marks::LineMark;
 use crate::machine::protocol::{ContextOf, Response};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -26,16 +31,36 @@ use crate::machine::services::Services;
 use crate::machine::turn::Turn;
 
 enum Stage {
-    Hearing { read: Ticket, asked: Ticket, deadline: Instant },
-    Copying(VersionedContext, LedgerCopies),
+    Hearing {
+        read: Ticket,
+        asked: Ticket,
+        deadline: Instant,
+    },
+    Securing(Basis, Ticket, LedgerCopies),
+    /// Only a context that `is_own` is marked as copied. Any other may be that of a failed write.
+    Copying {
+        new: VersionedContext,
+        is_own: bool,
+        copies: LedgerCopies,
+    },
     Recording(VersionedContext, Instant),
     Confirming(VersionedContext, Era, Confirmation),
+}
+
+impl Stage {
+    fn hearing(read: Ticket, services: &mut Services, turn: &Turn) -> Stage {
+        let (asked, deadline) = (services.peers.ask_all(), turn.after(DIRECTORY_TIMEOUT));
+        Stage::Hearing { read, asked, deadline }
+    }
 }
 
 pub struct ContextChange {
     subject: ContextOf,
     context: DepositContext,
-    stage: Stage,
+    /// Two nodes had this before the latest hearing began.
+    secured: Basis,
+    /// Nothing if there is no context to give.
+    stage: Option<Stage>,
 }
 
 impl ContextChange {
@@ -45,9 +70,15 @@ impl ContextChange {
         services: &mut Services,
         turn: &Turn,
     ) -> ContextChange {
-        let (read, asked) = (services.reconciler.ticket(), services.peers.ask_all());
-        let stage = Stage::Hearing { read, asked, deadline: turn.after(DIRECTORY_TIMEOUT) };
-        ContextChange { subject, context, stage }
+        let epoch = Some(services.inventory.ledger().contexts().epoch());
+        let epoch = epoch.filter(|&it| it == copied(it)).unwrap_or_default();
+        // If the node is wrong about that, the replacement inherits before it is published.
+        let has_none = matches!(subject, ContextOf::Replacement { new, ref emptied, .. }
+            if emptied.is_empty()
+                && matches!(choose(&subject, new, &context, &services.inventory), Ok(Choice::Nothing)));
+        let stage =
+            (!has_none).then(|| Stage::hearing(services.reconciler.ticket(), services, turn));
+        ContextChange { subject, context, secured: Basis { epoch, ..Basis::default() }, stage }
     }
 
     pub fn step(
@@ -70,18 +101,20 @@ impl ContextChange {
         turn: &mut Turn,
     ) -> Result<Option<DepositContext>, Refusal> {
         loop {
-            if let Stage::Copying(it, _) | Stage::Recording(it, _) | Stage::Confirming(it, ..) =
-                &self.stage
+            let Some(stage) = &mut self.stage else { return Ok(Some(DepositContext::default())) };
+            if let Stage::Copying { new, .. }
+            | Stage::Recording(new, _)
+            | Stage::Confirming(new, ..) = stage
             {
-                refuse_removed(&it.digest, services.inventory.ledger())?;
+                refuse_gone(&self.subject, new.digest, &services.inventory)?;
             }
             let Services { inventory, saver, peers, reconciler, mirror, .. } = services;
-            self.stage = match &mut self.stage {
+            *stage = match stage {
                 &mut Stage::Hearing { read, asked, deadline } => {
-                    let Some(read) = reconciler.outcome(read, deadline, turn) else {
+                    let Some(outcome) = reconciler.outcome(read, deadline, turn) else {
                         return Ok(None);
                     };
-                    read.map_err(Refusal::Directory)?;
+                    outcome.map_err(Refusal::Directory)?;
                     let is_late = turn.has_reached(deadline);
                     match peers.have_given_contexts(asked) {
                         _ if inventory.ledger().has_left() => return Err(Refusal::Left),
@@ -90,15 +123,32 @@ impl ContextChange {
                         Some(true) | None if !is_late => return Ok(None),
                         _ => return Err(Refusal::NoPeer),
                     }
-                    self.enter(services, turn)?
+                    self.stage = self.enter(read, services, turn)?;
+                    continue;
                 }
-                Stage::Copying(new, copies) => {
+                &mut Stage::Securing(Basis { epoch, known }, read, copies) => {
                     if copies.outcome(inventory.ledger(), saver, peers, turn).transpose()?.is_none()
                     {
                         return Ok(None);
                     }
-                    new.version = copied(new.version);
-                    inventory.ledger_mut().take_context(new);
+                    self.secured = Basis { epoch: copied(epoch), known };
+                    inventory.ledger_mut().take_context(&VersionedContext::of_epoch(copied(epoch)));
+                    Stage::hearing(read, services, turn)
+                }
+                Stage::Copying { new, is_own, copies } => {
+                    if copies.outcome(inventory.ledger(), saver, peers, turn).transpose()?.is_none()
+                    {
+                        return Ok(None);
+                    }
+                    if *is_own {
+                        let highest = to_outrank(&self.subject, new.digest, inventory);
+                        if highest > new.version && highest != copied(new.version) {
+                            *stage = Stage::hearing(reconciler.ticket(), services, turn);
+                            continue;
+                        }
+                        new.version = copied(new.version);
+                        inventory.ledger_mut().take_context(new);
+                    }
                     if inventory.ledger().number_of(&new.digest).is_none() {
                         return Ok(Some(new.context.clone()));
                     }
@@ -134,27 +184,44 @@ impl ContextChange {
         }
     }
 
-    fn enter(&self, services: &mut Services, turn: &Turn) -> Result<Stage, Refusal> {
+    fn enter(
+        &self,
+        read: Ticket,
+        services: &mut Services,
+        turn: &Turn,
+    ) -> Result<Option<Stage>, Refusal> {
         let digest = match self.subject {
-            ContextOf::Upload(digest) => digest,
-            ContextOf::Deposit(name) => digest_named(name, services)?,
+            ContextOf::Upload(digest) | ContextOf::Replacement { new: digest, .. } => digest,
+            ContextOf::Deposit(name, _) => digest_named(name, services)?,
         };
         let Services { inventory, saver, peers, reconciler, .. } = services;
-        refuse_removed(&digest, inventory.ledger())?;
-        let contexts = inventory.ledger().contexts();
-        // A file that is sent again must not undo a correction.
-        let stays = |digest: &Digest| {
-            matches!(self.subject, ContextOf::Upload(_))
-                && inventory.ledger().number_of(digest).is_some()
-                && !contexts.lacking().contains_key(digest)
+        let choice = choose(&self.subject, digest, &self.context, inventory)?;
+        let ledger = inventory.ledger_mut();
+        let mut copy =
+            |ledger: &_| LedgerCopies::begin(Needed::Contexts, ledger, saver, peers, turn);
+        let (is_own, new) = match choice {
+            Choice::Nothing => return Ok(None),
+            Choice::Keep(held) => (held.context == self.context, held),
+            Choice::Inherit { old, source } => {
+                inherit(digest, old, source, ledger);
+                let Some(inherited) = ledger.contexts().get(&digest) else { return Ok(None) };
+                (false, inherited.clone())
+            }
+            Choice::Write(context, known) => {
+                let epoch = ledger.contexts().epoch_after(reconciler.starts());
+                let basis = Basis { epoch, known };
+                if !basis.is_secured_by(self.secured) {
+                    ledger.take_context(&VersionedContext::of_epoch(epoch));
+                    return Ok(Some(Stage::Securing(basis, read, copy(ledger))));
+                }
+                if let ContextOf::Replacement { old, .. } = &self.subject {
+                    ledger.mark(LineMark::Inherits(digest, shorten(old)));
+                }
+                let version = ledger.contexts().next_version(basis);
+                (true, VersionedContext { digest, version, context })
+            }
         };
-        let new =
-            contexts.get(&digest).filter(|it| stays(&it.digest)).cloned().unwrap_or_else(|| {
-                let version = contexts.next_version(&digest, reconciler.starts());
-                VersionedContext { digest, version, context: self.context.clone() }
-            });
-        inventory.ledger_mut().take_context(&new);
-        let copies = LedgerCopies::begin(Needed::Contexts, inventory.ledger(), saver, peers, turn);
-        Ok(Stage::Copying(new, copies))
+        ledger.take_context(&new);
+        Ok(Some(Stage::Copying { new, is_own, copies: copy(ledger) }))
     }
 }

@@ -8,6 +8,7 @@ pub mod commit;
 pub mod comparison;
 mod confirmation;
 pub mod context_change;
+mod context_choice;
 pub mod policy_change;
 mod removal;
 mod settlement;

@@ -50,6 +50,7 @@ fn compared(deposits: &[(Option<bool>, bool)], provenance: Provenance) -> Compar
         let (record, is_lost) = (record(number), shares_spectra.is_none());
         let deposit = ListedDeposit {
             record: RecordedDeposit { reading: Reading::new(1, provenance), ..record },
+            context_version: String::new(),
             is_retired: false,
             is_withdrawn: false,
             is_lost,

@@ -1,0 +1,75 @@
+//! How a new context gets a version that outranks every earlier write, even one that failed and is
+//! only on a disk which nobody can reach.
+//!
+//! The upper half of a counter is the lab's *epoch*, and the lower half counts the changes. A counter
+//! is odd until two nodes have it, and then goes up by one. **A node builds only on a [`Basis`] that
+//! a second node has.** So any later writer hears of that basis, and its confirmed version is higher
+//! than the odd one which the failed write has left.
+//!
+//! The epoch follows the count of the nodes' starts, since any start may be on a disk that has
+//! forgotten a basis. A restore sets that count back, so the ledgers keep the epoch too.
+
+use directory::ContextVersion;
+use library::Digest;
+
+use super::{Contexts, VersionedContext};
+
+/// The epoch is kept as the version of this digest's empty context. So it is saved and passed on as
+/// any context is, even by nodes of 0.3.0. Ledgers have these bytes, so they must never change.
+pub const EPOCH: Digest = *b"\0\0\0\0\0\0\0\0\0\0\0the epoch of contexts";
+
+pub fn copied(version: ContextVersion) -> ContextVersion {
+    ContextVersion { counter: version.counter.saturating_add(version.counter % 2), ..version }
+}
+
+/// The reverse of [`copied`].
+pub fn uncopied(version: ContextVersion) -> ContextVersion {
+    ContextVersion { counter: version.counter.saturating_sub(1) | 1, ..version }
+}
+
+/// It is higher for a context that has been changed more often.
+pub fn changes(version: ContextVersion) -> u32 {
+    copied(version).counter as u32
+}
+
+/// What a new version is built on.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Basis {
+    pub epoch: ContextVersion,
+    pub known: ContextVersion,
+}
+
+impl Basis {
+    /// Whether two nodes have it, if they have `secured`.
+    pub fn is_secured_by(self, secured: Basis) -> bool {
+        self.epoch == secured.epoch
+            && (self.known == copied(self.known) || self.known == secured.known)
+    }
+}
+
+impl Contexts {
+    pub fn epoch(&self) -> ContextVersion {
+        self.get(&EPOCH).map(|it| it.version).unwrap_or_default()
+    }
+
+    /// The epoch after so many `starts` of the lab's nodes.
+    pub fn epoch_after(&self, starts: u64) -> ContextVersion {
+        let (known, counter) = (self.epoch(), starts << 32 | 1);
+        if known.counter >= counter { known } else { self.signed(counter) }
+    }
+
+    pub fn next_version(&self, Basis { epoch, known }: Basis) -> ContextVersion {
+        let epoch = epoch.counter.max(known.counter) >> 32;
+        self.signed(epoch << 32 | u64::from(changes(known)) | 1)
+    }
+
+    fn signed(&self, counter: u64) -> ContextVersion {
+        ContextVersion { counter, author: self.held.author() as u32 }
+    }
+}
+
+impl VersionedContext {
+    pub(crate) fn of_epoch(version: ContextVersion) -> VersionedContext {
+        VersionedContext { digest: EPOCH, version, context: Default::default() }
+    }
+}
