@@ -586,6 +586,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
+| S16 | [After `lab settle`, two nodes handed the losing record back to each other](S16-two-nodes-hand-a-losing-record-back.md) |
 | K60 | [`lab settle` undid a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
 | S4, O2, P12 | [After a new key, a lost disk lost contexts or names](S4-new-key-loses-contexts-and-names.md) |
 | S3, N2, S9 | [`--replace` lost the context, or brought back an earlier one](S3-replacement-takes-the-wrong-context.md) |

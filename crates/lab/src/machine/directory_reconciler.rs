@@ -90,6 +90,8 @@ pub struct DirectoryReconciler {
     dispute: Option<Dispute>,
     /// How many records the ledger had when the latest read began.
     count_before_read: u32,
+    /// The record that a peer's has outranked since the latest read.
+    outranked: Option<RecordedDeposit>,
     /// An operator's word that the directory has not been told yet.
     settlement: Option<Settlement>,
     /// How often the lab's nodes had started at the latest read, if there has been one.
@@ -114,6 +116,14 @@ impl DirectoryReconciler {
     pub fn allows_copy(&self, digest: &Digest, ledger: &Ledger) -> bool {
         self.standing.numbered_in.is_some()
             || ledger.number_of(digest).is_none_or(|number| number <= ledger.published())
+    }
+
+    /// Whether these records of a peer would bring back one that has just been given up. Two nodes
+    /// could hand it to each other for ever.
+    pub fn awaits_better_than(&self, records: &[RecordedDeposit], ledger: &Ledger) -> bool {
+        let key = |it: &RecordedDeposit| (it.number, it.digest, it.reading.provenance);
+        let outranked = self.outranked.as_ref().filter(|it| ledger.count() < it.number);
+        outranked.is_some_and(|own| records.iter().any(|it| key(it) == key(own)))
     }
 
     pub fn standing(&self) -> LedgerTrust {
@@ -262,6 +272,7 @@ impl DirectoryReconciler {
         let Stage::Reading(read) = std::mem::take(&mut self.stage) else {
             unreachable!("only a read that began can end")
         };
+        self.outranked = None;
         let mut page = match page {
             Ok(page) => page,
             Err(error) => return self.on_error(error, inventory, turn),
@@ -330,7 +341,9 @@ impl DirectoryReconciler {
         if let Some(number) = peers.outranked_at(ticket) {
             let ledger = inventory.ledger();
             if agreed_count(page).max(ledger.published()) < number && number <= ledger.count() {
+                self.outranked = ledger.record(number).cloned();
                 inventory.truncate(number - 1, turn);
+                peers.ask_all();
             }
             let reason = "another of the lab's nodes has later records";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);

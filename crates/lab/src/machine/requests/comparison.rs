@@ -10,6 +10,9 @@ use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
 pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> LedgerAgreement {
+    if services.reconciler.awaits_better_than(&theirs.records, services.inventory.ledger()) {
+        return LedgerAgreement::Lacks;
+    }
     let counts = |ledger: &Ledger| (ledger.count(), ledger.published());
     let before = counts(services.inventory.ledger());
     let merged = merge(&mut services.inventory, theirs, turn);
