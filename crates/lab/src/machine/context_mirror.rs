@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use directory::{ContextVersion, DepositPage, DirectoryError, Era, RecordedDeposit};
+use directory::{DirectoryError, Era, RecordedDeposit};
 use library::Digest;
 
 use super::contexts::VersionedContext;
@@ -17,34 +17,13 @@ use super::directory_reconciler::DirectoryReconciler;
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::peers::Peers;
-use super::protocol::{Action, PeerId};
+use super::protocol::{Action, NamesPage, PeerId, ToSeal};
 use super::rounds::{Rounds, Ticket};
 use super::turn::{RETRY, Turn};
 
 const WRITTEN_AT_ONCE: usize = 128;
 /// A context that only a peer's key opens is tried again after this long, if no peer has sent it.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(30);
-
-/// One page of the lab's records, and what the node's present keys make of it.
-#[derive(Clone, Debug)]
-pub struct NamesPage {
-    pub page: DepositPage,
-    pub contexts: Vec<VersionedContext>,
-    /// The deposits whose names they do not open.
-    pub unnamed: Vec<Digest>,
-}
-
-/// What the directory is to keep with a record. Its name is sealed anew only if no key opens it.
-#[derive(Clone, Debug)]
-pub struct ToSeal {
-    pub record: RecordedDeposit,
-    pub context: Option<VersionedContext>,
-    /// The node lacks the context, so the directory gets only this version. It is below that of any
-    /// confirmed copy, and so takes the place of none.
-    pub lost: Option<ContextVersion>,
-    /// Otherwise it is left out if the keys open all of the record by now.
-    pub is_due: bool,
-}
 
 #[derive(Default)]
 pub struct ContextMirror {
@@ -284,7 +263,7 @@ fn keep_most_changed(one: VersionedContext, other: VersionedContext, ledger: &mu
 
 #[cfg(test)]
 mod tests {
-    use directory::{Reading, SealedName};
+    use directory::{ContextVersion, DepositPage, Reading, SealedName};
     use net::DualClockInstant;
 
     use super::*;

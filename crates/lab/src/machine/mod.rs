@@ -67,7 +67,6 @@ use search::{Decisions, Lease, PolicyVersion};
 use spectra::ShortDigest;
 
 pub use self::agreements::Agreement;
-pub use self::context_mirror::{NamesPage, ToSeal};
 pub use self::contexts::{ListedContext, VersionedContext};
 pub use self::dispute::name_of_side;
 use self::inventory::Inventory;

@@ -2,14 +2,14 @@
 
 use context::{DepositContext, Field};
 use directory::{
-    DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit, Restoration,
-    RetirementNotice, Settlement,
+    ContextVersion, DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit,
+    Restoration, RetirementNotice, Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 use spectra::{Provenance, ShortDigest};
 
-use super::context_mirror::{NamesPage, ToSeal};
+use super::contexts::VersionedContext;
 use super::ledger::Fact;
 use super::refusal::Refusal;
 use super::sync_message::SyncMessage;
@@ -213,6 +213,27 @@ pub enum Action {
     Discard(Vec<Digest>),
     /// Ends in [`Event::Erased`].
     Erase(LogOrIndex, Vec<Digest>),
+}
+
+/// One page of the lab's records, and what the node's present keys make of it.
+#[derive(Clone, Debug)]
+pub struct NamesPage {
+    pub page: DepositPage,
+    pub contexts: Vec<VersionedContext>,
+    /// The deposits whose names they do not open.
+    pub unnamed: Vec<Digest>,
+}
+
+/// What the directory is to keep with a record. Its name is sealed anew only if no key opens it.
+#[derive(Clone, Debug)]
+pub struct ToSeal {
+    pub record: RecordedDeposit,
+    pub context: Option<VersionedContext>,
+    /// The node lacks the context, so the directory gets only this version. It is below that of any
+    /// confirmed copy, and so takes the place of none.
+    pub lost: Option<ContextVersion>,
+    /// Otherwise it is left out if the keys open all of the record by now.
+    pub is_due: bool,
 }
 
 /// What brings the directory in line with the node's ledger.
