@@ -30,9 +30,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K4, K5, K6, K10 | [A copy of a run is saved as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
-| Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skips deposits in silence](Q1-after-skips-renumbered-deposits.md) |
-| Q4 | [A repair mixes two contexts of a deposit, and the top k fits neither](Q4-repair-mixes-two-contexts.md) |
-| H8 | [A node that has not caught up answers `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
 | K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
@@ -474,6 +471,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F562 | [A backup that an earlier release wrote can give a receipt's number to another file](F562-old-backup-publishes-a-false-record.md) |
 | F638 | [After everything went back, a forged hint let a pin of the lost history through](F638-forged-hint-lets-an-old-pin-through.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt](K2-settling-drops-a-receipt.md) |
+| Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skipped deposits in silence](Q1-after-skips-renumbered-deposits.md) |
+| Q4 | [A repair mixed two contexts of a deposit](Q4-repair-mixes-two-contexts.md) |
+| H8 | [A node that had not caught up answered `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

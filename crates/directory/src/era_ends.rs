@@ -28,6 +28,11 @@ impl EraEnds {
         counts.for_each(|published| *published = count.min(*published));
     }
 
+    /// The counts with which an era began that has ended, or else is the current one.
+    pub fn before(&self, era: Era) -> Option<&BTreeMap<String, u32>> {
+        self.0.iter().take_while(|(ended, _)| *ended != era).last().map(|(_, published)| published)
+    }
+
     /// Nothing if the era is forgotten, or of another history.
     pub fn of(&self, era: Era) -> Option<&BTreeMap<String, u32>> {
         self.0.iter().find(|(ended, _)| *ended == era).map(|(_, published)| published)

@@ -54,8 +54,12 @@ fn show(
     PeaksFetch { researcher, deposit, index, .. }: PeaksFetch,
     searchable: &Searchable,
 ) -> PeaksReply {
-    if deposit > searchable.through || searchable.retired.contains(&deposit) {
+    if searchable.retired.contains(&deposit) {
         return PeaksReply::NotHeld;
+    }
+    // Only the gateway, which has just read the directory, can tell that there is no such deposit.
+    if deposit > searchable.through {
+        return PeaksReply::Unavailable;
     }
     let Some(peaks) = searchable.snapshot.peaks_of(deposit, index) else {
         return PeaksReply::NotHeld;

@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{DeclineCause, Declined, DepositContexts, OmittedList, Status};
-use search::{Answer, Decline, EraId, Member, Reason};
+use search::{Answer, Decline, Member, Reason};
 use serde::{Serialize, Serializer};
 use spectra::HitRef;
 
 use super::contexts::deposits;
+use super::era_name::EraName;
 use super::retired::RetiredLists;
 
 /// What an answer says about the gateway's view, to which its batch was pinned.
@@ -16,7 +17,6 @@ use super::retired::RetiredLists;
 pub struct ViewFacts {
     /// The list of members was not fresh.
     pub is_stale: bool,
-    pub era: EraId,
 }
 
 #[derive(Serialize)]
@@ -128,6 +128,7 @@ fn coverage(
     let covered = covered.map(|(member, _)| member);
     let RetiredLists { listed, omitted } = RetiredLists::of(covered.clone());
     Coverage {
+        era: EraName::of(answer.era, covered.clone()).to_string(),
         covered: Counts(covered),
         missing: (answer.missing.iter())
             .map(|(&rank, reason)| (&*member(rank).name, reason.to_string()))
@@ -136,7 +137,6 @@ fn coverage(
         retired_omitted: omitted,
         stale_members: view.is_stale,
         declined: declined(answer),
-        era: format!("{:016x}", view.era.0),
     }
 }
 

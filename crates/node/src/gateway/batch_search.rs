@@ -95,7 +95,7 @@ pub(super) async fn search(
     let pinning = Pinning::new(params, packed, selection, cut_off, Instant::now());
     let mut pinner = Pinner::new(gateway, pinning);
     let (batch, footing) = pinner.next_pins().await?;
-    let (era, bytes) = (batch.params.era, usual_answer_bytes(&batch, &ids) + selection_bytes);
+    let bytes = usual_answer_bytes(&batch, &ids) + selection_bytes;
     caller.memory.resize(bytes).map_err(out_of_memory)?;
     let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
     let room = batch.params.is_costly().then(admit).transpose()?;
@@ -118,7 +118,7 @@ pub(super) async fn search(
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);
     }
-    Ok(Searched { answer, ids, view: ViewFacts { is_stale, era } })
+    Ok(Searched { answer, ids, view: ViewFacts { is_stale } })
 }
 
 /// Until the level has risen, an aggregator on the way may not know a new option.

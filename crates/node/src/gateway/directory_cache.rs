@@ -150,10 +150,9 @@ pub(super) async fn follow(
         has_warned = false;
         let Withheld { unproven, damaged } =
             seen.on_page(&mut delta, reader.feed.unplaced_labs()).await;
-        let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
-        gateway.latest_era.send_if_modified(note_era);
-
         held.merge(&delta.revocations);
+        gateway.numbering.send_if_modified(|numbering| numbering.note(&delta, &held));
+
         let (era, read) = (EraId(delta.cursor.era.number()), delta.complete.then_some(read));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();

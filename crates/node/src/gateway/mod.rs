@@ -11,6 +11,7 @@ mod contexts;
 mod deadline;
 mod directory_cache;
 mod directory_reads;
+mod era_name;
 mod fair_share;
 mod freshness;
 mod gzip;
@@ -40,7 +41,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::tree::{self, Parents, Seeker, Tree, Uplink, Wishes};
 use directory::{
-    DirectoryClient, Era, HeldRevocations, News, NodeStatus, NoticeBoard, SeenHistories, check_in,
+    DirectoryClient, HeldRevocations, News, NodeStatus, NoticeBoard, SeenHistories, check_in,
 };
 use net::http::HttpListener;
 use net::http::Monitored;
@@ -53,7 +54,7 @@ use self::absences::Absences;
 use self::batch_counts::BatchCounts;
 use self::directory_cache::DirectoryCache;
 use self::directory_reads::DirectoryReads;
-use self::renumbering::History;
+use self::renumbering::{History, Numbering};
 use self::resource_shares::ResourceShares;
 use self::roll_call::RollCalls;
 use self::top_hit_counts::TopHitCounts;
@@ -71,7 +72,7 @@ struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
     directory_reads: DirectoryReads,
     /// That of the latest page that was read, which the view may not have yet.
-    latest_era: watch::Sender<Era>,
+    numbering: watch::Sender<Numbering>,
     history: RwLock<History>,
     driver: Arc<Driver<Waiters>>,
     shares: ResourceShares,
@@ -98,7 +99,7 @@ pub async fn run(
         directory: DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
-        latest_era: watch::Sender::default(),
+        numbering: watch::Sender::default(),
         history: RwLock::default(),
         driver: Driver::start(Waiters::new(&node.tuning), notices.clone()),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
@@ -111,7 +112,7 @@ pub async fn run(
     tokio::spawn(renumbering::follow(
         gateway.clone(),
         DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
-        gateway.latest_era.subscribe(),
+        gateway.numbering.subscribe(),
     ));
     tokio::spawn(directory_cache::follow(
         gateway.clone(),

@@ -42,7 +42,7 @@ pub(super) async fn peaks(
     let not_held =
         || Problem::not_found(format!("{lab} holds no entry {index} in deposit {deposit}"));
     // The lab itself may not have heard of a retirement yet.
-    if member.retired.contains(&deposit) {
+    if member.retired.contains(&deposit) || member.is_confirmed && deposit > member.deposits {
         return Err(not_held());
     }
 

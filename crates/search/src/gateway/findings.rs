@@ -10,7 +10,8 @@
 //! A lab is covered once every spectrum is settled for it. Nothing else is assumed of a threshold or
 //! a pin, so a wrong one costs a second request, and never a right answer.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitAnd;
 
 use spectra::{HitRef, SearchOptions};
@@ -158,6 +159,45 @@ impl Findings {
             disowned.extend(covers.extract_if(.., |(lab, _)| is_meant(lab)).map(|(lab, _)| lab));
         }
         self.counts.retain(|lab, _| !is_meant(lab));
+    }
+
+    /// A pin has no version of the contexts, so a filter may have let a deposit into one reply of a
+    /// lab and kept it out of another. Of these `labs`, that voids the reply which was asked for first.
+    pub fn disown_other_contexts(&mut self, labs: &[u16], params: &BatchParams) {
+        if labs.is_empty() {
+            return;
+        }
+        let (labs, mut void) = (BTreeSet::from_iter(labs), BTreeSet::new());
+        let mut hits_by_lab = BTreeMap::<_, Vec<_>>::new();
+        for (place, part) in self.parts.iter().enumerate() {
+            for (number, hit) in part.hits.iter().filter(|(_, hit)| labs.contains(&hit.lab)) {
+                hits_by_lab.entry(hit.lab).or_default().push((place, usize::from(number), hit));
+            }
+        }
+        for (place, part) in self.parts.iter().enumerate() {
+            let round = &self.rounds[part.round];
+            let kth =
+                LazyCell::new(|| part.hits.thresholds(params.spectra.into(), &params.options));
+            for &(lab, searched) in &part.covers {
+                let all = hits_by_lab.get(&lab).into_iter().flatten();
+                let own = all.clone().filter(|(of, ..)| *of == place);
+                let shown = BTreeSet::from_iter(own.map(|(.., hit)| hit.deposit));
+                let lacking = all.filter(|&&(other, number, hit)| {
+                    hit.score >= round.thresholds[number].max(kth[number])
+                        && hit.deposit <= searched
+                        && !shown.contains(&hit.deposit)
+                        && !is_retired(&round.pins, hit)
+                        && !self.parts[other].disowned.contains(&lab)
+                });
+                let first =
+                    |other: usize| (part.round, place).min((self.parts[other].round, other));
+                void.extend(lacking.map(|&(other, ..)| (first(other).1, lab)));
+            }
+        }
+        for (place, lab) in void {
+            self.parts[place].covers.retain(|(covered, _)| *covered != lab);
+            self.parts[place].disowned.push(lab);
+        }
     }
 
     pub fn labs_with_ceilings(&self) -> usize {

@@ -159,6 +159,9 @@ impl Answer {
     pub fn follow_labs_ahead(&self, view: &mut View) {
         for (pinned, named) in &self.labs_ahead {
             view.note_ahead(pinned, named.history, &named.retired);
+            if named.is_of_another_era {
+                view.doubt_word_of(pinned.id);
+            }
         }
     }
 

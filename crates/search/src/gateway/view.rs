@@ -253,6 +253,11 @@ impl View {
         }
     }
 
+    /// What the lab has vouched for may have the numbers of another era.
+    pub fn doubt_word_of(&mut self, lab: LabId) {
+        self.entries_to_correct(lab).for_each(|member| member.is_confirmed = false);
+    }
+
     /// The directory has spoken again.
     pub fn forget_leased(&mut self) {
         self.leased = None;

@@ -1,5 +1,7 @@
 //! What a gateway asks, and keeps, when a lab's pin changes while a batch is under way.
 
+mod eras;
+mod filtered;
 mod guessed;
 mod tentative;
 mod vouched;

@@ -12,7 +12,9 @@ use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
 use crate::protocol::count::form_bytes;
 use crate::tuning::ms;
-use crate::{AnswerRoster, Batch, Count, Hits, Member, Named, Outcome, Reason, Reply, Request};
+use crate::{
+    AnswerRoster, Batch, Count, EraId, Hits, Member, Named, Outcome, Reason, Reply, Request,
+};
 
 /// A lab is asked at most so often for one batch.
 const MOST_TRIES: u8 = 5;
@@ -26,6 +28,8 @@ const TIME_PER_FORM_BYTE: Duration = Duration::from_nanos(160);
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
+    /// That of the pins which it rests on. The counts of its confirmed members hold in it.
+    pub era: EraId,
     pub roster: AnswerRoster,
     /// By ordinal. Every other member is covered, at its count in the roster.
     pub missing: BTreeMap<u16, Reason>,
@@ -137,7 +141,10 @@ impl PendingBatch {
         let rounds = &self.findings.rounds;
         let Ok(round) = rounds.binary_search_by_key(&fanout, |round| round.fanout) else { return };
         let (mut covers, mut disowned) = (Vec::with_capacity(reply.outcomes.len()), Vec::new());
+        let is_filtered = self.batch.params.context.as_ref().is_some_and(|it| !it.keeps_all());
+        let mut heard_twice = Vec::new();
         for &(lab, outcome) in reply.outcomes.iter().filter(|(_, it)| *it != Outcome::Late) {
+            heard_twice.extend((is_filtered && self.labs[lab].searched.is_some()).then_some(lab));
             match self.hear(round, lab, outcome, &reply) {
                 Some(deposits) => covers.push((lab, deposits)),
                 None => disowned.extend((outcome == Outcome::Covered).then_some(lab)),
@@ -147,6 +154,7 @@ impl PendingBatch {
         self.cut_off -= writing.min(self.cut_off - self.earliest_cut_off);
         self.is_plain &= reply.named.is_empty();
         self.findings.add(round, reply, (covers, disowned), &self.batch.params.options);
+        self.findings.disown_other_contexts(&heard_twice, &self.batch.params);
         self.has_news = true;
     }
 
@@ -328,7 +336,10 @@ impl PendingBatch {
         };
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);
-        (Answer { roster, missing, hits, counts, labs_ahead }, hindsight)
+        (
+            Answer { era: self.batch.params.era, roster, missing, hits, counts, labs_ahead },
+            hindsight,
+        )
     }
 }
 
