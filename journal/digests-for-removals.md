@@ -31,11 +31,23 @@ as soon as each lab has confirmed the era. If the lab's records do not begin wit
 The lab reads the directory before every withdrawal, so it has the mark in time, and answers 428. The directory itself refuses `admin retire` without `--digest`,
 and compares the digest inside the log's entry. `withdraw NUMBER` used to look the digest up and send it, which proves nothing, so it refuses too.
 
+## When nobody knows
+
+That mark needs a gateway which has saved what it saw, and has run since. [K1](bugs/K1-bare-number-removes-another-deposit.md) has six scenes without one. So the burden was turned round:
+after each era a lab's later numbers are in doubt, until a node whose process outlived that era says otherwise. A disk proves nothing, since it may have gone back too.
+
+| Option | Why not |
+|---|---|
+| Ask the running nodes at each removal | A rolling restart would put every number in doubt |
+| A sealed record for each word | Every node would keep 2,000 more records for each restart |
+| Keep the doubt at the lab | A lost disk would forget it, or else put all numbers in doubt, and `admin retire` could not see it |
+| **A count for each lab in the directory's state, which one command clears** | Chosen. A restart costs one entry for each 1,000 labs |
+
 ## Limits
 
-- If every gateway's disk went back too, nobody knows, and a number alone still works.
-- The mark comes one read of the directory after the lab's confirmation, and only once a gateway runs.
-- A gateway saves once a second. If all of them crash, the deposits of their last second or two leave no trace.
+- Below level 16 there is only the mark.
+- A node that kept running vouches by what it has seen. If it was cut off from the lost deposits, and every node that saw them went back, it is wrong ([K56](bugs/K56-loss-that-no-gateway-saw.md)).
+- A lab that the backup does not know has no doubt.
 
 The tests are in `custody/renumbering.rs`.
 

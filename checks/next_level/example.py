@@ -137,11 +137,11 @@ FORMAT = [
             header_of(if level >= NEXT_LEVEL { NEXT_FORMAT } else { THIS_FORMAT })
         }"""),
     instead_of("directory", ["fn write_until_saved", "file::header()"], "file::header_at(self.endpoint.level().in_force())"),
-    instead_of("directory", ["pub struct Applied", "fn encode("], "fn encode_first_record("),
-    instead_of("directory", ["pub struct Applied", "fn decode("], "fn decode_first_record("),
+    instead_of("directory", ["pub struct Applied", "fn encode("], "fn encode_earlier_records("),
+    instead_of("directory", ["pub struct Applied", "fn decode("], "fn decode_earlier_records("),
     beside("directory", "pub struct Applied", """
         fn encode(applied: &Applied) -> Vec<u8> {
-            let (mut bytes, level) = (encode_first_record(applied), applied.state.level());
+            let (mut bytes, level) = (encode_earlier_records(applied), applied.state.level());
             if level >= NEXT_LEVEL {
                 bytes.splice(..file::header().len(), file::header_at(level));
                 file::push_record(&mut bytes, &applied.state.announcement);
@@ -150,9 +150,9 @@ FORMAT = [
         }
 
         fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-            let Some(mut applied) = decode_first_record(bytes)? else { return Ok(None) };
+            let Some(mut applied) = decode_earlier_records(bytes)? else { return Ok(None) };
             if let (NEXT_FORMAT.., mut records) = file::body(bytes)? {
-                file::take_record::<()>(&mut records);
+                (0..2).for_each(|_| _ = file::take_record::<()>(&mut records));
                 let Some(announcement) = file::take_record(&mut records) else { return Ok(None) };
                 applied.state.announcement = announcement;
             }

@@ -8,7 +8,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
-| K1 | [After a restore, a bare number withdraws another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -474,6 +473,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q1, Q2, Q3, N1, H1 | [After a restore, `--after` skipped deposits in silence](Q1-after-skips-renumbered-deposits.md) |
 | Q4 | [A repair mixed two contexts of a deposit](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that had not caught up answered `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
+| K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

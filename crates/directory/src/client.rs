@@ -6,6 +6,7 @@ mod losses;
 mod own_lab;
 mod registering;
 pub mod spreading;
+mod vouching;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -41,6 +42,7 @@ const MAX_REVOCATIONS_AT_ONCE: usize = 256;
 pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 
 struct Shared {
+    endpoint: Endpoint,
     replicas: Replicas,
     links: Vec<Client<Request, Response>>,
     preferred: AtomicUsize,
@@ -56,6 +58,7 @@ impl DirectoryClient {
             preferred: AtomicUsize::new(rand::random_range(0..replicas.count().max(1))),
             links: replicas.slots().map(link).collect(),
             replicas,
+            endpoint,
             paging: Mutex::default(),
         };
         DirectoryClient(Arc::new(shared), None)

@@ -115,6 +115,11 @@ impl Eras {
         self.ended.values().copied().max().unwrap_or(0)
     }
 
+    /// Its last revision, if it has ended in this history.
+    pub fn end_of(&self, era: Era) -> Option<u64> {
+        self.ended.get(&era).copied()
+    }
+
     pub fn ended(&self) -> impl Iterator<Item = Era> {
         self.ended.keys().copied()
     }

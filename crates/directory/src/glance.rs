@@ -103,7 +103,7 @@ impl Command {
             | Command::ChangeRecords { change: RecordsChange::ByLab(_, change), .. } => {
                 (*change != LabChange::Leave).then(Vec::new)
             }
-            Command::BeginEra(_) | Command::NoteLoss(_) => Some(Vec::new()),
+            Command::BeginEra(_) | Command::NoteLoss(_) | Command::Vouch { .. } => Some(Vec::new()),
             Command::RevokeAgain(all) => {
                 let each: Option<Vec<_>> = all.iter().map(Revocation::touches_only).collect();
                 Some(each?.concat())

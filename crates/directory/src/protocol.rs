@@ -1,5 +1,6 @@
 //! What a node may ask of a replica.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub enum Request {
     Drain { what: String, is_region: bool, drain: bool },
     Goodbye,
     OwnLab,
+    Vouch { since: Era, era: Era, labs: Vec<LabId> },
+    NumbersInDoubt,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub enum Reply {
     Chart(Arc<Chart>),
     Draining(Vec<DrainState>),
     OwnLab(Box<OwnLab>),
+    NumbersInDoubt(Option<Range<u32>>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

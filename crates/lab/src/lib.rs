@@ -106,6 +106,7 @@ pub async fn run(
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));
+    tokio::spawn(curators::bare_numbers::vouch_forever(id, driver.clone(), directory.clone()));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 

@@ -65,6 +65,19 @@ impl FromStr for Deposit {
 }
 
 impl Deposit {
+    /// For a command that shows nobody the deposit's name before it acts.
+    pub fn refuse_number_in_doubt(&self, list: &DepositList) -> anyhow::Result<()> {
+        match (self, list.first_in_doubt) {
+            (Deposit::Number(number), Some(first)) if first <= *number => bail!(
+                "number {number} was given after the lab, the directory and all gateways were down \
+                 together. If they were restored, an earlier deposit may have had it, so nothing was \
+                 changed. Name the deposit by its digest, from its receipt or from `spectramesh lab \
+                 deposits`"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// A deposit that is named by digest may be absent, because a restore has made the lab forget it,
     /// or because it has no number yet.
     fn find_in<'a>(&self, list: &'a DepositList) -> anyhow::Result<Option<&'a DepositRecord>> {
@@ -254,6 +267,9 @@ fn confirm<'a>(
             }
             continue;
         };
+        if !arguments.confirmation.is_needed() {
+            deposit.refuse_number_in_doubt(list)?;
+        }
         let DepositRecord { deposit, name, spectra, digest, withdrawn, .. } = record;
         let name = printable(if *withdrawn { "withdrawn already" } else { name });
         eprintln!("Deposit {deposit}: {name}, {spectra} spectra, digest {digest:.SHORT_DIGEST$}");

@@ -95,3 +95,30 @@ async fn a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest()
     assert_eq!(refusal_of(&lab, &format!("admin retire {LAB} 2")), None);
     assert_eq!(curator.delete("deposits/3").await, 200);
 }
+
+#[tokio::test]
+async fn a_number_given_after_all_were_down_needs_its_digest_and_an_earlier_one_does_not() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let backup = lab.back_up_directory();
+    for node in [GATEWAY, "gateway-0-1", LAB] {
+        lab.mesh.kill(node);
+    }
+    lab.restore_directory(backup);
+    lab.reboot(LAB, |_| {});
+    lab.mesh.restart(GATEWAY).unwrap();
+    let second = curator.save("name=2.mgf", file(2)).await;
+    lab.await_covered(&[1, 2]).await;
+
+    // Those that outlive a later restart know nothing of the earlier one.
+    let later = lab.back_up_directory();
+    lab.restore_directory(later);
+    assert_eq!(curator.deposit(3).await, 3);
+    assert_eq!(curator.delete("deposits/2").await, 428);
+    assert_eq!(curator.delete("deposits/4").await, 404);
+    let refusal = |line: String| refusal_of(&lab, &line);
+    assert!(refusal(format!("withdraw 2 --lab {LAB}")).unwrap().contains("by its digest"));
+    assert!(refusal(format!("admin retire {LAB} 3")).unwrap().contains("Add --digest"));
+    assert_eq!(refusal(format!("withdraw 1 {} --lab {LAB}", second.digest)), None);
+}

@@ -27,6 +27,7 @@ mod rejoin;
 mod service;
 mod signed_notices;
 mod volumes;
+mod vouching;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};

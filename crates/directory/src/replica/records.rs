@@ -106,9 +106,9 @@ impl Core {
             Command::RetireDeposit { lab, number } => {
                 self.catch_up().await?;
                 let id = self.machine.read().state.id_of(&lab)?;
-                if self.machine.read().state.is_renumbered(id) {
+                if self.machine.read().state.needs_digest(id, number) {
                     return Err(DirectoryError::Invalid(format!(
-                        "the numbers of {lab} were given anew after a restore, so nothing was \
+                        "a restore may have given number {number} of {lab} anew, so nothing was \
                          retired. Add --digest with the deposit's digest, which the lab's curator \
                          gets from `spectramesh lab deposits`"
                     )));

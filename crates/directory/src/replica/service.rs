@@ -64,6 +64,14 @@ impl Core {
                 self.require_ready()?;
                 Ok(Reply::Agreement(self.agree_on_labs_and_removals(known)))
             }
+            Request::Vouch { since, era, labs } => {
+                self.vouch(caller, [since, era], labs).await.map(|()| Reply::Done)
+            }
+            Request::NumbersInDoubt => {
+                let lab = lab_of(caller)?;
+                self.catch_up().await?;
+                Ok(Reply::NumbersInDoubt(self.machine.read().state.numbers_in_doubt(lab)))
+            }
             Request::EraEnds => {
                 require_reader(caller)?;
                 self.catch_up().await?;

@@ -92,6 +92,12 @@ pub enum Command {
     RaiseLevel(u16),
     /// Admits all of them, or none.
     AdmitResearchers(Vec<Entrant>),
+    /// A node that has run `since` one era finds in this `era` all that it has seen of these labs.
+    Vouch {
+        since: Era,
+        era: Era,
+        labs: Vec<LabId>,
+    },
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -109,6 +115,9 @@ impl Command {
             Command::Amend { amendment, .. } => amendment.to_command().validate(),
             Command::RecordDeposit { .. } | Command::BeginEra(_) => {
                 Err(DirectoryError::Forbidden(self.to_string()))
+            }
+            Command::Vouch { labs, .. } => {
+                require(labs.len() <= MAX_MEMBERS_AT_ONCE, "too many labs in one call")
             }
             Command::NoteLoss(node) => check_text("a node's name", node, MAX_CONTACT),
             Command::AddLabs(labs) => {
@@ -187,6 +196,7 @@ impl Command {
                 Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
                 Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
                 Command::AdmitResearchers(all) => size_of_entrants(all),
+                Command::Vouch { labs, .. } => size_of_val(&labs[..]),
                 Command::RevokeName { serials, .. } => serials.len() * size_of::<u64>(),
                 Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
                 _ => 0,
@@ -202,6 +212,9 @@ impl std::fmt::Display for Command {
                 write!(out, "change the records of lab {}", lab.0)
             }
             Command::Amend { amendment, .. } => amendment.to_command().fmt(out),
+            Command::Vouch { labs, .. } => {
+                write!(out, "vouch for the numbers of {} labs", labs.len())
+            }
             Command::BeginEra(_) => write!(out, "begin an era"),
             Command::RaiseLevel(level) => write!(out, "raise the level to {level}"),
             Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),

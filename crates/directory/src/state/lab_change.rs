@@ -286,6 +286,7 @@ impl State {
         for lab in self.labs.values_mut().map(Arc::make_mut) {
             lab.numbering.end_era(self.eras.current, lab.count(), lab.confirmed_at.is_some());
         }
+        self.doubt_later_numbers();
         self.eras.begin(era, self.revision);
         self.loss_reported_by = None;
         let confirmed = self.labs.iter().filter(|(_, lab)| lab.confirmed_at.is_some());

@@ -33,6 +33,7 @@ impl Command {
             | Command::AdmitResearchers(_)
             | Command::DismissResearcher(_)
             | Command::RaiseLevel(_) => Level::FIRST,
+            Command::Vouch { .. } => Level::SECOND,
         }
     }
 }

@@ -48,6 +48,10 @@ impl State {
         self.holds(&Revocation::Renumbered(id))
     }
 
+    pub fn needs_digest(&self, id: LabId, number: u32) -> bool {
+        self.is_renumbered(id) || self.numbers_in_doubt(id).is_some_and(|all| all.contains(&number))
+    }
+
     /// Retires the deposit only if its digest, in hexadecimal, begins with these `digits`.
     pub(super) fn retire_by_digest(
         &mut self,

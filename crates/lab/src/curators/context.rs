@@ -13,6 +13,7 @@ use library::Digest;
 use tokio::sync::{Semaphore, watch};
 
 use super::arrivals::Arrivals;
+use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
 use super::samples::Samples;
 use super::upload_places::UploadPlaces;
@@ -47,6 +48,7 @@ pub struct CuratorApi {
     pub(super) samples: Samples,
     pub(super) are_old_uploads_settled: watch::Receiver<bool>,
     pub(super) spread: SpreadWatch,
+    pub(super) bare_numbers: BareNumbers,
     curators: Curators,
 }
 
@@ -60,6 +62,7 @@ impl CuratorApi {
         are_old_uploads_settled: watch::Receiver<bool>,
         directory: DirectoryClient,
     ) -> Arc<CuratorApi> {
+        let bare_numbers = BareNumbers::new(directory.clone());
         let spread = SpreadWatch::new(directory, access.watch_guard());
         let (uploads, parsers) = (UploadPlaces::new(), Arc::new(Semaphore::new(MAX_PARSERS)));
         Arc::new(CuratorApi {
@@ -73,6 +76,7 @@ impl CuratorApi {
             samples: Samples::default(),
             are_old_uploads_settled,
             spread,
+            bare_numbers,
             curators,
         })
     }
@@ -110,9 +114,16 @@ pub fn parameters<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, Probl
 }
 
 /// By the number in a path, and by `If-Match`.
-pub(super) fn deposit_named(number: &str, headers: &HeaderMap) -> Result<DepositName, Problem> {
+pub(super) async fn deposit_named(
+    api: &CuratorApi,
+    number: &str,
+    headers: &HeaderMap,
+) -> Result<DepositName, Problem> {
     let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
-    Ok(DepositName { number: number.parse().map_err(wrong)?, digest: expected_digest(headers)? })
+    let name =
+        DepositName { number: number.parse().map_err(wrong)?, digest: expected_digest(headers)? };
+    api.bare_numbers.check(name).await?;
+    Ok(name)
 }
 
 /// The digest that `If-Match` names, with or without its quotes.

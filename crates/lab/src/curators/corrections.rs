@@ -24,7 +24,7 @@ pub async fn correct(
     body: Body,
 ) -> Result<Json<ContextRecord>, Problem> {
     api.authorize(&headers)?;
-    let name @ DepositName { number: deposit, .. } = deposit_named(&number, &headers)?;
+    let name @ DepositName { number: deposit, .. } = deposit_named(&api, &number, &headers).await?;
     let wrong = |error: String| {
         Problem::bad_request(format!(
             r#"the body is not like {{"organism": "human"}}: {error:.300}"#

@@ -167,7 +167,7 @@ pub async fn withdraw(
     headers: HeaderMap,
 ) -> Result<Json<Withdrawal>, Problem> {
     api.authorize(&headers)?;
-    let name @ DepositName { number: deposit, .. } = deposit_named(&number, &headers)?;
+    let name @ DepositName { number: deposit, .. } = deposit_named(&api, &number, &headers).await?;
     api.driver.storage().unless_hung(0, api.driver.request(Request::Withdraw(name))).await??;
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
 }
@@ -208,13 +208,14 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<axum::response::Response, Problem> {
     api.authorize(&headers)?;
-    let unsettled = if parameters(query)?.confirmed {
+    let (unsettled, first_in_doubt) = if parameters(query)?.confirmed {
         let caught_up = api.driver.request(Request::CatchUp).await?;
-        matches!(caught_up, Response::CaughtUp { is_unsettled: true })
+        let first_in_doubt = api.bare_numbers.in_doubt().await?.map(|all| all.start);
+        (matches!(caught_up, Response::CaughtUp { is_unsettled: true }), first_in_doubt)
     } else {
         // So that the next list shows a retirement, even at a lab that nobody searches.
         api.driver.send(Event::SyncRequested);
-        false
+        (false, None)
     };
     // Whatever else stands in the way is said at once.
     api.driver.query(|machine| machine.begin_list())?;
@@ -222,7 +223,8 @@ pub async fn list(
     // A year's list takes seconds to write, and this thread also serves the searches.
     let own = api.clone();
     let writing = move |_: &_| {
-        whole_list(&own).map(|list| Json(DepositList { unsettled, ..list }).into_response())
+        whole_list(&own)
+            .map(|list| Json(DepositList { unsettled, first_in_doubt, ..list }).into_response())
     };
     Ok(api.driver.storage().blocking(writing).await?)
 }

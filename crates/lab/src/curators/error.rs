@@ -115,7 +115,7 @@ impl From<Refusal> for Problem {
             Refusal::ContextChanged(_) => StatusCode::PRECONDITION_FAILED,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
-            Refusal::DigestNeeded => StatusCode::PRECONDITION_REQUIRED,
+            Refusal::DigestNeeded | Refusal::NumberInDoubt(_) => StatusCode::PRECONDITION_REQUIRED,
             Refusal::Left => StatusCode::FORBIDDEN,
             Refusal::Directory(error)
             | Refusal::NotRecorded(error)

@@ -1,6 +1,7 @@
 //! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
 
 mod arrivals;
+pub mod bare_numbers;
 mod block_spread;
 pub mod context;
 mod corrections;

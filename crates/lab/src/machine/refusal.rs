@@ -54,6 +54,13 @@ pub enum Refusal {
     )]
     DigestNeeded,
     #[error(
+        "number {0} was given after this lab, the directory and all gateways were down together. If \
+         they were restored, an earlier deposit may have had it, so nothing was withdrawn or changed. \
+         Send the digest of the deposit's receipt too, in the header If-Match: \"DIGEST\", or run \
+         `spectramesh withdraw DIGEST`"
+    )]
+    NumberInDoubt(u32),
+    #[error(
         "the removal is recorded, but no other node of the lab has saved it, and one that is cut \
          off could still give its hits; start or reconnect a node, and try again"
     )]

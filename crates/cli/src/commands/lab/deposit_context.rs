@@ -141,5 +141,6 @@ fn find<'a>(deposit: &Deposit, list: &'a DepositList) -> anyhow::Result<&'a Depo
         ),
     };
     ensure!(found.len() == 1, "{name} does not name one deposit; see `spectramesh lab deposits`");
+    deposit.refuse_number_in_doubt(list)?;
     Ok(found[0])
 }

@@ -1,0 +1,71 @@
+//! Whether a number alone is sure to name the deposit that its curator means.
+//!
+//! It is not if it was given after the directory, the lab and all gateways were down together, since
+//! nobody can tell that from a restore which has made the lab forget an earlier deposit of that number.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use directory::{DirectoryClient, Era};
+use spectra::LabId;
+use tokio::time::sleep;
+
+use crate::driver::Driver;
+use crate::machine::{DepositName, Refusal};
+
+/// For so long after this node's start, a request waits for the word of one that kept running.
+const PATIENCE: Duration = Duration::from_secs(4);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+pub struct BareNumbers {
+    directory: DirectoryClient,
+    started: Instant,
+    /// That lasts, since this node vouches for all later eras by itself.
+    are_all_sure: AtomicBool,
+}
+
+impl BareNumbers {
+    pub fn new(directory: DirectoryClient) -> BareNumbers {
+        BareNumbers { directory, started: Instant::now(), are_all_sure: false.into() }
+    }
+
+    pub async fn in_doubt(&self) -> Result<Option<Range<u32>>, Refusal> {
+        while !self.are_all_sure.load(Relaxed) && self.directory.keeps_doubts() {
+            match self.directory.numbers_in_doubt().await.map_err(Refusal::NotRecorded)? {
+                None => self.are_all_sure.store(true, Relaxed),
+                Some(all) if all.is_empty() || self.started.elapsed() > PATIENCE => {
+                    return Ok(Some(all));
+                }
+                Some(_) => sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn check(&self, DepositName { number, digest }: DepositName) -> Result<(), Refusal> {
+        if digest.is_some() {
+            return Ok(());
+        }
+        match self.in_doubt().await? {
+            Some(all) if all.contains(&number) => Err(Refusal::NumberInDoubt(number)),
+            Some(all) if all.end <= number => Err(Refusal::NoSuchDeposit(number)),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A node that kept running has given the directory back whatever that had lost.
+pub async fn vouch_forever(lab: LabId, driver: Arc<Driver>, directory: DirectoryClient) {
+    let (mut states, mut first, mut latest) = (driver.searchable(), None, None);
+    while let Ok(Some(era)) =
+        states.wait_for(|it| it.era.is_some() && it.era != latest).await.map(|it| it.era)
+    {
+        let [since, now] = [*first.get_or_insert(era), era].map(|it| Era::numbered(it.0));
+        match since == now || directory.vouch(since, now, &[lab]).await.is_ok() {
+            true => latest = Some(era),
+            false => sleep(ASK_AGAIN_AFTER).await,
+        }
+    }
+}
