@@ -36,6 +36,9 @@ jobs:
           path: target/probes/
       # This check needs the advisory database, so it is not in `.ci/run`.
       - run: target/tools/bin/cargo-deny check advisories
+      # `.ci/run` has built only for this machine's C library.
+      - if: startsWith(github.ref, 'refs/tags/v')
+        run: scripts/build-wheels
       - uses: actions/upload-artifact@v4
         with:
           name: wheels
@@ -51,7 +54,7 @@ jobs:
       - uses: actions/download-artifact@v4
         with:
           name: wheels
-      - run: unzip -j ./*manylinux*.whl '*/scripts/spectramesh' && mv spectramesh spectramesh-linux-x86_64
+      - run: unzip -o -j ./*manylinux*.whl '*/scripts/spectramesh' && mv spectramesh spectramesh-linux-x86_64
       - run: gh release create "$GITHUB_REF_NAME" --repo "$GITHUB_REPOSITORY" --generate-notes ./*.whl spectramesh-linux-x86_64
         env:
           GH_TOKEN: ${{ github.token }}

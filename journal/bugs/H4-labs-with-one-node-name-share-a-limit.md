@@ -1,19 +1,19 @@
-# H4: Labs whose nodes bear one name share one limit at a leaf
+# H4: Labs whose nodes bore one name shared one limit at a leaf
 
-It was found by an independent tester of the core. It is open.
+It was found by an independent tester of the core.
 
 ## How it shows
 
 Forty labs each call their node `main`. After their leaves restart, the last is covered 23 s later. With names of their own it takes under a second.
 
-## Suspected cause
+## Cause
 
 `node/aggregator/labs.rs` keeps its shares by the node's name alone.
 
-## Leads
+## Fix
 
-By reading, such labs also share the ration of long texts and the turn at decoding, so one can stall its namesakes.
+A share belongs to a lab's id and a node's name together. That also parts their rations of long texts, and their turns at decoding. It costs nothing.
 
 ## Tests
 
-`checks/probes/coverage/labs_with_one_node_name_share_a_limit.py` is expected to fail, and its control to pass.
+The probe `coverage/labs_with_one_node_name_share_a_limit.py`.

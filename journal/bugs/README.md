@@ -55,7 +55,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
-| H4 | [Labs whose nodes bear one name share one limit at a leaf](H4-labs-with-one-node-name-share-a-limit.md) |
 | Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
@@ -64,8 +63,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
 | N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
-| M10 | [The guide's `/mnt/index` is read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
-| M4 | [The job `release` fails for every tag](M4-release-job-stops-at-unzip.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
@@ -474,6 +471,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q4 | [A repair mixed two contexts of a deposit](Q4-repair-mixes-two-contexts.md) |
 | H8 | [A node that had not caught up answered `/v1/peaks` with 404](H8-node-that-is-behind-denies-peaks.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
+| H4 | [Labs whose nodes bore one name shared one limit at a leaf](H4-labs-with-one-node-name-share-a-limit.md) |
+| M4 | [The job `release` failed for every tag](M4-release-job-stops-at-unzip.md) |
+| M10 | [The guide's `/mnt/index` was read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -26,8 +26,8 @@ pub struct LabLinks {
     /// The setting `accepts_labs`.
     setting: Option<bool>,
     are_accepted: watch::Sender<bool>,
-    /// By the name on the certificate, so only the authority can make it grow.
-    shares: Mutex<HashMap<String, Arc<NodeShare>>>,
+    /// By the lab and the name on the certificate, so only the authority can make it grow.
+    shares: Mutex<HashMap<(LabId, String), Arc<NodeShare>>>,
 }
 
 /// What all the links of one lab's node have together.
@@ -57,7 +57,8 @@ impl LabLinks {
         let (peer, now) = (connection.peer().clone(), Instant::now());
         let new_share =
             || Arc::new(NodeShare { limit: InboundLimit::new(now).into(), turn: ().into() });
-        let share = self.shares.lock().entry(peer.name.clone()).or_insert_with(new_share).clone();
+        let share =
+            self.shares.lock().entry((lab, peer.name.clone())).or_insert_with(new_share).clone();
         ensure!(share.limit.lock().admit_connection(now), "it has sent too much lately");
         let mut are_accepted = self.are_accepted.subscribe();
         if !*are_accepted.borrow() {
