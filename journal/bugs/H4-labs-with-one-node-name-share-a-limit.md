@@ -12,7 +12,7 @@ Forty labs each call their node `main`. After their leaves restart, the last is 
 
 ## Fix
 
-A share belongs to a lab's id and a node's name together. That also parts their rations of long texts, and their turns at decoding. It costs nothing.
+A share belongs to a lab's id and a node's name together. That also parts their rations of long texts, and their turns at decoding. The limit on connections had the same mistake. It costs nothing.
 
 ## Tests
 

@@ -400,7 +400,8 @@ impl Endpoint {
     async fn welcome(&self, socket: TcpStream, slot: &Slot) -> Result<Connection> {
         let mut secured = Secured::establish(socket, Session::acceptor(&self.tls())?).await?;
         let peer = secured.session.peer()?;
-        slot.used_by(peer.name.as_str().into());
+        // Nodes of different labs may bear one name.
+        slot.used_by(format!("{:?} {}", peer.lab_id(), peer.name).into());
         let ours = self.0.versions;
         let greeting = secured.greeting::<Hello>(|theirs| ours.agree_with(theirs)).await;
         if let Err(NetError::Version { theirs, .. }) = greeting {
