@@ -62,6 +62,18 @@ impl HeldRevocations {
         Ok(held)
     }
 
+    /// Makes sure that the file is there, and of a format at which release 0.2.0 stops. It has no
+    /// other check of a lab's folder. This blocks. After a failure, the next check-in tries again.
+    pub fn bar_earlier_releases(&self) {
+        if file::read_if_present(&self.path).is_ok_and(|it| it.starts_with(&file::header())) {
+            return;
+        }
+        self.contents().is_unsaved = true;
+        if !std::mem::replace(&mut self.contents().is_saving, true) {
+            self.write_until_saved();
+        }
+    }
+
     /// Without a majority there is no check-in, which would bring the same with seals.
     async fn save_what_was_heard(self: Arc<Self>) {
         let mut heard = self.endpoint.revoked();

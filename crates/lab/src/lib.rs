@@ -72,6 +72,8 @@ pub async fn run(
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     let (storage, boot) = open_disk(config, data_dir, library, &endpoint, (id, &name)).await?;
+    // 0.2.0 would take the ledger's newer lines for damage, and drop them.
+    revocations.bar_earlier_releases();
     let peer_listener = match &config.peer_listen {
         Some(address) => Some(endpoint.listen(address).await?),
         None => None,

@@ -39,8 +39,16 @@ pub async fn save(
         // The lab's other nodes may have saved a deposit just now.
         driver.request(Request::CatchUp).await?;
     }
+    let sources = request.conversion.map(|it| it.sources);
     let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
     let is_new = known != Some(digest);
+    let are_other = |it: &Digest| driver.query(|machine| machine.readings_of(*it).all(|own| own != digest));
+    if let Some(sources) = sources.filter(are_other) {
+        driver.request(Request::NoteSources { sources, deposit: digest }).await?;
+    }
+    if may_replace && !is_new {
+        driver.request(Request::Keep(digest)).await?;
+    }
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
     // 0.3.0 may have saved the file, and left no word of what its curator meant.
     if let Some(name) = provenance.replaces.filter(|_| may_replace) {

@@ -7,7 +7,7 @@ use directory::{DirectoryClient, Reading};
 use library::{Digest, Error, Library};
 
 use crate::machine::{
-    Action, DirectoryChange, Event, FileDescription, LogOrIndex, UnprovenDeposit, VersionedContext,
+    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit, VersionedContext,
 };
 use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;
@@ -19,6 +19,7 @@ const BRIEF_REBUILD: u64 = 500_000;
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
+    fn link_version(&self, peer: PeerId, version: u16);
     /// The reading that the ledger has for a deposit.
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
     fn context_of(&self, digest: &Digest) -> Option<VersionedContext>;
@@ -35,6 +36,8 @@ impl Effects {
     /// Returns the event in which the action ends, if it has one.
     pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
         let Effects { storage, directory, peers } = self;
+        let compare =
+            |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
         Some(match action {
             Action::Reply(..) | Action::EnforcePolicy(_) | Action::Unstage(_) => {
                 unreachable!("these are done at once")
@@ -94,7 +97,7 @@ impl Effects {
             Action::Publish(era, count) => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
-            Action::Compare(peer, own) => match peers[peer].compare(own).await {
+            Action::Compare(peer, own) => match compare(peer, own).await {
                 Err(LinkError::Revoked(_)) => {
                     peers[peer].forget_name_key();
                     Event::PeerRevoked(peer)
@@ -105,7 +108,7 @@ impl Effects {
                 ),
             },
             Action::Hurry(peer, own) => {
-                Event::Hurried(peer, peers[peer].compare(own).await.map_err(|it| it.to_string()))
+                Event::Hurried(peer, compare(peer, own).await.map_err(|it| it.to_string()))
             }
             Action::Offer(peer, digest) => {
                 let recorded = progress.recorded_reading(&digest).map(|it| it.provenance);

@@ -18,7 +18,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
-use crate::machine::{
+use crate::machine::{PeerId, 
     Action, Boot, Event, Health, IndexContents, LabMachine, Refusal, Request, RequestId, Response,
     SearchStatus, VersionedContext,
 };
@@ -258,6 +258,13 @@ impl Driver {
 impl ProgressSink for Arc<Driver> {
     fn file(&self, digest: Digest) {
         self.note_file(digest);
+    }
+
+    fn link_version(&self, peer: PeerId, version: u16) {
+        let is_030 = version == net::Level::FIRST;
+        if self.query(|machine| machine.is_peer_030(peer)) != Some(is_030) {
+            self.send(Event::PeerRelease { peer, is_030 });
+        }
     }
 
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading> {

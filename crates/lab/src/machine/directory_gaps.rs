@@ -59,6 +59,7 @@ pub fn build(
         withdrawn: unrecorded_withdrawals(ledger.withdrawn(), ledger, page),
         ..Restoration::default()
     };
+    lost.retired.extend(inventory.lines().to_retire_again());
     files.retain(|FileDescription { deposit, .. }| {
         let fate = inventory.lines().fate(deposit.digest, deposit.reading.provenance.replaces);
         !ledger.is_withdrawn(&deposit.digest) && fate == Fate::Numbered

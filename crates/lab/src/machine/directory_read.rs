@@ -120,6 +120,7 @@ impl DirectoryRead {
         let has_gaps = has_lost
             // The ledger may have been cut short just now.
             || page.published < self.published.min(ledger.published())
+            || inventory.lines().to_retire_again().next().is_some()
             || !unrecorded_withdrawals(&self.withdrawn, ledger, page).is_empty();
         DirectoryVerdict::Agrees { has_gaps }
     }

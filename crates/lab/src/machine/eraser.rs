@@ -2,6 +2,9 @@
 //!
 //! It is a standing rule and not a step of a withdrawal. So it also covers an old disk, a crash in
 //! the middle, and a copy that was on its way from a peer.
+//!
+//! Nothing is erased before this node's ledger file has the withdrawal. A restore of the directory
+//! could otherwise leave a deposit that is neither withdrawn nor there.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -22,16 +25,22 @@ pub struct Eraser {
     indexed: Vec<u32>,
     /// Why the latest try failed, and when to try again.
     failure: Option<(String, Instant)>,
+    awaits_ledger: bool,
 }
 
 impl Eraser {
     pub fn of(store: LogOrIndex) -> Eraser {
-        Eraser { store, erasing: Vec::new(), indexed: Vec::new(), failure: None }
+        Eraser { store, erasing: Vec::new(), indexed: Vec::new(), failure: None, awaits_ledger: false }
     }
 
     /// After a step: whether it is at work, and not merely trying again.
     pub fn is_busy(&self) -> bool {
         !self.erasing.is_empty() && self.failure.is_none()
+    }
+
+    /// After a step: whether something is due whose withdrawal is not saved yet.
+    pub fn awaits_ledger(&self) -> bool {
+        self.awaits_ledger
     }
 
     pub fn failure(&self) -> Option<&String> {
@@ -40,6 +49,7 @@ impl Eraser {
 
     /// No search counts the `expired` deposits any more.
     pub fn step(&mut self, expired: &[u32], inventory: &mut Inventory, turn: &mut Turn) {
+        self.awaits_ledger = false;
         if !self.erasing.is_empty()
             || inventory.unerased(self.store).is_empty()
             || self.failure.as_ref().is_some_and(|(_, retry_at)| !turn.has_reached(*retry_at))
@@ -51,7 +61,9 @@ impl Eraser {
             assert!(ledger.is_withdrawn(digest), "only what the lab has withdrawn is erased");
             ledger.has_left() || ledger.number_of(digest).is_none_or(|one| expired.contains(&one))
         };
-        self.erasing = inventory.unerased(self.store).iter().filter(is_due).copied().collect();
+        let due = inventory.unerased(self.store).iter().filter(is_due);
+        let (unsaved, saved): (Vec<_>, _) = due.partition(|it| ledger.is_withdrawal_unsaved(it));
+        (self.erasing, self.awaits_ledger) = (saved, !unsaved.is_empty());
         if self.erasing.is_empty() {
             return;
         }

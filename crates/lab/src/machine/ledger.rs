@@ -15,7 +15,7 @@ use spectra::{History, HistoryHash};
 use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
-use super::line_marks::{LineMark, is_line_mark};
+use super::line_marks::{LineMark, Note, Topic, is_line_mark, note_of};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +54,8 @@ pub struct Ledger {
     /// How often records were dropped.
     truncations: u64,
     unsaved: Vec<Fact>,
+    /// Those of the withdrawn that no write is known to have put into the file.
+    unsaved_withdrawals: BTreeSet<Digest>,
     /// The file is damaged, or something was dropped or reordered, which appending cannot say.
     needs_rewrite: bool,
 }
@@ -78,6 +80,7 @@ impl Ledger {
         retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
         ledger.set_retired(&retired);
         ledger.unsaved.clear();
+        ledger.note_saved();
         let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
         ledger.agreements.truncate(ledger.count());
         ledger.checked = CheckedReadings::at_start(ledger.agreements());
@@ -104,6 +107,20 @@ impl Ledger {
             .chain(self.contexts.lasting().cloned().map(Fact::Context))
             .chain(self.has_left.then_some(Fact::Left));
         (all.collect(), true)
+    }
+
+    /// The file has all that was [taken](Self::take_unsaved).
+    pub fn note_saved(&mut self) {
+        let later = self.unsaved.iter().filter_map(|fact| match fact {
+            Fact::Withdrawn(digest) => Some(*digest),
+            _ => None,
+        });
+        self.unsaved_withdrawals = later.collect();
+    }
+
+    /// Whether a restart would forget this withdrawal.
+    pub fn is_withdrawal_unsaved(&self, digest: &Digest) -> bool {
+        self.unsaved_withdrawals.contains(digest)
     }
 
     /// A write has failed, so nothing is known of the file.
@@ -145,8 +162,12 @@ impl Ledger {
         }
     }
 
-    /// Drops the records beyond `count`, and returns their digests.
+    /// Drops the records beyond `count`, and returns their digests. Their retirements stay, by digest.
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
+        let is_retired =
+            |it: &&RecordedDeposit| self.is_retired(it.number) && !self.is_withdrawn(&it.digest);
+        let retired = self.records_after(count).filter(is_retired).map(|it| note_of(&it.digest));
+        Vec::from_iter(retired).into_iter().for_each(|file| self.note(Topic::Retired, file));
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
         let dropped = Vec::from_iter(dropped);
         dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
@@ -209,6 +230,7 @@ impl Ledger {
             self.records[number as usize - 1].0.name = SealedName::default();
         }
         self.unsaved.push(Fact::Withdrawn(digest));
+        self.unsaved_withdrawals.insert(digest);
         self.needs_rewrite |= self.contexts.withdraw(digest);
         true
     }
@@ -224,6 +246,19 @@ impl Ledger {
     /// See [`LineMark::and_its_like`].
     pub fn has_mark_like(&self, mark: LineMark) -> bool {
         self.withdrawn.range(mark.and_its_like()).next().is_some()
+    }
+
+    pub fn note(&mut self, topic: Topic, note: Note) {
+        self.withdraw(topic.with(note));
+    }
+
+    pub fn has_note(&self, topic: Topic, note: Note) -> bool {
+        self.is_withdrawn(&topic.with(note))
+    }
+
+    pub fn notes_on(&self, topic: Topic) -> impl Iterator<Item = Note> {
+        let [first, last] = [0, u8::MAX].map(|byte| topic.with([byte; size_of::<Note>()]));
+        self.withdrawn.range(first..=last).filter_map(|mark| mark.last_chunk().copied())
     }
 
     pub fn contexts(&self) -> &Contexts {

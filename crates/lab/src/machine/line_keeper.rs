@@ -6,7 +6,7 @@
 //!    one deposit both stay and are reported, since either may have the later receipt.
 //! 2. **A withdrawal closes the line.** A replacement that is not published by then never is. If it
 //!    has a number it is withdrawn, and otherwise its file and its context are discarded. One
-//!    that 0.3.0 has accepted and recorded is spared, since it may be a revival.
+//!    that 0.3.0 may have accepted and recorded is spared, since it may be a revival.
 //!
 //! A withdrawal is confirmed only when two nodes have its mark, and a number is published only after
 //! two nodes have compared their ledgers. Of three nodes, one is in both pairs. If it had the mark
@@ -16,14 +16,16 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use directory::RecordedDeposit;
 use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 use super::directory_reconciler::DirectoryReconciler;
 use super::inheritance;
 use super::inventory::Inventory;
-use super::line_marks::LineMark;
+use super::line_marks::{LineMark, Topic};
 use super::lines::{is_live, next_revival, successor};
+use super::peers::Peers;
 use super::services::Services;
 use super::turn::Turn;
 
@@ -43,14 +45,14 @@ impl LineKeeper {
             return;
         }
         inheritance::step(services);
-        let Services { inventory, reconciler, .. } = services;
+        let Services { inventory, reconciler, peers, .. } = services;
         let mut has_withdrawn = false;
         for number in std::mem::take(inventory.unfinished_replacements()) {
-            let (doomed, is_finished) = judge(number, reconciler, inventory);
+            let (doomed, is_finished) = judge(number, reconciler, peers, inventory);
             doomed.into_iter().for_each(|digest| has_withdrawn |= inventory.withdraw(digest));
             inventory.unfinished_replacements().extend((!is_finished).then_some(number));
         }
-        if has_withdrawn || holds_up_publishing(inventory) {
+        if has_withdrawn || holds_up_publishing(inventory, peers) {
             reconciler.request();
         }
         inventory.review_withheld(turn);
@@ -78,6 +80,7 @@ impl LineKeeper {
 fn judge(
     number: u32,
     reconciler: &DirectoryReconciler,
+    peers: &Peers,
     inventory: &mut Inventory,
 ) -> (Vec<Digest>, bool) {
     let (ledger, lines) = (inventory.ledger(), inventory.lines());
@@ -89,7 +92,7 @@ fn judge(
         return (Vec::new(), true);
     }
     if number > ledger.published() {
-        if lines.is_stopped(own) && !reconciler.has_yet_to_read(number) {
+        if must_stop(own, inventory, peers) && !reconciler.has_yet_to_read(number) {
             close(digest, inventory);
         }
         return (Vec::new(), false);
@@ -118,17 +121,29 @@ pub fn close(digest: Digest, inventory: &mut Inventory) {
 /// A revival is also marked under the plain name of its predecessor.
 pub fn mean_to_replace(digest: Digest, replaces: ShortDigest, inventory: &mut Inventory) {
     if let Some(old) = inventory.lines().named_by(digest, replaces).map(|it| it.digest) {
+        for time in Vec::from_iter(inventory.ledger().notes_on(Topic::Kept(old))) {
+            inventory.ledger_mut().note(Topic::Overrules(digest), time);
+        }
         inventory.ledger_mut().mark(LineMark::Meant(digest, shorten(&old)));
     }
     inventory.ledger_mut().mark(LineMark::Meant(digest, replaces));
 }
 
-/// Whether the directory has yet to hear that an unpublished replacement is withdrawn, or will be.
-pub fn holds_up_publishing(inventory: &Inventory) -> bool {
+/// While a peer runs 0.3.0, any such record may be that of a revival which is about to get its receipt.
+fn must_stop(record: &RecordedDeposit, inventory: &Inventory, peers: &Peers) -> bool {
+    !peers.has_one_of_030() && inventory.lines().is_stopped(record)
+}
+
+/// Whether the directory has yet to hear that a file is retired, or that an unpublished replacement
+/// is withdrawn or will be.
+pub fn holds_up_publishing(inventory: &Inventory, peers: &Peers) -> bool {
     let ledger = inventory.ledger();
+    if inventory.lines().to_retire_again().next().is_some() {
+        return true;
+    }
     ledger.records_after(ledger.published()).any(|it| {
         it.reading.provenance.replaces.is_some()
-            && (ledger.is_withdrawn(&it.digest) || inventory.lines().is_stopped(it))
+            && (ledger.is_withdrawn(&it.digest) || must_stop(it, inventory, peers))
             && !ledger.is_retired(it.number)
     })
 }

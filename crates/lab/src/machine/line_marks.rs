@@ -26,6 +26,41 @@ pub enum LineMark {
     Inherits(Digest, ShortDigest),
 }
 
+/// A mark of which the ledger can tell what it [says](super::ledger::Ledger::notes_on).
+#[derive(Clone, Copy)]
+pub enum Topic {
+    /// The files that were retired under a number which the ledger has given up.
+    Retired,
+    /// The deposits for which these sources have got a receipt, though others were recorded.
+    StandsFor(Digest),
+    /// Each time at which a curator has chosen to keep this deposit as its run's reading.
+    Kept(Digest),
+    /// Those of such times that came before this replacement was sent.
+    Overrules(Digest),
+}
+
+/// What is said on a [`Topic`]. A digest goes by its start.
+pub type Note = [u8; size_of::<Digest>() - SUBJECT_ENDS];
+
+pub fn note_of(digest: &Digest) -> Note {
+    *digest.first_chunk().expect("a note is shorter than a digest")
+}
+
+impl Topic {
+    pub fn with(self, note: Note) -> Digest {
+        let (kind, subject) = match self {
+            Topic::Retired => (3, Digest::default()),
+            Topic::StandsFor(sources) => (4, sources),
+            Topic::Kept(digest) => (5, digest),
+            Topic::Overrules(digest) => (6, digest),
+        };
+        let mut mark = Digest::from(blake3::Hasher::new().update(&[kind]).update(&subject).finalize());
+        mark[..TAG.len()].copy_from_slice(TAG);
+        mark[SUBJECT_ENDS..].copy_from_slice(&note);
+        mark
+    }
+}
+
 impl LineMark {
     pub fn digest(self) -> Digest {
         let (kind, subject, replaces) = match &self {

@@ -12,7 +12,7 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 use super::ledger::Ledger;
-use super::line_marks::LineMark;
+use super::line_marks::{LineMark, Note, Topic};
 
 /// The bytes of a digest that a revival leaves as they are.
 type Stem = [u8; 14];
@@ -97,6 +97,19 @@ impl<'a> LinesOf<'a> {
         list.range((stem, 0)..=(stem, u32::MAX)).filter_map(move |it| self.ledger.record(it.1))
     }
 
+    /// The deposits that the notes on this topic name.
+    pub fn noted_as(self, topic: Topic) -> impl Iterator<Item = &'a RecordedDeposit> {
+        let padded = |note: Note, byte| std::array::from_fn(|at| *note.get(at).unwrap_or(&byte));
+        let alike = move |it| self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX));
+        self.ledger.notes_on(topic).flat_map(alike).filter_map(move |it| self.ledger.record(it.1))
+    }
+
+    /// The new numbers of retired files, which the directory has yet to retire.
+    pub fn to_retire_again(self) -> impl Iterator<Item = u32> {
+        let live = self.noted_as(Topic::Retired).filter(move |it| is_live(it, self.ledger));
+        live.map(|it| it.number)
+    }
+
     /// The deposit that the file `new` replaces. A client chooses the digest of a run's sources, so
     /// several may begin alike.
     pub fn named_by(self, new: Digest, replaces: ShortDigest) -> Option<&'a RecordedDeposit> {
@@ -138,9 +151,16 @@ impl<'a> LinesOf<'a> {
         let (own, name) = (new.reading.provenance, shorten(&old.digest));
         let is_of_old = |bytes| bytes == name || Some(bytes) == old.reading.provenance.converted;
         own.replaces == Some(name)
+            && !self.was_kept_after(old, new.digest)
             && (new.digest == successor(&old.digest)
                 || own.converted.is_some_and(is_of_old)
                 || self.ledger.has_mark(LineMark::Meant(new.digest, name)))
+    }
+
+    /// Whether a curator has chosen to keep `old` since the file `new` was last sent.
+    fn was_kept_after(self, old: &RecordedDeposit, new: Digest) -> bool {
+        let is_overruled = |time| self.ledger.has_note(Topic::Overrules(new), time);
+        is_live(old, self.ledger) && !self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
     }
 
     /// Its predecessor, if it is known to have taken over from that.
@@ -170,6 +190,15 @@ impl<'a> LinesOf<'a> {
     pub fn searched_later(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
         let (later, ledger) = (self.later(digest).into_iter(), self.ledger);
         later.filter(move |it| it.number <= ledger.published() && is_live(it, ledger))
+    }
+
+    /// The published, live deposits that this file would double if it came back. They are the
+    /// [later](Self::later), and all that a revival of an earlier reading has led to.
+    pub fn searched_instead_of(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
+        let own = self.ledger.number_of(&digest).and_then(|it| self.ledger.record(it));
+        let before = reach(own.and_then(|it| self.predecessor(it)), |it| self.predecessor(it));
+        let line = before.into_iter().map(|it| it.digest).chain([digest]);
+        line.flat_map(move |it| self.searched_later(it)).filter(move |it| it.digest != digest)
     }
 
     /// The readings of its run that neither replace it nor are replaced by it. Numbers do not tell
@@ -224,8 +253,8 @@ impl<'a> LinesOf<'a> {
         }
     }
 
-    /// The live deposits that 0.3.0 has left beside a published replacement, which will not withdraw
-    /// them. Each number comes with that replacement's.
+    /// The live deposits that 0.3.0 has left, or a curator has kept, beside a published replacement
+    /// which will not withdraw them. Each number comes with that replacement's.
     pub fn left_in_doubt(self) -> Vec<(u32, u32)> {
         let ledger = self.ledger;
         let pair = |&(_, number): &(Stem, u32)| {

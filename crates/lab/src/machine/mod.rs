@@ -204,6 +204,7 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
+            Event::PeerRelease { peer, is_030 } => peers.note_release(peer, is_030),
             Event::PeerRevoked(peer) => {
                 peers.on_revoked(peer);
                 mirror.on_revoked(peer);
@@ -263,7 +264,7 @@ impl LabMachine {
             services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let era = reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory));
+        let era = reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory, peers));
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory, peers, turn);
@@ -340,6 +341,11 @@ impl LabMachine {
     /// Whether names or contexts are about to be encrypted anew.
     pub fn is_resealing(&self) -> bool {
         self.services.mirror.is_resealing(&self.services.inventory)
+    }
+
+    /// As of the latest [`Event::PeerRelease`].
+    pub fn is_peer_030(&self, peer: PeerId) -> Option<bool> {
+        self.services.peers.is_030(peer)
     }
 
     /// Whether the node keeps a file that a peer offers.

@@ -63,6 +63,8 @@ struct Peer {
     /// The latest comparison got no answer.
     is_down: bool,
     revoked: Ticket,
+    /// Unknown until it has answered.
+    is_030: Option<bool>,
 }
 
 pub struct Peers {
@@ -176,6 +178,23 @@ impl Peers {
     /// Whether none of them has a deposit that this node knows no number for.
     pub fn are_all_settled(&self, ticket: Ticket) -> bool {
         self.all.iter().all(|peer| peer.settled >= ticket)
+    }
+
+    pub fn note_release(&mut self, id: PeerId, is_030: bool) {
+        self.all[id].is_030 = Some(is_030);
+    }
+
+    pub fn is_030(&self, id: PeerId) -> Option<bool> {
+        self.all[id].is_030
+    }
+
+    pub fn has_one_of_030(&self) -> bool {
+        self.all.iter().any(|peer| peer.is_030 == Some(true))
+    }
+
+    /// Whether one that runs 0.3.0 may be saving a deposit. An unheard one counts `if_unheard`.
+    pub fn is_one_of_030_unsettled(&self, ticket: Ticket, if_unheard: bool) -> bool {
+        self.all.iter().any(|peer| peer.is_030.unwrap_or(if_unheard) && peer.settled < ticket)
     }
 
     pub fn have_all_settled_once(&self) -> bool {

@@ -29,6 +29,13 @@ pub enum Request {
     /// Saves that the file with this digest is meant to replace a deposit, so that the lab can finish
     /// that alone. With what its provenance has in `replaces`.
     MeanToReplace(Digest, ShortDigest),
+    /// Confirms that no replacement which was sent before may withdraw this deposit.
+    Keep(Digest),
+    /// Saves that these sources get the receipt of a deposit that was made of others.
+    NoteSources {
+        sources: Digest,
+        deposit: Digest,
+    },
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
@@ -114,6 +121,11 @@ pub enum Event {
     File {
         digest: Digest,
         is_held: bool,
+    },
+    /// A link to the peer has shown whether it runs 0.3.0, which obeys no mark of a line.
+    PeerRelease {
+        peer: PeerId,
+        is_030: bool,
     },
     /// Searches now get an index with these contents.
     Index(IndexContents),

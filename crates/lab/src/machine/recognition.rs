@@ -8,6 +8,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 use spectra::shorten;
 
+use super::line_marks::Topic;
 use super::lines::successor;
 use super::requests::commit::refuse_removed;
 use super::{LabMachine, ListedDeposit, Refusal};
@@ -58,10 +59,15 @@ impl LabMachine {
             let twins = ledger.records_after(0).filter(has_bytes).map(|record| record.digest);
             twins.max_by_key(is_live)
         };
+        // With other flags, they have given those bytes before.
+        let former_twin = |sources| {
+            let twins = inventory.lines().noted_as(Topic::StandsFor(sources));
+            twins.filter_map(|record| latest(record.digest)).max_by_key(is_live)
+        };
         let known = match sources {
             None => own,
             Some(_) if self.knows(&bytes) && is_live(&bytes) => Some(bytes),
-            Some(_) => own.or_else(|| latest(bytes)).or_else(twin),
+            Some(it) => own.or_else(|| latest(bytes)).or_else(twin).or_else(|| former_twin(it)),
         };
         let next = own.map_or(sources.unwrap_or(bytes), |own| successor(&own));
         let digest = known.unwrap_or(next);
@@ -73,7 +79,7 @@ impl LabMachine {
             is_in_doubt: !inventory.holds(&digest)
                 && !self.services.reconciler.allows_copy(&digest, ledger),
             replaced: self.replaced_record(&digest).map(|old| old.number),
-            replaced_by: inventory.lines().searched_later(digest).map(|it| it.number).max(),
+            replaced_by: inventory.lines().searched_instead_of(digest).map(|it| it.number).max(),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             record,

@@ -30,6 +30,15 @@ pub enum Refusal {
     )]
     Replaced(u32, Digest),
     #[error(
+        "that deposit is withdrawn, but its run is not: deposit {0} is another reading of it, and \
+         is still searched. If that is the one that you want to keep, nothing is left to do. To \
+         take the whole run back, run `spectramesh withdraw {digest}`",
+        digest = hex(.1)
+    )]
+    RivalStays(u32, Digest),
+    #[error("another reading of this run is just being published; try again")]
+    BeingReplaced,
+    #[error(
         "these files were sent to replace a deposit that has since been withdrawn or replaced, so \
          nothing was deposited; `spectramesh lab deposits` shows what the lab has now"
     )]
@@ -112,7 +121,7 @@ pub enum Refusal {
     ContextUncopied,
     #[error("the node cannot write the context to its disk; make room there, and try again")]
     ContextUnsaved,
-    #[error("the node cannot note the replacement on its disk; make room there, and try again")]
+    #[error("the node cannot note the upload on its disk; make room there, and try again")]
     MarkUnsaved,
     #[error(
         "the directory has not recorded the context in time; it may still take effect, and it is \

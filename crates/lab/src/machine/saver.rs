@@ -27,6 +27,10 @@ impl LedgerSaver {
         self.writes.outcome(ticket)
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
     pub fn step(&mut self, ledger: &mut Ledger, turn: &mut Turn) {
         if self.is_writing || !(ledger.has_unsaved() || self.writes.is_awaited()) {
             return;
@@ -42,6 +46,9 @@ impl LedgerSaver {
     pub fn on_saved(&mut self, outcome: Result<(), String>, ledger: &mut Ledger, turn: &Turn) {
         assert!(std::mem::take(&mut self.is_writing), "only a write that began can end");
         self.writes.end(outcome.is_ok());
+        if outcome.is_ok() {
+            ledger.note_saved();
+        }
         let had_failed = self.retry_at.take().is_some();
         if let Err(error) = outcome {
             ledger.distrust_file();

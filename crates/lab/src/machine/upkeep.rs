@@ -93,7 +93,7 @@ impl Upkeep {
     /// The steps that requests wait for.
     pub fn erase_and_settle(&mut self, services: &mut Services, turn: &mut Turn) {
         self.policy_catch_up.take_if(|catch_up| catch_up.is_over(services, turn));
-        let Services { inventory, reconciler, .. } = services;
+        let Services { inventory, reconciler, saver, .. } = services;
         self.grace.step(inventory.ledger().retired(), self.has_started, turn);
         inventory.ledger_mut().erase_contexts(self.grace.expired());
         self.spare_index_until.take_if(|until| turn.has_reached(*until));
@@ -103,8 +103,9 @@ impl Upkeep {
         }
         let is_small = inventory.index().spectra <= SMALL_INDEX;
         let [log, index] = &self.erasers;
-        self.has_started |=
-            reconciler.is_reconciled() && !(log.is_busy() || is_small && index.is_busy());
+        let is_about_to_erase = log.awaits_ledger() && !saver.is_failing();
+        self.has_started |= reconciler.is_reconciled()
+            && !(is_about_to_erase || log.is_busy() || is_small && index.is_busy());
         if self.is_ready(services) && !services.inventory.ledger().has_left() {
             self.settler.step(services, turn);
         }
@@ -195,9 +196,16 @@ impl Upkeep {
             withheld: inventory.withheld().collect(),
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
-            cannot_erase: self.erasers.iter().find_map(Eraser::failure).cloned(),
+            cannot_erase: self.cannot_erase(services),
             cannot_save_policy: services.policy.failure(),
         }
+    }
+
+    fn cannot_erase(&self, services: &Services) -> Option<String> {
+        if services.saver.is_failing() && self.erasers.iter().any(Eraser::awaits_ledger) {
+            return Some("the withdrawal cannot be written to the ledger; make room on its disk".into());
+        }
+        self.erasers.iter().find_map(Eraser::failure).cloned()
     }
 
     fn cannot_catch_up<'a>(&'a self, services: &'a Services) -> Option<&'a String> {

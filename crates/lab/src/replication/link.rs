@@ -116,6 +116,10 @@ impl PeerLink {
         Ok(PeerLink { peer: peer.name, sender, receiver })
     }
 
+    pub fn version(&self) -> u16 {
+        self.sender.version()
+    }
+
     pub async fn send(&self, message: Message) -> Result<(), LinkError> {
         let sent = timeout(CHUNK_TIMEOUT, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)

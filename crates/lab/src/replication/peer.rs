@@ -87,14 +87,15 @@ impl Peer {
         }
     }
 
-    /// Returns the name on the peer's certificate, and its answer.
-    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), LinkError> {
+    /// Returns the name on the peer's certificate, and its answer. `on_version` is told that of the link first.
+    pub async fn compare(&self, own: SyncMessage, on_version: impl FnOnce(u16)) -> Result<(String, SyncMessage), LinkError> {
         let Storage { names, memory, .. } = &*self.storage;
         let question = Message::Compare(Box::new(own), names.own_key, memory.capacity());
         let error = match self.request(question).await {
             Ok((link, Message::Compare(theirs, name_key, capacity))) => {
                 memory.note_peer(&self.address, Some(capacity));
                 let name = link.peer.clone();
+                on_version(link.version());
                 names.add_peers_key(name_key);
                 *self.name_key.lock() = Some(name_key);
                 self.put_back(link);

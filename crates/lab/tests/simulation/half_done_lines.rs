@@ -3,7 +3,7 @@
 use directory::LabChange;
 use library::Digest;
 use spectra::{Provenance, shorten};
-use spectramesh_lab::machine::{DepositName, Fact, LabMachine, Refusal, Request};
+use spectramesh_lab::machine::{DepositName, Event, Fact, LabMachine, Refusal, Request};
 
 use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
@@ -37,6 +37,14 @@ impl World {
         let request = Request::Withdraw(DepositName { number, digest: None });
         self.request(0, request, move |_, outcome| assert_eq!(outcome.err(), expected));
         self.run_for(ms(30_000));
+    }
+
+    /// Each node but the first takes its peers for nodes of 0.3.0.
+    fn mix_releases(&mut self) {
+        for node in 1..self.nodes.len() {
+            (0..self.nodes.len() - 1)
+                .for_each(|peer| self.send(node, Event::PeerRelease { peer, is_030: true }));
+        }
     }
 
     /// The count of deposits, and the withdrawn ones.
@@ -99,7 +107,7 @@ fn an_abandoned_replacement_spares_a_later_one_and_either_can_be_withdrawn_alone
         assert_eq!(world.published(), (3, vec![1]));
         assert_eq!(world.first_machine().report().rivals, [(2, 3)]);
         world.promises[0].asked_to_withdraw.remove(&digest(kept));
-        world.withdraw_number(unwanted, Some(Refusal::Replaced(u32::from(kept), digest(kept))));
+        world.withdraw_number(unwanted, Some(Refusal::RivalStays(u32::from(kept), digest(kept))));
         assert_eq!(world.published(), (3, vec![1, unwanted]));
         assert_eq!(world.first_machine().report().rivals, []);
     }
@@ -138,5 +146,89 @@ fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_ha
         world.stop_node(0, false);
         world.run_for(ms(120_000));
         assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+#[test]
+fn the_copy_of_a_revival_stays_while_a_node_of_030_may_count_on_it() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 2) {
+        world.save([1]);
+        let next = world.first_machine().recognise(digest(1), None).next;
+        world.promises[0].asked_to_withdraw.extend([digest(1), next]);
+        world.withdraw_number(1, None);
+        world.mix_releases();
+        world.send(0, Event::UploadBegan);
+        world.store_file(1, (next, of_a_replacement()), |_, _| ());
+        world.run_for(ms(60_000));
+        assert!(world.nodes[1].disk.files.contains_key(&next));
+        world.send(0, Event::UploadEnded);
+        world.run_for(ms(10_000));
+        assert!(world.nodes[1].disk.files.is_empty());
+    }
+}
+
+#[test]
+fn the_mark_of_an_abandoned_upload_stops_no_revival_at_a_node_of_030() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 3) {
+        world.save([1]);
+        let next = world.first_machine().recognise(digest(1), None).next;
+        world.mean_to_replace(next);
+        world.promises[0].asked_to_withdraw.extend([digest(1), next]);
+        world.withdraw_number(1, None);
+        world.mix_releases();
+        // The scene plays the first node's part.
+        world.stop_node(0, false);
+        let era = world.directory.page(0).unwrap().era;
+        let record = LabChange::Record(describe_as(next, of_a_replacement()));
+        world.store_file(1, (next, of_a_replacement()), |_, _| ());
+        world.change_lab(0, Some(era), record).unwrap();
+        world.send(1, Event::SyncRequested);
+        world.run_for(ms(30_000));
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+#[test]
+fn a_deposit_that_was_kept_since_is_withdrawn_only_if_its_replacement_is_sent_again() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.mean_to_replace(digest(2));
+        world.request(0, Request::Keep(digest(1)), |_, outcome| assert!(outcome.is_ok()));
+        world.run_for(ms(5000));
+        world.find_replacement(digest(2), None);
+        assert_eq!(world.published(), (2, vec![]));
+        assert_eq!(world.first_machine().report().half_replaced, [(1, 2)]);
+        world.mean_to_replace(digest(2));
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+#[test]
+fn a_withdrawn_reading_knows_of_the_revival_of_an_earlier_one() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.mean_to_replace(digest(2));
+        world.find_replacement(digest(2), None);
+        world.withdraw_number(2, None);
+        let next = world.first_machine().recognise(digest(1), None).next;
+        let replaces = world.first_machine().revival_of(1).map(|it| it.1);
+        world.store_file(0, (next, Provenance { replaces, ..Default::default() }), |_, _| ());
+        world.run_for(ms(30_000));
+        assert_eq!(world.published(), (3, vec![1, 2]));
+        assert_eq!(world.first_machine().recognise(digest(2), None).replaced_by, Some(3));
+    }
+}
+
+#[test]
+fn sources_that_got_the_receipt_of_others_are_that_deposit_whatever_bytes_they_give() {
+    for mut world in worlds() {
+        world.save([1]);
+        let note = Request::NoteSources { sources: digest(2), deposit: digest(1) };
+        world.request(0, note, |_, outcome| assert!(outcome.is_ok()));
+        world.save([1]);
+        for node in &world.nodes {
+            let found = node.running.as_ref().unwrap().machine.recognise(digest(3), Some(digest(2)));
+            assert_eq!((found.digest, found.next), (digest(1), digest(2)));
+        }
     }
 }

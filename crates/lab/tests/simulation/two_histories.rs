@@ -152,6 +152,29 @@ fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_h
 }
 
 #[test]
+fn a_retired_file_that_loses_its_number_stays_retired() {
+    for mut world in worlds() {
+        let empty = world.copy_disks();
+        world.save([1]);
+        world.promises[0].asked_to_retire.insert(digest(1));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 1 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(15_000));
+        let abandoned = world.copy_disks();
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.save([2]);
+        world.directory.backups.push(world.directory.state.clone());
+        world.go_back(EMPTY + 1, Some(abandoned));
+        world.nodes.iter_mut().for_each(|it| it.disk.write_file(digest(2), Default::default()));
+        (0..world.nodes.len()).for_each(|node| world.start_node(node));
+        world.run_for(ms(9000));
+        world.run_until(|it| it.directory.page(0).unwrap().published == 2);
+        assert_eq!(world.directory.page(0).unwrap().retired, [2]);
+    }
+}
+
+#[test]
 fn the_tail_of_a_later_era_displaces_no_record_of_older_disks() {
     for mut world in worlds() {
         world.save([1]);

@@ -13,8 +13,14 @@ use crate::machine::refusal::Refusal;
 /// A replacement is not withdrawn by its predecessor's number, because a curator who repeats an old
 /// withdrawal may have published it on purpose.
 pub fn refuse_replaced(digest: Digest, inventory: &Inventory) -> Result<(), Refusal> {
-    let latest = inventory.lines().searched_later(digest).max_by_key(|it| it.number);
-    latest.map_or(Ok(()), |it| Err(Refusal::Replaced(it.number, it.digest)))
+    let (ledger, lines) = (inventory.ledger(), inventory.lines());
+    let Some(latest) = lines.searched_later(digest).max_by_key(|it| it.number) else { return Ok(()) };
+    let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
+    let is_rival = own.is_some_and(|own| lines.rivals_of(own).contains(&latest));
+    Err(match is_rival && ledger.is_withdrawn(&digest) {
+        true => Refusal::RivalStays(latest.number, latest.digest),
+        false => Refusal::Replaced(latest.number, latest.digest),
+    })
 }
 
 /// For a deposit that is named by its number.
@@ -70,4 +76,11 @@ pub fn withdraw_line(digest: Digest, inventory: &mut Inventory) {
 pub fn has_unrecorded_part(digest: Digest, inventory: &Inventory) -> bool {
     let (ledger, later) = (inventory.ledger(), inventory.lines().later(digest));
     later.iter().any(|it| ledger.is_withdrawn(&it.digest) && !ledger.is_retired(it.number))
+}
+
+/// Withdraws the replacements that have been recorded while their line was being closed.
+pub fn stop_late_replacements(digest: Digest, inventory: &mut Inventory) {
+    let (published, lines) = (inventory.ledger().published(), inventory.lines());
+    let late = lines.later(digest).into_iter().filter(|it| it.number > published && lines.is_stopped(it));
+    Vec::from_iter(late.map(|it| it.digest)).into_iter().for_each(|it| close(it, inventory));
 }

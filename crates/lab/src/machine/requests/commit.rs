@@ -20,6 +20,7 @@ use spectra::Provenance;
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
+use crate::machine::line_marks::{Topic, note_of};
 use crate::machine::lines::Fate;
 use crate::machine::protocol::{Action, PeerId};
 use crate::machine::refusal::Refusal;
@@ -78,7 +79,7 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
     match ledger.number_of(digest) {
         _ if ledger.has_left() => Err(Refusal::Left),
         _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
-        Some(number) if ledger.is_retired(number) => Err(Refusal::Retired(number)),
+        Some(number) if ledger.is_retired(number) || ledger.has_note(Topic::Retired, note_of(digest)) => Err(Refusal::Retired(number)),
         _ => Ok(()),
     }
 }

@@ -9,6 +9,7 @@ pub mod comparison;
 mod confirmation;
 pub mod context_change;
 mod context_choice;
+mod keeping;
 pub mod policy_change;
 mod removal;
 mod settlement;
@@ -18,10 +19,12 @@ use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
 use self::context_change::ContextChange;
+use self::keeping::Keeping;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
 use super::line_keeper::mean_to_replace;
+use super::line_marks::{Topic, note_of};
 use super::protocol::{Action, Request, RequestId, Response};
 use super::refusal::Refusal;
 use super::rounds::Ticket;
@@ -31,6 +34,7 @@ use super::turn::Turn;
 enum Progress {
     Admission(Admission),
     Marking(Ticket),
+    Keeping(Keeping),
     Commit(Commit),
     CatchUp(CatchUp),
     Removal(Removal),
@@ -56,6 +60,11 @@ impl Requests {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::MeanToReplace(digest, replaces) => {
                 mean_to_replace(digest, replaces, &mut services.inventory);
+                Progress::Marking(services.saver.ticket(services.inventory.ledger()))
+            }
+            Request::Keep(digest) => Progress::Keeping(Keeping::begin(digest, services, turn)),
+            Request::NoteSources { sources, deposit } => {
+                services.inventory.ledger_mut().note(Topic::StandsFor(sources), note_of(&deposit));
                 Progress::Marking(services.saver.ticket(services.inventory.ledger()))
             }
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
@@ -99,6 +108,7 @@ impl Requests {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Marking(saved) => (services.saver.outcome(*saved))
                     .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
+                Progress::Keeping(keeping) => keeping.step(services, turn).map(done),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
                 }

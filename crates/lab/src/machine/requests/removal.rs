@@ -14,7 +14,7 @@ use std::time::Instant;
 
 use library::Digest;
 
-use super::closing::{has_unrecorded_part, refuse_replaced, withdraw_deposit, withdraw_line};
+use super::closing::{has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit, withdraw_line};
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::DepositName;
@@ -95,6 +95,7 @@ impl Removal {
             (Err(_), Removed::File(_)) => withdraw_line(digest, inventory),
             (outcome, _) => outcome?,
         }
+        stop_late_replacements(digest, inventory);
         if has_unrecorded_part(digest, inventory) {
             return Ok(false);
         }
