@@ -74,6 +74,25 @@ pub struct FileWithdrawal {
     pub digest: String,
 }
 
+/// What a lab has taken back so far. An upload can name what it has seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Removals {
+    /// It changes with each withdrawal and retirement, but not with a replacement.
+    pub tag: String,
+    /// The node's time, in seconds since 1970.
+    pub now: i64,
+}
+
+impl Removals {
+    /// The tag of a lab that has taken nothing back.
+    pub const NONE: &str = "0";
+}
+
+/// The header that has a [`Removals::tag`].
+pub const SEEN: &str = "spectramesh-seen";
+/// The header that has the start of a run by its instrument's clock, in seconds since 1970.
+pub const MEASURED_AT: &str = "spectramesh-measured-at";
+
 /// The directory and the lab agree again on which file has this number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SettledDeposit {

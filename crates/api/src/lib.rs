@@ -28,7 +28,8 @@ pub use body::parse_search;
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, CONTEXT_VERSION, ContextRecord, Departure, DepositList, DepositReceipt,
-    DepositRecord, FileWithdrawal, PresentContext, SettledDeposit, Withdrawal,
+    DepositRecord, FileWithdrawal, MEASURED_AT, PresentContext, Removals, SEEN, SettledDeposit,
+    Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use identification::{

@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -149,6 +149,8 @@ fn renumbered() {}
         ("only_new" = Option<bool>, Query, description = "Ask a question instead of saving a file that has the spectra of another deposit."),
         ("new" = Option<bool>, Query, description = "With sources or only_new: the files are none of the deposits that a question calls possible."),
         ("beside" = Option<String>, Query, description = "With sources or only_new: the numbers of deposits that stay although they have the same spectra, with commas between them."),
+        ("SpectraMesh-Seen" = Option<String>, Header, description = "With only_new or replace: a tag from /v1/removals. If the lab's has changed since, files that it does not know get 412 with only_new. With replace they get 409, unless they replace a deposit."),
+        ("SpectraMesh-Measured-At" = Option<i64>, Header, description = "The start that the run's file states, in seconds since 1970. If that lies in the future, only_new will know copies of the run by it."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
         ("tissue" = Option<String>, Query, description = "Such as plasma."),
         ("disease" = Option<String>, Query, description = "Such as COVID-19."),
@@ -290,6 +292,13 @@ fn list_searches() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn policy() {}
+
+/// Get what an upload gives as `SpectraMesh-Seen`.
+#[utoipa::path(get, path = "/v1/removals", tag = "lab", responses(
+    (status = 200, description = "The removals that this node and its reachable peers know of.", body = crate::Removals),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn removals() {}
 
 /// Get what a change of the policy gives as `based_on`.
 #[utoipa::path(get, path = "/v1/policy/version", tag = "lab", responses(

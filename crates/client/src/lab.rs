@@ -48,6 +48,10 @@ pub struct Upload<'a> {
     pub marks: &'a [u64],
     /// The lab asks if the file has spectra of any deposit, and not only of one without sources.
     pub only_new: bool,
+    /// The [tag](api::Removals::tag) of the lab's removals when this upload was decided on.
+    pub seen: Option<&'a str>,
+    /// See [`api::MEASURED_AT`].
+    pub measured_at: Option<i64>,
     /// To the lab's [question](api::Question), if it has asked one.
     pub answer: &'a Answer,
     pub context: &'a ContextFields,
@@ -97,6 +101,11 @@ impl Lab {
     /// Has every deposit and withdrawal that was confirmed before the call. It needs the directory.
     pub async fn confirmed_deposits(&self) -> Result<DepositList, Error> {
         self.get("/v1/deposits?confirmed=true").await
+    }
+
+    /// A lab of 0.3.0 refuses this.
+    pub async fn removals(&self) -> Result<api::Removals, Error> {
+        self.get("/v1/removals").await
     }
 
     /// Who searched the node that answers, on the last `days` days on which anyone did.
@@ -226,6 +235,10 @@ impl Lab {
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, length)
             .body(reqwest::Body::wrap_stream(chunks));
+        let time = upload.measured_at.map(|it| it.to_string());
+        let given = [(api::SEEN, upload.seen), (api::MEASURED_AT, time.as_deref())];
+        let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))
+            .fold(post, |post, (name, value)| post.header(name, value));
         tokio::select! {
             receipt = exchange(&attempt.url, post) => receipt,
             () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(AttemptError::TimedOut),

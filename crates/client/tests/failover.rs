@@ -244,6 +244,8 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         skip_invalid: false,
         sources: None,
         marks: &[],
+        seen: None,
+        measured_at: None,
         only_new: false,
         answer,
         context: &Default::default(),

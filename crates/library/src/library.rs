@@ -212,6 +212,12 @@ impl Library {
         file::sample(self.export(digest)?, digest, (4, 32))
     }
 
+    /// The peptides of all the entries in the blocks that are [sampled](Self::sample), in order.
+    pub fn sample_peptides(&self, digest: &Digest) -> Result<Vec<String>, Error> {
+        let entries = file::sample(self.export(digest)?, digest, (4, usize::MAX))?;
+        Ok(entries.into_iter().map(|entry| entry.peptide).collect())
+    }
+
     /// Works the digest out from the log, for a deposit whose provenance has none.
     pub fn digest_entries(&self, digest: &Digest) -> Result<(Manifest, ShortDigest), Error> {
         let mut entries = EntriesDigest::default();

@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use api::{Answer, Replace};
 use serde_json::json;
 
-use crate::depositor::{LabChoice, Selection, blames_the_file, describe, question};
+use crate::depositor::{LabChoice, Selection, blames_the_file, describe, measured_at, question};
+
+const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,12 +65,21 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let answer = Answer { new, beside: beside.clone(), replace };
     arguments.selection.context.read()?;
     let (runtime, lab) = arguments.lab.connect()?;
+    let seen = (replace == Some(Replace::Known)).then(|| runtime.block_on(removals_so_far(&lab)));
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
         let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
-        let sending = async { prepared?.send(&lab, &answer).await };
+        let sending = async {
+            let mut prepared = prepared?;
+            prepared.seen = seen.clone();
+            // A pipe cannot be read twice.
+            if arguments.identifications.is_some() && file.is_file() {
+                prepared.measured_at = measured_at(file)?;
+            }
+            prepared.send(&lab, &answer).await
+        };
         match runtime.block_on(sending) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
@@ -102,4 +114,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{outcome}");
     }
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The withdrawals that came before this command. If the lab does not say at once, none is known to.
+async fn removals_so_far(lab: &client::Lab) -> String {
+    match tokio::time::timeout(WAIT_FOR_REMOVALS, lab.without_retries().removals()).await {
+        Ok(Ok(removals)) => removals.tag,
+        _ => api::Removals::NONE.to_owned(),
+    }
 }

@@ -18,6 +18,8 @@ use formats::{
     FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Readers, Summary,
     TableRules, open,
 };
+use time::PrimitiveDateTime;
+use time::format_description::well_known::Iso8601;
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::{ContextFlags, ContextSource};
@@ -155,6 +157,8 @@ impl Selection {
                 library: None,
                 marks: Vec::new(),
                 only_new: false,
+                seen: None,
+                measured_at: None,
                 left_out,
                 account,
                 context,
@@ -207,6 +211,8 @@ impl Selection {
             library,
             marks: sources::marks(spectra.rewound()?, name)?,
             only_new: false,
+            seen: None,
+            measured_at: None,
             left_out: Some(left_out),
             account,
             context: ContextFields::new(),
@@ -274,6 +280,9 @@ pub struct Prepared {
     marks: Vec<u64>,
     /// Whether the lab is to compare it with all its deposits.
     pub only_new: bool,
+    /// These two are as in [`Upload`].
+    pub seen: Option<String>,
+    pub measured_at: Option<i64>,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
@@ -330,8 +339,28 @@ impl Prepared {
     fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
         let Self { name, skip_invalid, sources, marks, only_new, context, .. } = self;
         let (skip_invalid, sources, only_new) = (*skip_invalid, sources.as_deref(), *only_new);
-        Upload { file, name, skip_invalid, sources, marks, only_new, answer, context }
+        let (seen, measured_at) = (self.seen.as_deref(), self.measured_at);
+        Upload {
+            file,
+            name,
+            skip_invalid,
+            sources,
+            marks,
+            only_new,
+            seen,
+            measured_at,
+            answer,
+            context,
+        }
     }
+}
+
+/// The start that a run states, in seconds since 1970. Its time zone is often wrong, and left out.
+pub fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
+    let stated = formats::start_of_run(formats::open(run)?, &run.to_string_lossy())?;
+    let time =
+        stated.and_then(|it| PrimitiveDateTime::parse(it.get(..19)?, &Iso8601::DEFAULT).ok());
+    Ok(time.map(|time| time.assume_utc().unix_timestamp()))
 }
 
 /// What the curator must decide before the lab takes a file. The error has it in words.

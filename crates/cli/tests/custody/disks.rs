@@ -227,3 +227,16 @@ async fn a_log_that_is_removed_under_a_running_node_is_noticed_and_can_be_restor
     assert_eq!(curator.deposit(1).await, 1);
     lab.await_covered(&[1]).await;
 }
+
+#[tokio::test]
+async fn a_labs_folder_has_a_file_at_which_release_020_stops() {
+    let mut lab = Lab::of_nodes(1).await;
+    lab.curator(LAB).deposit(1).await;
+    // So no revocation can be the reason for the file.
+    DIRECTORY.iter().for_each(|replica| lab.mesh.kill(replica));
+    lab.reboot(LAB, |data| _ = std::fs::remove_file(data.join("revocations")));
+    eventually(async || lab.curator(LAB).get("/healthz").await.map_err(|it| format!("{it:?}")))
+        .await;
+    let format = std::fs::read(lab.data(LAB).join("revocations")).unwrap()[8];
+    assert!(format > 9, "0.2.0 reads the formats up to 9");
+}

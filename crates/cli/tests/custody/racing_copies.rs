@@ -69,3 +69,79 @@ async fn a_copy_is_compared_with_a_file_that_has_no_number_yet() {
     assert_asks_about(&curator, 2, 2).await;
     lab.await_covered(&[1, 2]).await;
 }
+
+#[tokio::test]
+async fn a_copy_is_compared_with_an_upload_at_another_node() {
+    let lab = Lab::of_nodes(2).await;
+    let other = lab.curator(NODES[1]);
+    other.deposit(1).await;
+    let mut original = begin_by_hand(&lab, 2).await;
+    let finishing = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        original.write_all(b"\n").await.unwrap();
+    };
+    tokio::join!(assert_asks_about(&other, 2, 2), finishing);
+    assert_eq!(other.save(WATCHED, file(3)).await.deposit, 3);
+}
+
+/// As the watcher, or else as `deposit --replace`. Gives the number, or the status of the refusal.
+async fn send(
+    curator: &Curator,
+    bytes: &[u8],
+    only_new: bool,
+    seen: &str,
+    measured_at: Option<i64>,
+) -> Result<u32, u16> {
+    let mut file = tempfile::tempfile().unwrap();
+    std::io::Write::write_all(&mut file, bytes).unwrap();
+    let upload = client::Upload {
+        file: &file,
+        name: "run.mgf",
+        skip_invalid: false,
+        sources: None,
+        marks: &[],
+        only_new,
+        seen: Some(seen),
+        measured_at,
+        answer: &api::Answer {
+            new: true,
+            replace: (!only_new).then_some(api::Replace::Known),
+            beside: vec![],
+        },
+        context: &Default::default(),
+    };
+    match curator.client().deposit(upload).await {
+        Err(client::Error::Rejected(problem)) => Err(problem.status),
+        saved => Ok(saved.unwrap().deposit),
+    }
+}
+
+#[tokio::test]
+async fn an_upload_overrules_no_withdrawal_that_it_has_not_seen() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, none) = (lab.curator(LAB), api::Removals::NONE);
+    let next_week = Some(curator.client().removals().await.unwrap().now + 7 * 86_400);
+    assert_eq!(send(&curator, &file(1), false, none, next_week).await, Ok(1));
+    curator.client().withdraw(1, Some(&curator.list().await.deposits[0].digest)).await.unwrap();
+    assert_eq!(send(&curator, &copy_of(1), true, none, None).await, Err(412));
+    assert_eq!(send(&curator, &copy_of(1), false, none, None).await, Err(409));
+
+    let seen = &curator.client().removals().await.unwrap().tag;
+    assert_eq!(send(&curator, &copy_of(1), true, seen, next_week).await, Err(409));
+    assert_eq!(send(&curator, &file(2), true, seen, next_week.map(|it| it + 1)).await, Ok(2));
+    assert_eq!(send(&curator, &copy_of(1), false, seen, None).await, Ok(3));
+}
+
+#[tokio::test]
+async fn a_copy_with_other_heights_is_known_by_the_order_of_its_peptides() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, mut copy) = (lab.curator(LAB), entries(1));
+    curator.deposit(1).await;
+    copy.iter_mut().for_each(|entry| entry.spectrum.intensity.reverse());
+    for status in [409, 201] {
+        let mut bytes = Vec::new();
+        copy.iter().for_each(|entry| formats::mgf::write_entry(&mut bytes, entry).unwrap());
+        assert_eq!(curator.post(WATCHED, bytes).await.unwrap().status, status);
+        copy.reverse();
+    }
+}

@@ -20,7 +20,7 @@ use spectra::Revision;
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
-use super::saving::save;
+use super::saving::{now, save};
 use super::upload;
 use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response};
 
@@ -118,6 +118,11 @@ pub async fn deposit(
         let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
         return Err(Problem::bad_request(detail));
     }
+    let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
+    let seen = header(api::SEEN).map(String::from);
+    let measured_at = header(api::MEASURED_AT).map(|it| it.parse()).transpose().map_err(|_| {
+        Problem::bad_request("SpectraMesh-Measured-At takes whole seconds since 1970")
+    })?;
     let storage = api.driver.storage().clone();
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
@@ -144,6 +149,8 @@ pub async fn deposit(
             conversion,
             marks,
             only_new,
+            seen,
+            measured_at,
             answer,
             revival,
             context,
@@ -183,6 +190,16 @@ pub async fn withdraw_file(
     let withdrawing = api.driver.request(Request::WithdrawFile(digest));
     api.driver.storage().unless_hung(0, withdrawing).await??;
     Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
+}
+
+pub async fn removals(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<api::Removals>, Problem> {
+    api.authorize(&headers)?;
+    // The same exchange brings the peers' withdrawals.
+    api.driver.request(Request::HearPolicies).await?;
+    Ok(Json(api::Removals { tag: api.driver.query(|machine| machine.removals_tag()), now: now() }))
 }
 
 pub async fn leave(

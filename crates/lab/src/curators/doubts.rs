@@ -18,7 +18,7 @@ const MAX_NUMBERS_SHOWN: usize = 20;
 
 pub fn compare(
     request: &DepositRequest,
-    ToCompare { recorded, unrecorded, unnumbered }: ToCompare,
+    ToCompare { recorded, unrecorded, unnumbered, of_same_start }: ToCompare,
     has_unheard_node: bool,
     (disk, samples): (&Storage, &Samples),
 ) -> Result<Comparison, DepositError> {
@@ -34,8 +34,16 @@ pub fn compare(
     for (place, _) in sampled {
         candidates[place].shares_spectra = Some(same.contains(&place));
     }
+    let copies = candidates.iter_mut().filter(|it| of_same_start.contains(&it.number()));
+    copies.for_each(|it| it.shares_spectra = Some(true));
     let repeats_unnumbered = repeats_any(request, &unnumbered, disk)?;
-    Ok(Comparison { candidates, unrecorded, has_unheard_node, repeats_unnumbered })
+    Ok(Comparison {
+        candidates,
+        unrecorded,
+        has_unheard_node,
+        repeats_unnumbered,
+        ..Comparison::default()
+    })
 }
 
 /// See [`Doubt::Similar`](crate::machine::Doubt::Similar).

@@ -52,6 +52,14 @@ pub enum DepositError {
          one has its number"
     )]
     AfterAnother,
+    #[error("the lab has withdrawn a deposit since it was listed, so nothing was deposited")]
+    Outdated,
+    #[error(
+        "these files replace no live deposit, and their run may have been withdrawn since this \
+         command began, so nothing was deposited. Look at `spectramesh lab deposits`, and repeat \
+         the command if you still want to publish them"
+    )]
+    MayBeWithdrawn,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -85,7 +93,9 @@ impl From<DepositError> for Problem {
                 let question = Some(Box::new(question));
                 return Problem { question, ..Problem::new(StatusCode::CONFLICT, words) };
             }
+            DepositError::Outdated => StatusCode::PRECONDITION_FAILED,
             DepositError::Removed(_)
+            | DepositError::MayBeWithdrawn
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,

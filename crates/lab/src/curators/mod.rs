@@ -11,6 +11,7 @@ mod error;
 mod given_context;
 mod known_files;
 mod parse;
+mod peptide_rows;
 mod policy;
 mod read_ahead;
 mod samples;
@@ -41,6 +42,7 @@ pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> R
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/losses", delete(settlement::accept_loss).layer(Extension(losses)))
         .route("/v1/membership", delete(deposits::leave))
+        .route("/v1/removals", get(deposits::removals))
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))
         .route("/v1/policy/version", get(policy::version))

@@ -30,6 +30,10 @@ pub struct DepositRequest {
     pub marks: Option<TempFile>,
     /// It is compared with every deposit, and not only with those that have no sources.
     pub only_new: bool,
+    /// See [`api::SEEN`].
+    pub seen: Option<String>,
+    /// See [`api::MEASURED_AT`].
+    pub measured_at: Option<i64>,
     pub answer: Answer,
     /// See [`revival_of`](crate::machine::LabMachine::revival_of).
     pub revival: Option<(Digest, ShortDigest)>,

@@ -9,6 +9,7 @@ use library::Digest;
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest};
+use super::peptide_rows::{self, Row};
 use crate::machine::ListedDeposit;
 use crate::storage::Storage;
 
@@ -16,6 +17,7 @@ use crate::storage::Storage;
 pub struct Sample {
     exact: Vec<u64>,
     coarse: Vec<u64>,
+    rows: Vec<u64>,
 }
 
 impl Sample {
@@ -23,7 +25,12 @@ impl Sample {
         let entries = disk.library.sample(digest).ok()?;
         let spectra = || entries.iter().map(|entry| &entry.spectrum);
         let exact = spectra().map(marks::exact).collect();
-        Some(Arc::new(Sample { exact, coarse: spectra().filter_map(marks::coarse).collect() }))
+        let rows = peptide_rows::sample(&disk.library.sample_peptides(digest).ok()?);
+        Some(Arc::new(Sample {
+            exact,
+            rows,
+            coarse: spectra().filter_map(marks::coarse).collect(),
+        }))
     }
 }
 
@@ -64,10 +71,16 @@ pub fn repeated_by(
     if samples.is_empty() {
         return Ok(Vec::new());
     }
-    let sought = samples.iter().flat_map(|(_, it)| it.exact.iter().chain(&it.coarse));
+    let sought =
+        samples.iter().flat_map(|(_, it)| it.exact.iter().chain(&it.coarse).chain(&it.rows));
     let mut found = HashMap::<u64, bool>::from_iter(sought.map(|&mark| (mark, false)));
     let mut note = |mark| _ = found.entry(mark).and_modify(|is_found| *is_found = true);
-    parse::survey(request, |entry| marks::both(&entry.spectrum).for_each(&mut note))?;
+    // Rows only raise a question. They are no evidence on which a deposit is replaced.
+    let mut row = (request.only_new && request.answer.replace.is_none()).then(Row::default);
+    parse::survey(request, |entry| {
+        let row = row.as_mut().and_then(|it| it.push(&entry.peptide));
+        marks::both(&entry.spectrum).chain(row).for_each(&mut note)
+    })?;
     if let Some(file) = &request.marks {
         let (mut source, mut mark) =
             (BufReader::new(file.read().map_err(library::Error::from)?), [0; 8]);
@@ -78,7 +91,9 @@ pub fn repeated_by(
     }
     let shared = |marks: &[u64]| marks.iter().filter(|mark| found[mark]).count();
     let is_repeated = |it: &Sample| {
-        shared(&it.exact) > 0 || marks::show_a_copy(shared(&it.coarse), it.coarse.len())
+        shared(&it.exact) > 0
+            || marks::show_a_copy(shared(&it.coarse), it.coarse.len())
+            || peptide_rows::show_a_copy(shared(&it.rows), it.rows.len())
     };
     Ok(samples.iter().filter(|(_, it)| is_repeated(it)).map(|(place, _)| *place).collect())
 }

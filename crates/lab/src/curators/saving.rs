@@ -3,7 +3,7 @@
 //! A replacement's record names the deposit that it replaces, and the machine withdraws that one.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use api::DepositReceipt;
 use library::{Damage, Digest};
@@ -16,7 +16,7 @@ use super::error::DepositError;
 use super::known_files::Staged;
 use super::parse::{DepositRequest, ParseReport};
 use super::staging::{self, Staging};
-use crate::machine::{Refusal, Request, Response};
+use crate::machine::{Comparison, Refusal, Request, Response};
 
 /// For so long a converted run waits for a node that has just started to hear from its peers.
 const WAIT_FOR_PEERS: Duration = Duration::from_secs(3);
@@ -24,6 +24,13 @@ const WAIT_FOR_PEERS: Duration = Duration::from_secs(3);
 const WAIT_FOR_UPLOADS: Duration = Duration::from_secs(10);
 /// An upload is judged again after each earlier one of the same files that it has had to finish.
 const MAX_JUDGEMENTS: usize = 3;
+/// No time zone is further ahead. `lab watch` allows a run's stated start a whole day.
+const FURTHEST_AHEAD_S: i64 = 14 * 3600;
+
+/// In seconds since 1970.
+pub fn now() -> i64 {
+    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64)
+}
 
 /// Says too whether this node had not known the deposit by its number.
 pub async fn save(
@@ -34,17 +41,27 @@ pub async fn save(
     let (driver, given) = (&api.driver, request.context.clone());
     let may_replace = request.answer.replace.is_some();
     if request.only_new {
+        let began = Instant::now();
         let waiting = timeout(WAIT_FOR_UPLOADS, arrival.await_earlier_ones());
         waiting.await.map_err(|_| DepositError::AfterAnother)?;
+        // Two such files at two nodes wait for each other, so one must give up first.
+        let patience =
+            WAIT_FOR_UPLOADS.saturating_sub(began.elapsed()).mul_f64(rand::random_range(0.2..1.0));
+        driver.request(Request::AwaitUploads(patience)).await?;
         // The lab's other nodes may have saved a deposit just now.
         driver.request(Request::CatchUp).await?;
     }
     let sources = request.conversion.map(|it| it.sources);
+    let wrong_start = request.measured_at.filter(|start| *start > now() + FURTHEST_AHEAD_S);
     let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
     let is_new = known != Some(digest);
-    let are_other = |it: &Digest| driver.query(|machine| machine.readings_of(*it).all(|own| own != digest));
+    let are_other =
+        |it: &Digest| driver.query(|machine| machine.readings_of(*it).all(|own| own != digest));
     if let Some(sources) = sources.filter(are_other) {
         driver.request(Request::NoteSources { sources, deposit: digest }).await?;
+    }
+    if let Some(start) = wrong_start {
+        driver.request(Request::NoteStart { start, deposit: digest }).await?;
     }
     if may_replace && !is_new {
         driver.request(Request::Keep(digest)).await?;
@@ -138,7 +155,15 @@ async fn try_to_stage(
         api.await_names().await?;
         found = recognise();
     }
-    let earlier = is_unknown_run.then(|| driver.query(|machine| machine.to_compare(compares_all)));
+    // In one look, so that each deposit is either compared or known to have gone since.
+    let (earlier, has_unseen_removal) = driver.query(|machine| {
+        let start = request.measured_at.filter(|_| request.only_new);
+        let is_outdated = request.seen.as_ref().is_some_and(|it| *it != machine.removals_tag());
+        (is_unknown_run.then(|| machine.to_compare(compares_all, start)), is_outdated)
+    });
+    if has_unseen_removal && request.only_new && !found.is_known {
+        return Err(DepositError::Outdated);
+    }
 
     let known = found.record.as_ref().map(|record| record.digest);
     let touched = [found.digest, found.next];
@@ -147,7 +172,7 @@ async fn try_to_stage(
     let staging = driver.storage().blocking(move |disk| {
         let compare = |it| doubts::compare(&request, it, has_unheard_node, (disk, &own.samples));
         let comparison = earlier.map(compare).transpose()?.unwrap_or_default();
-        staging::stage(disk, &request, &found, &comparison)
+        staging::stage(disk, &request, &found, &Comparison { has_unseen_removal, ..comparison })
     });
     let staged = staging.await;
     touched.into_iter().for_each(|digest| driver.note_file(digest));

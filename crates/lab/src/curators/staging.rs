@@ -63,6 +63,7 @@ impl From<Objection> for DepositError {
             Objection::Removed(number) => DepositError::Removed(number),
             Objection::Replaced { old, new } => DepositError::Replaced { old, new },
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
+            Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
             Objection::AfterAnother => DepositError::AfterAnother,
         }
     }

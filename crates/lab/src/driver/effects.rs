@@ -7,7 +7,8 @@ use directory::{DirectoryClient, Reading};
 use library::{Digest, Error, Library};
 
 use crate::machine::{
-    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit, VersionedContext,
+    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit,
+    VersionedContext,
 };
 use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;

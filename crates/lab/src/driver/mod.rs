@@ -18,9 +18,9 @@ use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
-use crate::machine::{PeerId, 
-    Action, Boot, Event, Health, IndexContents, LabMachine, Refusal, Request, RequestId, Response,
-    SearchStatus, VersionedContext,
+use crate::machine::{
+    Action, Boot, Event, Health, IndexContents, LabMachine, PeerId, Refusal, Request, RequestId,
+    Response, SearchStatus, VersionedContext,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;

@@ -492,8 +492,9 @@ impl DirectoryReconciler {
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         lost.confirms = !page.is_confirmed && !has_new_numbers;
-        let retires_more = lost.withdrawn.iter().chain(&lost.retired).any(|&number| !ledger.is_retired(number))
-            || !ledger.retired().starts_with(&page.retired);
+        let retires_more =
+            lost.withdrawn.iter().chain(&lost.retired).any(|&number| !ledger.is_retired(number))
+                || !ledger.retired().starts_with(&page.retired);
         let then = match (lost.has_records(), retires_more || has_new_numbers) {
             (_, true) => AfterRestoring::Read,
             (true, false) => AfterRestoring::SearchAndRead,

@@ -30,7 +30,13 @@ pub struct Eraser {
 
 impl Eraser {
     pub fn of(store: LogOrIndex) -> Eraser {
-        Eraser { store, erasing: Vec::new(), indexed: Vec::new(), failure: None, awaits_ledger: false }
+        Eraser {
+            store,
+            erasing: Vec::new(),
+            indexed: Vec::new(),
+            failure: None,
+            awaits_ledger: false,
+        }
     }
 
     /// After a step: whether it is at work, and not merely trying again.

@@ -37,6 +37,8 @@ pub enum Topic {
     Kept(Digest),
     /// Those of such times that came before this replacement was sent.
     Overrules(Digest),
+    /// The deposits whose run stated this start, which still lay in the future.
+    Start(i64),
 }
 
 /// What is said on a [`Topic`]. A digest goes by its start.
@@ -53,8 +55,10 @@ impl Topic {
             Topic::StandsFor(sources) => (4, sources),
             Topic::Kept(digest) => (5, digest),
             Topic::Overrules(digest) => (6, digest),
+            Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),
         };
-        let mut mark = Digest::from(blake3::Hasher::new().update(&[kind]).update(&subject).finalize());
+        let mut mark =
+            Digest::from(blake3::Hasher::new().update(&[kind]).update(&subject).finalize());
         mark[..TAG.len()].copy_from_slice(TAG);
         mark[SUBJECT_ENDS..].copy_from_slice(&note);
         mark

@@ -100,7 +100,9 @@ impl<'a> LinesOf<'a> {
     /// The deposits that the notes on this topic name.
     pub fn noted_as(self, topic: Topic) -> impl Iterator<Item = &'a RecordedDeposit> {
         let padded = |note: Note, byte| std::array::from_fn(|at| *note.get(at).unwrap_or(&byte));
-        let alike = move |it| self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX));
+        let alike = move |it| {
+            self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX))
+        };
         self.ledger.notes_on(topic).flat_map(alike).filter_map(move |it| self.ledger.record(it.1))
     }
 
@@ -160,7 +162,8 @@ impl<'a> LinesOf<'a> {
     /// Whether a curator has chosen to keep `old` since the file `new` was last sent.
     fn was_kept_after(self, old: &RecordedDeposit, new: Digest) -> bool {
         let is_overruled = |time| self.ledger.has_note(Topic::Overrules(new), time);
-        is_live(old, self.ledger) && !self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
+        is_live(old, self.ledger)
+            && !self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
     }
 
     /// Its predecessor, if it is known to have taken over from that.

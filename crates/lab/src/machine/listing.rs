@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use directory::RecordedDeposit;
 use library::Digest;
+use spectra::shorten;
 
 use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
 
@@ -69,6 +70,19 @@ impl LabMachine {
         let ledger = self.services.inventory.ledger();
         let has_no_row = |file: &&Digest| ledger.number_of(file).is_none_or(|n| n > listing.count);
         ledger.withdrawn_files().filter(has_no_row).copied().collect()
+    }
+
+    /// See [`api::Removals::tag`].
+    pub fn removals_tag(&self) -> String {
+        let (ledger, lines) = (self.services.inventory.ledger(), self.services.inventory.lines());
+        let retired = ledger.retired().iter().filter_map(|&it| Some(&ledger.record(it)?.digest));
+        let removed = ledger.withdrawn_files().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
+        let is_replaced = |old: &Digest| {
+            lines.replacements(*old).any(|it| it.reading.provenance.replaces == Some(shorten(old)))
+        };
+        // A client may choose digests that begin alike.
+        let words = removed.filter(|it| !is_replaced(it)).flat_map(|it| it.as_chunks().0);
+        format!("{:x}", words.fold(0, |sum, it| u128::from_le_bytes(*it).wrapping_add(sum)))
     }
 
     /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.

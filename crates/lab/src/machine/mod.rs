@@ -264,7 +264,8 @@ impl LabMachine {
             services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let era = reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory, peers));
+        let era =
+            reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory, peers));
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory, peers, turn);

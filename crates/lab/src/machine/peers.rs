@@ -180,6 +180,10 @@ impl Peers {
         self.all.iter().all(|peer| peer.settled >= ticket)
     }
 
+    pub fn are_all_settled_or_down(&self, ticket: Ticket) -> bool {
+        self.all.iter().all(|peer| peer.is_down || peer.settled >= ticket)
+    }
+
     pub fn note_release(&mut self, id: PeerId, is_030: bool) {
         self.all[id].is_030 = Some(is_030);
     }

@@ -1,5 +1,7 @@
 //! What goes into the machine, and what comes out of it.
 
+use std::time::Duration;
+
 use context::{DepositContext, Field};
 use directory::{
     ContextVersion, DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit,
@@ -36,6 +38,13 @@ pub enum Request {
         sources: Digest,
         deposit: Digest,
     },
+    /// Saves that a deposit's run states a start in the future, by which a copy could pass for new.
+    NoteStart {
+        start: i64,
+        deposit: Digest,
+    },
+    /// Waits for so long at most, until each peer that answers has had no upload under way.
+    AwaitUploads(Duration),
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
     /// Is answered when the ledger has every deposit and removal that was confirmed before.

@@ -42,6 +42,8 @@ pub struct ToCompare {
     pub unrecorded: Vec<Digest>,
     /// On this disk, and still to be recorded.
     pub unnumbered: Vec<Digest>,
+    /// Those of the recorded whose run stated the same wrong start as the upload's.
+    pub of_same_start: Vec<u32>,
 }
 
 impl LabMachine {
@@ -99,10 +101,14 @@ impl LabMachine {
     }
 
     /// Those whose sources were not recorded, and with `all` every other that is not withdrawn.
-    pub fn to_compare(&self, all: bool) -> ToCompare {
-        let ledger = self.services.inventory.ledger();
+    pub fn to_compare(&self, all: bool, start: Option<i64>) -> ToCompare {
+        let (ledger, lines) = (self.services.inventory.ledger(), self.services.inventory.lines());
+        let of_start = start.into_iter().flat_map(|it| lines.noted_as(Topic::Start(it)));
+        let of_same_start = Vec::from_iter(of_start.map(|it| it.number));
         let counts = |it: &&RecordedDeposit| {
-            !it.reading.provenance.revision.has_digests() || all && !ledger.is_withdrawn(&it.digest)
+            !it.reading.provenance.revision.has_digests()
+                || all && !ledger.is_withdrawn(&it.digest)
+                || of_same_start.contains(&it.number)
         };
         let mut old = ledger.records_after(0).filter(counts).peekable();
         let uncommitted = self.services.inventory.uncommitted().keys();
@@ -110,7 +116,6 @@ impl LabMachine {
         if old.peek().is_none() {
             return ToCompare { unnumbered, ..ToCompare::default() };
         }
-        let lines = self.services.inventory.lines();
         let listed = |record: &RecordedDeposit| ListedDeposit {
             context_version: String::new(),
             record: record.clone(),
@@ -119,12 +124,17 @@ impl LabMachine {
             is_lost: self.services.inventory.lost().contains(&record.number),
             context: None,
         };
-        let recorded = old.filter(|it| lines.replacements(it.digest).next().is_none()).map(listed);
+        let recorded = old
+            .filter(|it| {
+                lines.replacements(it.digest).next().is_none() || of_same_start.contains(&it.number)
+            })
+            .map(listed);
         let unrecorded = ledger.withdrawn_files().filter(|it| ledger.number_of(it).is_none());
         ToCompare {
             recorded: recorded.collect(),
             unrecorded: unrecorded.copied().collect(),
             unnumbered,
+            of_same_start,
         }
     }
 

@@ -39,6 +39,10 @@ pub enum Refusal {
     #[error("another reading of this run is just being published; try again")]
     BeingReplaced,
     #[error(
+        "another of the lab's nodes is taking a deposit, and this file may be a copy of it; try again"
+    )]
+    PeerIsSaving,
+    #[error(
         "these files were sent to replace a deposit that has since been withdrawn or replaced, so \
          nothing was deposited; `spectramesh lab deposits` shows what the lab has now"
     )]

@@ -203,7 +203,9 @@ impl Upkeep {
 
     fn cannot_erase(&self, services: &Services) -> Option<String> {
         if services.saver.is_failing() && self.erasers.iter().any(Eraser::awaits_ledger) {
-            return Some("the withdrawal cannot be written to the ledger; make room on its disk".into());
+            return Some(
+                "the withdrawal cannot be written to the ledger; make room on its disk".into(),
+            );
         }
         self.erasers.iter().find_map(Eraser::failure).cloned()
     }

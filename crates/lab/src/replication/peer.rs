@@ -88,7 +88,11 @@ impl Peer {
     }
 
     /// Returns the name on the peer's certificate, and its answer. `on_version` is told that of the link first.
-    pub async fn compare(&self, own: SyncMessage, on_version: impl FnOnce(u16)) -> Result<(String, SyncMessage), LinkError> {
+    pub async fn compare(
+        &self,
+        own: SyncMessage,
+        on_version: impl FnOnce(u16),
+    ) -> Result<(String, SyncMessage), LinkError> {
         let Storage { names, memory, .. } = &*self.storage;
         let question = Message::Compare(Box::new(own), names.own_key, memory.capacity());
         let error = match self.request(question).await {

@@ -192,7 +192,10 @@ impl World {
                 let is_asked = digests.iter().all(|digest| asked.contains(digest));
                 assert!(is_asked, "a deposit is erased that nobody withdrew");
                 let is_saved = |it: &Digest| disk.synced_ledger.contains(&Fact::Withdrawn(*it));
-                assert!(digests.iter().all(is_saved), "a file is erased before its withdrawal is saved");
+                assert!(
+                    digests.iter().all(is_saved),
+                    "a file is erased before its withdrawal is saved"
+                );
                 match store {
                     LogOrIndex::Log => {
                         disk.files.retain(|digest, _| !digests.contains(digest));

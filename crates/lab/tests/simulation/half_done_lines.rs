@@ -227,7 +227,8 @@ fn sources_that_got_the_receipt_of_others_are_that_deposit_whatever_bytes_they_g
         world.request(0, note, |_, outcome| assert!(outcome.is_ok()));
         world.save([1]);
         for node in &world.nodes {
-            let found = node.running.as_ref().unwrap().machine.recognise(digest(3), Some(digest(2)));
+            let found =
+                node.running.as_ref().unwrap().machine.recognise(digest(3), Some(digest(2)));
             assert_eq!((found.digest, found.next), (digest(1), digest(2)));
         }
     }

@@ -14,7 +14,9 @@ use crate::machine::refusal::Refusal;
 /// withdrawal may have published it on purpose.
 pub fn refuse_replaced(digest: Digest, inventory: &Inventory) -> Result<(), Refusal> {
     let (ledger, lines) = (inventory.ledger(), inventory.lines());
-    let Some(latest) = lines.searched_later(digest).max_by_key(|it| it.number) else { return Ok(()) };
+    let Some(latest) = lines.searched_later(digest).max_by_key(|it| it.number) else {
+        return Ok(());
+    };
     let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
     let is_rival = own.is_some_and(|own| lines.rivals_of(own).contains(&latest));
     Err(match is_rival && ledger.is_withdrawn(&digest) {
@@ -81,6 +83,7 @@ pub fn has_unrecorded_part(digest: Digest, inventory: &Inventory) -> bool {
 /// Withdraws the replacements that have been recorded while their line was being closed.
 pub fn stop_late_replacements(digest: Digest, inventory: &mut Inventory) {
     let (published, lines) = (inventory.ledger().published(), inventory.lines());
-    let late = lines.later(digest).into_iter().filter(|it| it.number > published && lines.is_stopped(it));
+    let late =
+        lines.later(digest).into_iter().filter(|it| it.number > published && lines.is_stopped(it));
     Vec::from_iter(late.map(|it| it.digest)).into_iter().for_each(|it| close(it, inventory));
 }

@@ -79,7 +79,11 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
     match ledger.number_of(digest) {
         _ if ledger.has_left() => Err(Refusal::Left),
         _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
-        Some(number) if ledger.is_retired(number) || ledger.has_note(Topic::Retired, note_of(digest)) => Err(Refusal::Retired(number)),
+        Some(number)
+            if ledger.is_retired(number) || ledger.has_note(Topic::Retired, note_of(digest)) =>
+        {
+            Err(Refusal::Retired(number))
+        }
         _ => Ok(()),
     }
 }

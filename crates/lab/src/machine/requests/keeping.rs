@@ -35,15 +35,22 @@ impl Keeping {
     }
 
     /// A replacement that has its number already is let through. The curator's next try replaces that.
-    pub fn step(&mut self, services: &mut Services, turn: &mut Turn) -> Option<Result<(), Refusal>> {
+    pub fn step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<(), Refusal>> {
         let inventory = &mut services.inventory;
         let heirs = inventory.lines().replacements(self.digest);
-        let quicker = heirs.filter(|it| is_live(it, inventory.ledger()) && !self.harmless.contains(&it.number));
+        let quicker = heirs
+            .filter(|it| is_live(it, inventory.ledger()) && !self.harmless.contains(&it.number));
         let quicker = Vec::from_iter(quicker.map(|it| it.digest));
         if quicker.is_empty() {
             return self.confirmation.step(services, turn);
         }
-        quicker.into_iter().for_each(|it| inventory.ledger_mut().note(Topic::Overrules(it), self.time));
+        quicker
+            .into_iter()
+            .for_each(|it| inventory.ledger_mut().note(Topic::Overrules(it), self.time));
         Some(Err(Refusal::BeingReplaced))
     }
 }

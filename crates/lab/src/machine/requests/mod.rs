@@ -10,6 +10,7 @@ mod confirmation;
 pub mod context_change;
 mod context_choice;
 mod keeping;
+mod peer_uploads;
 pub mod policy_change;
 mod removal;
 mod settlement;
@@ -20,6 +21,7 @@ use self::commit::Commit;
 use self::comparison::Comparison;
 use self::context_change::ContextChange;
 use self::keeping::Keeping;
+use self::peer_uploads::PeerUploads;
 use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
@@ -34,6 +36,7 @@ use super::turn::Turn;
 enum Progress {
     Admission(Admission),
     Marking(Ticket),
+    PeerUploads(PeerUploads),
     Keeping(Keeping),
     Commit(Commit),
     CatchUp(CatchUp),
@@ -43,6 +46,11 @@ enum Progress {
     PolicyChange(PolicyChange),
     Comparison(Box<Comparison>),
     ContextChange(ContextChange),
+}
+
+fn note(topic: Topic, deposit: library::Digest, services: &mut Services) -> Progress {
+    services.inventory.ledger_mut().note(topic, note_of(&deposit));
+    Progress::Marking(services.saver.ticket(services.inventory.ledger()))
 }
 
 #[derive(Default)]
@@ -64,8 +72,11 @@ impl Requests {
             }
             Request::Keep(digest) => Progress::Keeping(Keeping::begin(digest, services, turn)),
             Request::NoteSources { sources, deposit } => {
-                services.inventory.ledger_mut().note(Topic::StandsFor(sources), note_of(&deposit));
-                Progress::Marking(services.saver.ticket(services.inventory.ledger()))
+                note(Topic::StandsFor(sources), deposit, services)
+            }
+            Request::NoteStart { start, deposit } => note(Topic::Start(start), deposit, services),
+            Request::AwaitUploads(patience) => {
+                Progress::PeerUploads(PeerUploads::begin(patience, services, turn))
             }
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
             Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
@@ -108,6 +119,7 @@ impl Requests {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Marking(saved) => (services.saver.outcome(*saved))
                     .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
+                Progress::PeerUploads(uploads) => uploads.step(services, turn).map(done),
                 Progress::Keeping(keeping) => keeping.step(services, turn).map(done),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))

@@ -14,7 +14,9 @@ use std::time::Instant;
 
 use library::Digest;
 
-use super::closing::{has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit, withdraw_line};
+use super::closing::{
+    has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit, withdraw_line,
+};
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::DepositName;

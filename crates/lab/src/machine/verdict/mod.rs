@@ -37,6 +37,8 @@ pub struct Comparison {
     pub has_unheard_node: bool,
     /// They have spectra of an upload that has no number yet, and that no question can name.
     pub repeats_unnumbered: bool,
+    /// A deposit may have been taken back since they were decided on, and cannot be compared.
+    pub has_unseen_removal: bool,
 }
 
 pub struct Candidate {
@@ -86,6 +88,7 @@ pub enum Objection {
     },
     NotOfTheseFiles(u32),
     AfterAnother,
+    MayBeWithdrawn,
 }
 
 /// `provenance` is that of a new deposit of the upload.
@@ -179,6 +182,9 @@ fn judge_unknown(
     // Files that are one deposit are none of the others.
     let is_open = !answer.new && replaced.is_none() && (has_unnumbered || !possible.is_empty());
     if same.is_empty() && !is_open {
+        if replaced.is_none() && comparison.has_unseen_removal {
+            return Err(Objection::MayBeWithdrawn);
+        }
         return Ok(replaced.map_or(Verdict::New, |record| Verdict::Replaces(record.digest)));
     }
     let same = same.into_iter().map(Candidate::number).collect();

@@ -22,6 +22,7 @@ use api::DepositList;
 use client::Lab;
 use client::report::printable;
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
 use self::agenda::Agenda;
 use self::folder::{Content, Folder, Stamp};
@@ -36,8 +37,10 @@ use crate::output::{say, warn};
 
 /// The pause between two looks at the folder, and for how long the plan of one look is followed.
 const POLL: Duration = Duration::from_secs(1);
-/// The sooner a withdrawal is noticed, the sooner a run can be known to be later.
+/// Its whole list is read so often, and whenever it has withdrawn something.
 const HEAR_LAB_EVERY: Duration = Duration::from_secs(600);
+/// Each look asks the lab for withdrawals, since a restore may make it forget them.
+const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -143,12 +146,14 @@ impl Watcher {
         if has_news {
             self.state.sync()?;
         }
-        if self.hear_at <= Instant::now() {
+        let hasty = self.lab.without_retries();
+        let asking = async { timeout(WAIT_FOR_REMOVALS, hasty.removals()).await };
+        let has_removed = matches!(self.runtime.block_on(asking),
+            Ok(Ok(it)) if Some(&it.tag) != self.state.seen.as_ref());
+        if has_removed || self.hear_at <= Instant::now() {
             self.hear_at = Instant::now() + HEAR_LAB_EVERY;
             // A failure costs nothing, since the lab is heard before each upload too.
-            let _ = self
-                .runtime
-                .block_on(sending::hear_lab(&self.lab.without_retries(), &mut self.state));
+            let _ = self.runtime.block_on(sending::hear_lab(&hasty, &mut self.state));
         }
 
         let sdrf = self.selection.context.sdrf.as_deref().map(Stamp::of);

@@ -67,9 +67,11 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
                     true => Some(run_of(path)),
                     false => run_in_name(path, &runs).filter(|_| is_named_like_a_table(path)),
                 };
-                name.and_then(|name| runs.get_mut(&name))
-                    .into_iter()
-                    .for_each(|run| run.waits = true);
+                match (name.and_then(|name| runs.get_mut(&name)), &file.content) {
+                    (Some(run), Content::Unsettled) => run.waits = true,
+                    (Some(run), _) => run.unreadable = Some(path),
+                    (None, _) => {}
+                }
             }
             Content::Identifications(summary) => {
                 let names = runs_of_table(path, summary, &runs, &latin_1_names);
@@ -111,6 +113,7 @@ struct Run<'a> {
     spectra: Vec<(&'a Path, Format)>,
     tables: Vec<(&'a Path, &'a Summary)>,
     waits: bool,
+    unreadable: Option<&'a Path>,
 }
 
 /// From what a table calls a run whose file's name is not UTF-8, to its name in `runs`.
@@ -173,6 +176,12 @@ impl Plan<'_> {
         mut run: Run<'a>,
         source: Option<&Candidate>,
     ) -> Vec<(&'a Path, String)> {
+        if let Some(other) = run.unreadable {
+            let reason =
+                format!("its run waits until {} can be read, or is removed", other.display());
+            run.spectra.iter().for_each(|&(path, _)| self.leave(path, reason.clone()));
+            return run.tables.iter().map(|&(path, _)| (path, reason.clone())).collect();
+        }
         let used_spectra = source.map(|source| &*source.spectra);
         let used_table = source.and_then(|source| source.identifications.as_deref());
         run.spectra.sort_by_key(|&(path, format)| {
@@ -309,7 +318,8 @@ mod tests {
         std::os::unix::fs::symlink("on a share that is away", place.path().join("x.mgf")).unwrap();
         let mut folder = Folder::new(Duration::ZERO, Some(0.01));
         folder.look(place.path(), Instant::now()).unwrap();
-        assert!(matches!(plan(&folder.files, &HashMap::new())[..], [Step::Leave { .. }]));
+        let steps = plan(&folder.files, &HashMap::new());
+        assert!(matches!(steps[..], [Step::Leave { .. }, Step::Leave { .. }, Step::Leave { .. }]));
     }
 
     #[test]

@@ -76,12 +76,22 @@ impl Questions {
         (*answer == Answer::Declined || is_covered).then_some(*answer)
     }
 
-    /// The last answer counts. A line that was cut short was never confirmed to the curator.
     pub fn read_answers(&mut self) -> anyhow::Result<()> {
+        self.answers = self.stored_answers()?;
+        Ok(())
+    }
+
+    /// A share that cannot be read takes no answers either.
+    pub fn is_declined_by_now(&self, digest: &Digest) -> bool {
+        self.stored_answers()
+            .is_ok_and(|all| matches!(all.get(digest), Some((Answer::Declined, _))))
+    }
+
+    /// The last answer counts. A line that was cut short was never confirmed to the curator.
+    fn stored_answers(&self) -> anyhow::Result<HashMap<Digest, (Answer, Doubt)>> {
         let text = self.read(ANSWERS)?.unwrap_or_default();
         let all = text.lines().filter_map(|line| serde_json::from_str::<(_, Doubt)>(line).ok());
-        self.answers = all.map(|(answer, it)| (it.digest.clone(), (answer, it))).collect();
-        Ok(())
+        Ok(all.map(|(answer, it)| (it.digest.clone(), (answer, it))).collect())
     }
 
     pub fn add_answers(&self, answer: Answer, doubts: &[&Doubt]) -> anyhow::Result<()> {

@@ -1,13 +1,12 @@
 //! Depositing one run: whole, and only if it is new or the curator has said so.
 
 use std::io::{self, Seek};
-use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
 use api::{DepositList, DepositReceipt};
 use client::Lab;
-use time::format_description::well_known::Iso8601;
-use time::{OffsetDateTime, PrimitiveDateTime};
+use time::OffsetDateTime;
 
 use super::fingerprint::Fingerprint;
 use super::marks::{self, Digest};
@@ -15,17 +14,20 @@ use super::pairing::Candidate;
 use super::questions::{Answer, Doubt, Questions, Risk};
 use super::rule::{Offer, Verdict, judge, weigh};
 use super::state::State;
-use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, question};
+use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, measured_at, question};
 
 const MAY_BE_GONE: &str =
     "the lab has withdrawn or lost a deposit, and nothing shows that this is no copy of it";
+
+/// While a file is being sent.
+const READ_ANSWERS_EVERY: Duration = Duration::from_millis(200);
 
 pub enum Outcome {
     Saved(DepositReceipt),
     /// With the reason.
     Left(String),
     Held(Doubt, String),
-    /// One of its files is being written again.
+    /// One of its files is being written again, or what it was judged by holds no longer.
     Changed,
 }
 
@@ -49,16 +51,19 @@ pub async fn deposit(
     selection: &Selection,
     lab: &Lab,
     state: &mut State,
-    questions: &Questions,
+    questions: &mut Questions,
 ) -> Result<Outcome, Failure> {
     let read = candidate.is_unchanged().then(|| read(candidate, selection));
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (offer, marks, peaks, prepared) = read?;
+    let (offer, marks, peaks, mut prepared) = read?;
     state.memory.note_peaks(&candidate.contents[0], peaks);
     marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
+    prepared.seen = state.seen.clone();
+    // The lab may have kept the watcher waiting.
+    questions.read_answers().map_err(Failure::Passing)?;
 
     let (digest, gone_at) = (offer.digest.clone(), state.memory.gone_at);
     let doubt = |risk| Doubt { digest: digest.clone(), gone_at, risk };
@@ -93,12 +98,26 @@ pub async fn deposit(
         state.memory.unanswered.insert(digest.clone(), Some(list.era));
         state.sync().map_err(Failure::Passing)?;
     }
-    let (mut answer, mut held) = (prepared.send(lab, &api::Answer::default()).await, None);
-    if let Some(asked) = answer.as_ref().err().and_then(question) {
-        held = weigh(asked, &state.memory).and_then(|(risk, reason)| hold(risk, reason));
-        if held.is_none() {
-            answer = prepared.send(lab, &asked.yes()).await;
+    let sending = async {
+        let answer = prepared.send(lab, &api::Answer::default()).await;
+        let Some(asked) = answer.as_ref().err().and_then(question) else { return (answer, None) };
+        match weigh(asked, &state.memory).and_then(|(risk, reason)| hold(risk, reason)) {
+            None => (prepared.send(lab, &asked.yes()).await, None),
+            held => (answer, held),
         }
+    };
+    let declining = async {
+        while !questions.is_declined_by_now(&digest) {
+            tokio::time::sleep(READ_ANSWERS_EVERY).await;
+        }
+    };
+    let (answer, held) = tokio::select! {
+        biased;
+        () = declining => return Ok(Outcome::Changed),
+        sent = sending => sent,
+    };
+    if answer.as_ref().is_err_and(is_outdated) {
+        return Ok(Outcome::Changed);
     }
     let answer = answer.map_err(Failure::from);
     if !matches!(answer, Err(Failure::Passing(_))) {
@@ -112,12 +131,25 @@ pub async fn deposit(
     held.map_or(answer.map(Outcome::Saved), Ok)
 }
 
+/// Whether the lab has withdrawn something since it was [heard](hear_lab).
+fn is_outdated(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(client::Error::Rejected(problem)) if problem.status == 412)
+}
+
 /// Notes what the lab has, and what it has withdrawn or forgotten.
 pub async fn hear_lab(lab: &Lab, state: &mut State) -> anyhow::Result<DepositList> {
+    // Before the list, which then has all that the tag stands for.
+    let removals = match lab.removals().await {
+        Err(client::Error::Rejected(problem)) if problem.status == 404 => None,
+        removals => Some(removals?),
+    };
     let list = lab.confirmed_deposits().await?;
     state.sync()?;
-    state.memory.note_list(&list, now());
-    state.sync().map(|()| list)
+    // A slow clock would let an older run pass for one that was measured after the withdrawal.
+    state.memory.note_list(&list, now().max(removals.as_ref().map_or(0, |it| it.now)));
+    state.sync()?;
+    state.seen = removals.map(|it| it.tag);
+    Ok(list)
 }
 
 fn now() -> i64 {
@@ -133,6 +165,7 @@ fn read(
     let mut prepared = selection.prepare(spectra, table)?;
     // Only the lab knows the spectra of what was deposited by hand, or from another folder.
     prepared.only_new = true;
+    prepared.measured_at = measured_at(spectra)?;
     // A run with a table has been rewritten into a temporary file already.
     if table.is_none() {
         let file = &mut prepared.file;
@@ -149,22 +182,14 @@ fn read(
     let files = marks::of_files(content, candidate.contents.get(1));
     let peptides = marks::of_library(&prepared.file, &spectra.to_string_lossy())?;
     let marks = peptides.into_iter().chain([content.clone(), files.clone()]).collect();
-    let offer = Offer { digest: prepared.digest()?, files, measured_at: measured_at(spectra)? };
+    let offer = Offer { digest: prepared.digest()?, files, measured_at: prepared.measured_at };
     Ok((offer, marks, Fingerprint::of(spectra)?, prepared))
-}
-
-/// Its time zone is left out, since that is often wrong.
-fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
-    let stated = formats::start_of_run(formats::open(run)?, &run.to_string_lossy())?;
-    let time =
-        stated.and_then(|it| PrimitiveDateTime::parse(it.get(..19)?, &Iso8601::DEFAULT).ok());
-    Ok(time.map(|time| time.assume_utc().unix_timestamp()))
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;
-    use std::time::{Duration, Instant};
+    use std::time::Instant;
 
     use clap::{Args, FromArgMatches};
 
@@ -189,9 +214,9 @@ mod tests {
         let mut nobody = client::Credentials::new(vec!["http://127.0.0.1:1".to_owned()], "token");
         nobody.time_limit = Duration::ZERO;
         let mut state = State::open(place.path().join("state")).unwrap();
-        let questions = Questions::open(&place.path().join("state")).unwrap();
+        let mut questions = Questions::open(&place.path().join("state")).unwrap();
         let outcome =
-            deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state, &questions)
+            deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state, &mut questions)
                 .await;
         assert!(matches!(outcome, Ok(Outcome::Changed)));
     }

@@ -119,6 +119,8 @@ impl Memory {
 pub struct State {
     path: PathBuf,
     pub memory: Memory,
+    /// The [tag](api::Removals::tag) of the removals that the memory has noted, if the lab gave one.
+    pub seen: Option<String>,
     /// What the file held when it had this stamp.
     stored: (Stamp, Memory),
 }
@@ -127,7 +129,7 @@ impl State {
     /// Fails at once if the file cannot be written.
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
         let memory = Memory { version: VERSION, ..Memory::default() };
-        let mut state = Self { path, memory, stored: Default::default() };
+        let mut state = Self { path, memory, seen: None, stored: Default::default() };
         state.sync()?;
         Ok(state)
     }
