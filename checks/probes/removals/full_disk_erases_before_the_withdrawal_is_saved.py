@@ -2,8 +2,8 @@
 withdrawal.md: a withdrawal that got 503 "is not confirmed, and may still take effect". So the deposit must end up either searched or withdrawn.
 
 A lab's disk is full when its curator withdraws a deposit. A while later the node is stopped to be given room, and the directory is restored from a backup.
-No disk of the lab is lost or set back. The lab must be covered again, with that deposit either found, or retired and refused. With the argument `control`
-the disk is not full."""
+No disk of the lab is lost or set back. The lab must be covered again, with that deposit either found, or retired and refused. If a gateway reports
+that the unconfirmed removal is lost, the curator accepts that first. With the argument `control` the disk is not full."""
 import resource
 import shutil
 import signal
@@ -28,6 +28,12 @@ def look(mesh):
     if "lab-0000" not in (coverage := answer["coverage"])["covered"]:
         return coverage["missing"].get("lab-0000")
     return {"found": [bool(it["hits"]) for it in answer["results"]], "retired": coverage.get("retired", {}).get("lab-0000", [])}
+
+
+def is_covered(mesh, lab, is_confirmed):
+    if not is_confirmed and "it has lost the removal of deposit 1. " in str(health(lab)):
+        mesh.at_lab(0, "/v1/losses", method="DELETE")
+    return look(mesh) in ([WITHDRAWN] if is_confirmed else [WITHDRAWN, SEARCHED])
 
 
 with staged("--labs", 1) as mesh:
@@ -56,7 +62,7 @@ with staged("--labs", 1) as mesh:
         start(mesh, replica)
     all_well(replicas)
     start(mesh, lab)
-    is_right = within(30, lambda: look(mesh) in ([WITHDRAWN] if status == 200 else [WITHDRAWN, SEARCHED]))
+    is_right = within(30, lambda: is_covered(mesh, lab, status == 200))
     print(f"after the restore, answers say: {(seen := look(mesh))}, and the lab's /healthz: {health(lab)}")
     need("the lab is covered or damaged", is_right or seen == "damaged" or isinstance(seen, dict))
     print("its list asks for the files of:", [row["deposit"] for row in listed(mesh) if "restore" in row])
