@@ -34,6 +34,21 @@ A barred file without a number is erased, and its digest is not withdrawn. So re
 Such a **revival** must not be mistaken for the barred file. We first planned a mark for it, but its record can reach a node through the directory before any mark does, and that node would withdraw it.
 So the record itself tells: the last two bytes of `replaces` are changed by a count. Each further withdrawal closes the next count.
 
+## Notes
+
+A mark can only be asked for. A *note* is a mark whose last 12 bytes can be read back, so a ledger can list all that it knows on one topic.
+
+| Topic | Each note names | For |
+|---|---|---|
+| Retired | A file that was retired under a number which the ledger has given up | [P5](bugs/P5-retired-file-gets-a-new-number.md) |
+| Second sources | The deposit whose receipt they got | [S11](bugs/S11-second-sources-are-not-recorded.md) |
+| A run's start that lay in the future | The deposit of that run | [K7](bugs/U1-watch-revives-a-withdrawn-run.md) |
+| A deposit | A time at which its curator chose to keep it | [S15](bugs/S15-replacements-after-a-lost-disk.md) |
+| A replacement | Such a time that it overrules | The same |
+
+The plan was a new line in the ledger, at level 16. Notes need no level, and nodes of 0.3.0 keep and pass them on. But those nodes list each as a withdrawn file, so a watcher that asks one of them holds more files.
+An ordinary deposit leaves no note, because nodes send each other the whole set whenever it differs.
+
 ## What the upgrade finishes
 
 0.3.0 let a mistyped number replace another run (K13). So a replacement without a mark is finished only if its record proves that it is of the same files or bytes. The node does not compare spectra for this.
@@ -61,7 +76,7 @@ Of 120,000 schedules from seed 100,000 on, six failed.
 |---|---|
 | 166716 | The withdrawing node had not heard of a `Meant` mark, so a rival's file stayed on a disk, unsearched. A withdrawal now closes a withdrawn predecessor too |
 | 219435 | A context whose record was dropped in a restore was never looked at again. It is now |
-| 195877, 215866 | These look like a file that was erased before its withdrawal was on the disk, and then a restore. The eraser does not wait for the ledger. That is open |
+| 195877, 215866 | These look like a file that was erased before its withdrawal was on the disk, and then a restore. The eraser did not wait for the ledger ([S14](bugs/S14-full-disk-erases-before-a-withdrawal-is-saved.md)) |
 | 193788 | A lost disk lost a `Meant` mark, so withdrawing the replacement left the old deposit. That is open |
 | 168991 | An ordinary restore needed an operator. We did not look for the cause |
 
@@ -76,6 +91,6 @@ A replacement waits for one more write of the ledger, on two nodes. No time was 
 
 - The directory keeps no mark. If it and the lab's disks both go back, withdraw again, as the guide says.
 - So the loss of two disks, or of a lab's only one, can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
-- A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. [S15](bugs/S15-replacements-after-a-lost-disk.md) has the race in which a revival that is sent to it is still withdrawn, and what an abandoned upload can still do.
+- A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. [S15](bugs/S15-replacements-after-a-lost-disk.md) has what an abandoned upload can still do.
 - A replacement that 0.3.0 had recorded after the withdrawal cannot be told from a revival by 0.3.0, and is searched. Withdrawing the run again names it.
 - In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement at that very time.

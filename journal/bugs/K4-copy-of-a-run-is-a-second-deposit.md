@@ -1,29 +1,32 @@
-# K4, K5, K6, K10: A copy of a run is saved as a second deposit
+# K4, K6: `lab watch` saved a copy of a run as a second deposit
 
-They were found by an independent tester of the known issues. K4, K6 and K10 are what [F1341](F1341-watched-copy-races-a-deposit-by-hand.md), [F500](F500-reprocessed-copy-taken-for-a-new-run.md) and [F312](F312-unrecorded-old-upload-is-duplicated.md) left. They are open.
+They were found by an independent tester of the known issues. They are what [F1341](F1341-watched-copy-races-a-deposit-by-hand.md) and [F500](F500-reprocessed-copy-taken-for-a-new-run.md) left. 0.3.0 has them.
 
 ## How it shows
 
-Counts and hits with `distinct: spectrum` double. None needs a fault.
+Counts and hits with `distinct: spectrum` double. Neither needs a fault.
 
 - K4: a run is deposited by hand while `lab watch` sends a copy to another node.
-- K5: `deposit` gets the same library in gzip, or the same run as MGF after mzML.
 - K6: `lab watch` finds a copy, with peaks that were computed anew, of a run that came by hand.
-- K10: the commands of 0.2.0 and 0.3.0 deposit the same run, in either order.
 
-## Suspected cause
+## Cause
 
-A node waits only for its own uploads (`lab/curators/arrivals.rs`). A plain `deposit` is compared only with deposits of 0.2.0, and the lab samples peaks but no rows of peptides (`lab/curators/samples.rs`).
+A node waited only for its own uploads. And the lab sampled peaks, but no rows of peptides, as the watcher does for its own files.
 
-## Leads
+## Fix
 
-The command could ask about a whole copy, and an upload of the watcher could wait for those at peers. Plain HTTP must go on giving other bytes a new number.
+The watcher's file waits until each peer that answers has had no upload under way. Two such files at two nodes wait for each other, so each gives up after a random time, and is sent again.
+
+The lab keeps 32 [rows of six peptides](../watcher-asks.md#which-marks) from the sampled blocks of each deposit, in memory. It asks if a watched file has a quarter of them. One row is not enough, since two libraries may share their standards. That share was reasoned, and not measured on real runs.
+A row is never evidence for a replacement.
+
+A copy whose original lies only on a node that is down is still saved.
 
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
+`a_copy_is_compared_with_an_upload_at_another_node` and `a_copy_with_other_heights_is_known_by_the_order_of_its_peptides` in `cli/tests/custody/racing_copies.rs`.
+The probes are `copy_at_another_node_is_saved_too` and `reprocessed_copy_of_a_run_by_hand`.
 
-- `watch/copy_at_another_node_is_saved_too.py`
-- `storage/copy_by_hand_is_a_second_deposit.py`
-- `watch/reprocessed_copy_of_a_run_by_hand.py`
-- `upgrades/old_client_doubles_a_run.py`
+## Cost
+
+A peer that is never idle holds up the watcher. Sampling a deposit reads its four blocks twice, and keeps 256 bytes more.

@@ -12,21 +12,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
-| S14 | [A full disk erases a deposit before its withdrawal is saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
-| Z9 | [In a lab of mixed releases, a revived run can get its receipt with one copy](Z9-revival-gets-a-receipt-with-one-copy.md) |
-| Z10, Z11 | [The lab's advice on replacements can double a run, or erase the right reading](Z10-advice-on-replacements-misleads.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
-| Z7 | [A `--replace` with another table that is still retrying revives a withdrawn run](Z7-retried-replacement-revives-a-run.md) |
-| O4 | [0.2.0 runs on an upgraded lab's folder, and strips its ledger](O4-old-binary-strips-a-ledger.md) |
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
-| P5 | [A ledger that gives way forgets a retirement, and the file is searched under a new number](P5-retired-file-gets-a-new-number.md) |
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
-| U1, U2, K7, K8 | [`lab watch` revives a withdrawn run, or sends a declined one](U1-watch-revives-a-withdrawn-run.md) |
-| S11 | [Files that got a receipt by their conversion are not replaced, and come back](S11-second-sources-are-not-recorded.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| K4, K5, K6, K10 | [A copy of a run is saved as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
+| K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
@@ -58,7 +50,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
-| U15 | [`lab watch` neither deposits nor names a file beside an unreadable one](U15-watch-passes-over-a-file.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
@@ -576,6 +567,16 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S7 | [`--replace` with a corrected flag replaces nothing, and doubles the run](S7-replace-replaces-nothing.md) |
 | Z1 | [`--replace` withdraws another run of the same file](Z1-replace-withdraws-another-run-of-the-file.md) |
 | Z2 | [`--replace` withdraws a library of the same name for one shared spectrum](Z2-replace-withdraws-a-namesake.md) |
+| S14 | [A full disk erased a deposit before its withdrawal was saved](S14-full-disk-erases-before-a-withdrawal-is-saved.md) |
+| O4 | [0.2.0 ran on an upgraded lab's folder, and stripped its ledger](O4-old-binary-strips-a-ledger.md) |
+| Z9 | [In a lab of mixed releases, a revived run could get its receipt with one copy](Z9-revival-gets-a-receipt-with-one-copy.md) |
+| Z10, Z11 | [The lab's advice on replacements could double a run, or erase the right reading](Z10-advice-on-replacements-misleads.md) |
+| P5 | [A ledger that gave way forgot a retirement, and the file was searched under a new number](P5-retired-file-gets-a-new-number.md) |
+| S11 | [Files that got a receipt by their conversion were not replaced, and came back](S11-second-sources-are-not-recorded.md) |
+| Z7 | [A `--replace` with another table that was still retrying revived a withdrawn run](Z7-retried-replacement-revives-a-run.md) |
+| U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
+| U15 | [`lab watch` neither deposited nor named a file beside an unreadable one](U15-watch-passes-over-a-file.md) |
+| K4, K6 | [`lab watch` saved a copy of a run as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

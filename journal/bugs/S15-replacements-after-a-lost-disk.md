@@ -5,10 +5,17 @@ It was found by the lab's simulation and by reading, as what the fixes of [S1](S
 ## How it shows
 
 Two replacements of one deposit are both searched until a curator withdraws one ([Z3](Z3-abandoned-replacement-erases-a-later-one.md)). The lab reports them. If their marks are lost, withdrawing one does not name the other.
-An abandoned replacement that finishes late still withdraws the deposit that it names, even if the curator has sent that one's files again meanwhile and got its old receipt.
 A replacement that 0.3.0 accepted is searched if it is recorded just after the withdrawal.
-A revival at a node of 0.3.0 can still be withdrawn after its receipt ([Z4](Z4-new-node-withdraws-a-revival.md)). For that, a newer node must have accepted an unfinished replacement with the same digest, and 0.3.0 must publish the revival after that node's last read.
 In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement. A node of 0.3.0 obeys no mark. [The design](../lines.md#what-stays-open) lists every case.
+
+## What is fixed
+
+Two more cases erased a deposit after its receipt. Both were found by reading, and are staged only in the simulation (`half_done_lines.rs`).
+
+- An abandoned replacement finished late, and withdrew a deposit whose own files the curator had sent again with `--replace`. Such a receipt now leaves [a note](../lines.md#notes), and only a replacement that is sent afterwards overrules it. The abandoned one is searched beside the deposit, and reported.
+  A repeat without `--replace` leaves no note, since the watcher repeats every file at each start.
+- A revival at a node of 0.3.0 was withdrawn ([Z4](Z4-new-node-withdraws-a-revival.md)), if a newer node had marked an unfinished replacement with the same digest. While a peer is known to run 0.3.0, only a withdrawal that is under way now stops a recorded replacement.
+  So in such a lab, one that is recorded just after the withdrawal is searched, whichever node accepted it.
 
 ## Suspected cause
 

@@ -1,21 +1,26 @@
-# Z7: A `--replace` with another table that is still retrying revives a withdrawn run
+# Z7: A `--replace` with another table that was still retrying revived a withdrawn run
 
-Found by an independent tester of replacements. It did not come from a fix: 0.3.0 has it. It is open.
+Found by an independent tester of replacements. 0.3.0 has it.
 
 ## How it shows
 
 A bare `--replace` with a corrected table is retrying at a node that is down. The run is withdrawn at another node. The retry then saves it as a new deposit, with a warning that nothing was replaced.
-A deliberate `--replace=N` with that table gets 409.
 
 ## Cause
 
-`to_compare` leaves out withdrawn deposits whose sources were recorded. The corrected table gives other sources, and the spectra are erased, so the files count as new.
+The corrected table gives other sources, and the spectra are erased, so the files count as new. A curator who withdraws a run and then sends its correction made the very same request, and must succeed.
 
-## What we considered
+## Fix
 
-The lab could ask about every withdrawn deposit of the same name. But a curator who withdraws a run and then sends its correction with `--replace` makes the very same request. That works in 0.3.0, and the control of S7's probe requires it.
-To tell them apart, the request would have to say what the lab had withdrawn when the command began, and the command has reached no node by then.
+The command [names the withdrawals that it has seen](U1-watch-revives-a-withdrawn-run.md). It asks for them once, when it begins. If no node answers within 3 s, it has seen none.
+Files that replace nothing get 409 if the lab has any other, and the message says to look and repeat the command.
+
+We first thought that this had no cure, since the command has reached no node when it begins. But having seen nothing is an answer too.
 
 ## Tests
 
-The probe `retried_replacement_revives_a_withdrawn_run` is expected to fail, and its control to pass.
+`an_upload_overrules_no_withdrawal_that_it_has_not_seen` in `cli/tests/custody/racing_copies.rs`, and the probe `retried_replacement_revives_a_withdrawn_run`.
+
+## Cost
+
+A bare `--replace` makes one more request. With new files it can be refused for the withdrawal of another run, and must then be repeated. It needs both the command and the lab to be upgraded.

@@ -1,20 +1,27 @@
-# Z9: In a lab of mixed releases, a revived run can get its receipt with one copy
+# Z9: In a lab of mixed releases, a revived run could get its receipt with one copy
 
-It is open. A second tester of the fixes of replacements found it. It came from the fix of S1, which needed only a Ctrl-C and so was worse.
+A second tester of the fixes of replacements found it. It came from the fix of S1, and no release has it.
 
 ## How it shows
 
 A new node withdraws a run. `--replace=1` goes to a node of 0.3.0, while the directory stalls for 11 s. The new peers confirm their copies, and erase them 10 s later.
-The receipt then comes with the file on one disk. If that fails before the peers have refilled, the deposit is lost.
+The receipt then comes with the file on one disk.
 
-## Suspected cause
+## Cause
 
-A revival by 0.3.0 looks like a replacement that the withdrawal has barred. So `Lines::fate` has the file discarded, and a repeated offer does not restart that timer.
+A revival by 0.3.0 looks like a replacement that the withdrawal has barred. Only a timer stood between a peer's word that it keeps a file and the erasure of that file.
 
-## What is left to try
+## Fix
 
-`fate` could withhold a file that lacks the `Meant` mark. But a withdrawal would then never erase an upload that 0.3.0 left unfinished, so it must also know whether a peer still runs 0.3.0.
+A node learns from each link's version whether the peer runs 0.3.0. It discards a file only after every such peer has said that it is saving nothing, and has given all its records. A peer that has not answered since the start counts too, unless a newer node has marked the file.
+While it waits for those words, the node refuses offers of that file.
 
-## Test
+Waiting for every peer would never end, since each of two newer nodes would wait for the other's copy. Keeping every unmarked file would leave an abandoned upload of 0.3.0 on the disks for good.
 
-The probe `revival_gets_a_receipt_with_one_copy` is expected to fail.
+## Tests
+
+`the_copy_of_a_revival_stays_while_a_node_of_030_may_count_on_it` in the lab's simulation, and the probe `revival_gets_a_receipt_with_one_copy` with the real 0.3.0.
+
+## Cost
+
+While a node of 0.3.0 is down or busy, a withdrawn run's unfinished replacement stays on its peers' disks. It is not searched.
