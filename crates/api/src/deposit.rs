@@ -72,6 +72,9 @@ pub struct Withdrawal {
 pub struct FileWithdrawal {
     pub lab: String,
     pub digest: String,
+    /// The directory keeps it too, so it outlasts the lab's disks. That needs level 16.
+    #[serde(default)]
+    pub in_directory: bool,
 }
 
 /// What a lab has taken back so far. An upload can name what it has seen.

@@ -62,6 +62,7 @@ pub enum Request {
     OwnLab,
     Vouch { since: Era, era: Era, labs: Vec<LabId> },
     NumbersInDoubt,
+    Bars { after: Option<[u8; 32]> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +87,7 @@ pub enum Reply {
     Draining(Vec<DrainState>),
     OwnLab(Box<OwnLab>),
     NumbersInDoubt(Option<Range<u32>>),
+    Bars(Era, Vec<[u8; 32]>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

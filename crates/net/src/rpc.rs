@@ -132,6 +132,12 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         self.dialer.address.in_use()
     }
 
+    /// That of the link, which is dialled if need be.
+    pub async fn version(&self, limit: Duration) -> Result<u16> {
+        let channel = tokio::time::timeout(limit, self.dialer.channel()).await;
+        Ok(channel.map_err(|_| NetError::TimedOut)??.sender.version())
+    }
+
     /// `limit` includes any dialling. After an error the peer may or may not have acted.
     pub async fn call(&self, request: &Request, limit: Duration) -> Result<Reply> {
         Ok(self.exchange(request, limit, Duration::ZERO).await?.1)

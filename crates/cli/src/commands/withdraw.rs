@@ -152,9 +152,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     for digest in forgotten {
-        (runtime.block_on(lab.withdraw_file(digest)))
+        let saved = (runtime.block_on(lab.withdraw_file(digest)))
             .with_context(|| format!("the file {digest} is not confirmed as withdrawn"))?;
         eprintln!("{} refuses the file {digest} from now on.", printable(&lab_name));
+        if !saved.in_directory {
+            eprintln!(
+                "warning: only the lab's disks remember that, as they do until the lab is upgraded and \
+                 the mesh is at level 16. If they are lost, repeat this command before any deposit."
+            );
+        }
     }
     ensure!(left.is_empty(), "{}", left.join("\n"));
     ensure!(

@@ -48,7 +48,7 @@ impl Allowance {
         let mut charge =
             Charge { _call: call.map_err(|_| busy(self.most_calls, "calls"))?, _page: None };
         match request {
-            Request::DepositPage { .. } => {
+            Request::DepositPage { .. } | Request::Bars { .. } => {
                 let page = timeout(TIMEOUT / 2, self.pages.clone().acquire_owned()).await;
                 charge._page = page.map_err(|_| busy(PAGES, "pages of its records"))?.ok();
             }

@@ -68,7 +68,7 @@ impl Core {
         }
         self.machine.read().state.refuse_lost_number(lab, &change)?;
         match change {
-            LabChange::Publish(_) | LabChange::Leave | LabChange::Start => {
+            LabChange::Publish(_) | LabChange::Leave | LabChange::Start | LabChange::Bar(_) => {
                 self.write(Command::ForLab { lab, era, change }).await
             }
             LabChange::Settle(_) => {

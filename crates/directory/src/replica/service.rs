@@ -45,6 +45,13 @@ impl Core {
                 self.catch_up().await?;
                 self.deposit_page(lab, after).await.map(Reply::DepositPage)
             }
+            Request::Bars { after } => {
+                let lab = lab_of(caller)?;
+                self.require_ready()?;
+                self.catch_up().await?;
+                let state = &self.machine.read().state;
+                Ok(Reply::Bars(state.cursor().era, state.bars_after(lab, after)?))
+            }
             Request::Changes { cursor, page_bytes } => {
                 require_reader(caller)?;
                 self.require_ready()?;

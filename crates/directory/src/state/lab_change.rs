@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use super::rules::require;
-use super::{Outcome, State, VOLUME};
+use super::{MAX_BARS_AT_ONCE, Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
     DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, RecordedDeposit,
@@ -60,6 +60,8 @@ pub enum LabChange {
     Start,
     /// As `RecordAfter`, unless a node of the lab has started since the sender read the directory.
     RecordSince(RecordBasis, NewDeposit),
+    /// Digests that the lab has withdrawn, for it to read again. Since level 16.
+    Bar(Vec<[u8; 32]>),
 }
 
 impl LabChange {
@@ -94,6 +96,9 @@ impl LabChange {
                 require(names.iter().all(|(_, name)| !name.0.is_empty()), "a name is empty")?;
                 names.iter().try_for_each(|(_, name)| check_name(name))
             }
+            LabChange::Bar(all) => {
+                require(all.len() <= MAX_BARS_AT_ONCE, "too many digests in one call")
+            }
             _ => Ok(()),
         }
     }
@@ -126,6 +131,7 @@ impl LabChange {
             | LabChange::Publish(_)
             | LabChange::Start => 0,
             LabChange::Settle(_) => 0,
+            LabChange::Bar(digests) => size_of_val(&digests[..]),
         }
     }
 
@@ -190,6 +196,7 @@ impl State {
                     ),
                 )?;
             }
+            LabChange::Bar(digests) => self.bar(id, digests)?,
             LabChange::DropUnpublished => self.drop_unpublished(id)?,
             LabChange::Settle(word) => self.settle(id, word)?,
             LabChange::Withdraw(number) => self.withdraw(id, number)?,

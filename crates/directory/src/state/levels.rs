@@ -2,7 +2,7 @@
 
 use net::Level;
 
-use super::{Command, State};
+use super::{Command, LabChange, State};
 use crate::{DirectoryError, Revocation};
 
 impl Command {
@@ -10,6 +10,7 @@ impl Command {
     /// cannot be overlooked.
     fn level(&self) -> u16 {
         match self {
+            Command::ForLab { change: LabChange::Bar(_), .. } => Level::SECOND,
             Command::RecordDeposit { .. }
             | Command::AddLabs(_)
             | Command::AddResearchers(_)

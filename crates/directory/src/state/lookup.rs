@@ -149,6 +149,7 @@ impl State {
                 LabChange::DropUnpublished
                 | LabChange::Leave
                 | LabChange::Publish(_)
+                | LabChange::Bar(_)
                 | LabChange::Start => {}
             },
         }
@@ -246,7 +247,8 @@ impl State {
         let has_volumes = |id| self.labs.get(id).is_some_and(|lab| lab.deposits.volumes() > 0);
         match command {
             Command::ForLab {
-                change: LabChange::Publish(_) | LabChange::Leave | LabChange::Start,
+                change:
+                    LabChange::Publish(_) | LabChange::Leave | LabChange::Start | LabChange::Bar(_),
                 ..
             } => false,
             Command::ForLab { lab, .. } | Command::RecordDeposit { lab, .. } => has_volumes(lab),

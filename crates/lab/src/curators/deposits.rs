@@ -189,7 +189,8 @@ pub async fn withdraw_file(
     let digest = blake3::Hash::from_hex(digits).map_err(wrong)?.into();
     let withdrawing = api.driver.request(Request::WithdrawFile(digest));
     api.driver.storage().unless_hung(0, withdrawing).await??;
-    Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest) }))
+    let in_directory = !api.driver.query(|machine| machine.keeps_bars_alone());
+    Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest), in_directory }))
 }
 
 pub async fn removals(

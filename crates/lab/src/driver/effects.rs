@@ -20,6 +20,7 @@ const BRIEF_REBUILD: u64 = 500_000;
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
+    fn bars(&self, era: Option<directory::Era>, digests: Vec<Digest>);
     fn link_version(&self, peer: PeerId, version: u16);
     /// The reading that the ledger has for a deposit.
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
@@ -50,7 +51,9 @@ impl Effects {
             Action::Read { after, notes_start } => {
                 let reading = async {
                     if notes_start {
-                        directory.note_start().await?;
+                        let ((), (era, digests)) =
+                            tokio::try_join!(directory.note_start(), directory.bars())?;
+                        progress.bars(era, digests);
                     }
                     directory.ledger(after).await
                 };
@@ -95,6 +98,7 @@ impl Effects {
                     number: directory.in_era(era).record_deposit_since(basis, deposit).await,
                 }
             }
+            Action::Bar(era, digests) => Event::Barred(directory.in_era(era).bar(&digests).await),
             Action::Publish(era, count) => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }

@@ -260,6 +260,10 @@ impl ProgressSink for Arc<Driver> {
         self.note_file(digest);
     }
 
+    fn bars(&self, era: Option<directory::Era>, digests: Vec<Digest>) {
+        self.send(Event::Bars(era, digests));
+    }
+
     fn link_version(&self, peer: PeerId, version: u16) {
         let is_030 = version == net::Level::FIRST;
         if self.query(|machine| machine.is_peer_030(peer)) != Some(is_030) {

@@ -16,6 +16,7 @@
 //! - A run has one live deposit, and none once it is withdrawn.
 
 mod agreements;
+mod bar_mirror;
 mod checked_readings;
 mod context_mirror;
 mod contexts;
@@ -120,6 +121,7 @@ impl LabMachine {
         let mut services = Services {
             inventory: Inventory::new(ledger, boot.files, boot.index, &turn),
             saver: Default::default(),
+            bars: Default::default(),
             policy: PolicyKeeper::new(boot.decisions, boot.author),
             peers: Peers::new(boot.peers),
             reconciler: Default::default(),
@@ -150,8 +152,17 @@ impl LabMachine {
 
     fn apply(&mut self, event: Event, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
-        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer, mirror } =
-            services;
+        let Services {
+            inventory,
+            saver,
+            policy,
+            peers,
+            reconciler,
+            publisher,
+            indexer,
+            mirror,
+            bars,
+        } = services;
         match event {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
@@ -180,6 +191,8 @@ impl LabMachine {
             Event::ContextsRecorded(outcome) => {
                 mirror.on_written(outcome, inventory.ledger_mut(), reconciler, turn)
             }
+            Event::Bars(era, digests) => bars.on_read(era, digests, inventory),
+            Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
                 // An error may hide a success, even if no commit waits for it any more.
@@ -260,8 +273,17 @@ impl LabMachine {
         upkeep.catch_up(services, turn);
         let standing = services.standing();
         let has_inherited = inheritance::record_inherited(services);
-        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer, mirror } =
-            services;
+        let Services {
+            inventory,
+            saver,
+            policy,
+            peers,
+            reconciler,
+            publisher,
+            indexer,
+            mirror,
+            bars,
+        } = services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
         let era =
@@ -269,6 +291,7 @@ impl LabMachine {
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory, peers, turn);
+        bars.step(reconciler.era(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
         upkeep.index_check.step(inventory, indexer, turn);
         if inventory.unproven().next().is_none() {
@@ -342,6 +365,11 @@ impl LabMachine {
     /// Whether names or contexts are about to be encrypted anew.
     pub fn is_resealing(&self) -> bool {
         self.services.mirror.is_resealing(&self.services.inventory)
+    }
+
+    /// Whether only the ledgers have the withdrawals of files without a number.
+    pub fn keeps_bars_alone(&self) -> bool {
+        self.services.bars.is_declined()
     }
 
     /// As of the latest [`Event::PeerRelease`].

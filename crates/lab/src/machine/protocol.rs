@@ -139,11 +139,15 @@ pub enum Event {
     /// Searches now get an index with these contents.
     Index(IndexContents),
 
+    /// The withdrawn digests that the directory has in this era.
+    Bars(Option<Era>, Vec<Digest>),
     /// Records that have been given new names.
     Names(Vec<RecordedDeposit>),
 
     Read(Result<DepositPage, DirectoryError>),
     Changed(Result<(), DirectoryError>),
+    /// Whether the directory keeps them.
+    Barred(Result<bool, DirectoryError>),
     NamesRead(Result<NamesPage, DirectoryError>),
     /// With the records that the directory was given new names for.
     ContextsRecorded(Result<Vec<RecordedDeposit>, DirectoryError>),
@@ -196,12 +200,15 @@ pub enum Action {
     ///
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still
     /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
+    /// Such a read succeeds only after an [`Event::Bars`].
     Read { after: u32, notes_start: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
     /// Encrypts each name and context, and has the directory keep them. Ends in
     /// [`Event::ContextsRecorded`].
     RecordContexts(Era, Vec<ToSeal>),
+    /// Has the directory keep these withdrawn digests. Ends in [`Event::Barred`].
+    Bar(Era, Vec<Digest>),
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
     /// The record takes the deposit's context along, so that every node which counts the deposit

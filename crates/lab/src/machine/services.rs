@@ -1,5 +1,6 @@
 //! The parts of the machine that requests use and wait for.
 
+use super::bar_mirror::BarMirror;
 use super::context_mirror::ContextMirror;
 use super::directory_reconciler::DirectoryReconciler;
 use super::indexer::Indexer;
@@ -12,6 +13,7 @@ use super::sync_message::LedgerTrust;
 
 pub struct Services {
     pub inventory: Inventory,
+    pub bars: BarMirror,
     pub saver: LedgerSaver,
     pub policy: PolicyKeeper,
     pub peers: Peers,

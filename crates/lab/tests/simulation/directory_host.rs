@@ -11,6 +11,8 @@ use crate::world::{Host, World, ms, trace};
 pub struct DirectoryHost {
     pub state: State,
     pub is_up: bool,
+    /// Then it keeps no marks, and no withdrawn digests.
+    pub is_at_level_15: bool,
     /// Oldest first.
     pub backups: Vec<State>,
     /// By lab: every list of deposits that the directory has had and that no later one continues.
@@ -31,6 +33,7 @@ impl DirectoryHost {
         DirectoryHost {
             state: State::default(),
             is_up: false,
+            is_at_level_15: false,
             backups,
             histories,
             tails: Tails::default(),

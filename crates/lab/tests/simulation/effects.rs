@@ -36,9 +36,25 @@ impl World {
                     if notes_start {
                         world.change_lab(lab, None, LabChange::Start)?;
                     }
-                    world.directory.state.ledger(LabId(lab as u32), after)
+                    let (state, lab) = (&world.directory.state, LabId(lab as u32));
+                    Ok((state.ledger(lab, after)?, state.bars_after(lab, None)?))
                 },
-                move |world, page| world.send(id, Event::Read(page)),
+                move |world, read| {
+                    if let (true, Ok((page, bars))) = (notes_start, &read) {
+                        world.send(id, Event::Bars(Some(page.era), bars.clone()));
+                    }
+                    world.send(id, Event::Read(read.map(|(page, _)| page)))
+                },
+            ),
+            Action::Bar(era, digests) => self.call_directory(
+                host,
+                move |world| match world.directory.is_at_level_15 {
+                    true => Ok(false),
+                    false => {
+                        world.change_lab(lab, Some(era), LabChange::Bar(digests)).map(|_| true)
+                    }
+                },
+                move |world, outcome| world.send(id, Event::Barred(outcome)),
             ),
             Action::Change(change) => self.call_directory(
                 host,

@@ -233,3 +233,20 @@ fn sources_that_got_the_receipt_of_others_are_that_deposit_whatever_bytes_they_g
         }
     }
 }
+
+#[test]
+fn from_level_16_empty_disks_forget_no_file_that_was_withdrawn_without_a_number() {
+    for (mut world, is_at_level_15) in worlds().zip([false, true].into_iter().cycle()) {
+        world.directory.is_at_level_15 = is_at_level_15;
+        let empty = world.nodes[0].disk.clone();
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.request(0, Request::WithdrawFile(digest(2)), |_, outcome| assert!(outcome.is_ok()));
+        world.run_for(ms(20_000));
+        assert_eq!(world.first_machine().keeps_bars_alone(), is_at_level_15);
+        (0..world.nodes.len()).for_each(|node| world.stop_node(node, false));
+        world.nodes.iter_mut().for_each(|node| node.disk = empty.clone());
+        (0..world.nodes.len()).for_each(|node| world.start_node(node));
+        world.run_for(ms(5000));
+        assert_eq!(world.first_machine().is_withdrawn(&digest(2)), !is_at_level_15);
+    }
+}

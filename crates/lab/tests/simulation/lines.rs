@@ -218,14 +218,16 @@ impl World {
         }
     }
 
-    /// The directory does not keep what the ledgers know of lines.
+    /// The directory and the ledgers may both have lost what they knew of lines.
     fn may_have_forgotten_lines(&self, lab: usize) -> bool {
         self.promises[lab].has_lost_a_disk && self.directory.restores > 0
     }
 
-    /// A mark is in two ledgers, if the lab has two, before its file is recorded.
+    /// A mark is in two ledgers, if the lab has two, before its file is recorded. From level 16 it
+    /// is in the directory too.
     fn may_have_lost_marks(&self, lab: usize) -> bool {
-        self.promises[lab].lost_ledgers.len() >= self.labs[lab].len().min(2)
+        self.directory.is_at_level_15
+            && self.promises[lab].lost_ledgers.len() >= self.labs[lab].len().min(2)
     }
 
     /// After every change of the directory.

@@ -177,7 +177,13 @@ fn they_do_so_too_if_a_run_has_several_readings() {
 
 #[test]
 fn they_do_so_too_if_runs_are_replaced() {
-    let total = run_all(|seed| run_with(seed, World::plan_lines).tally);
+    let total = run_all(|seed| {
+        let at_level_15 = |world: &mut World, length| {
+            world.directory.is_at_level_15 = true;
+            world.plan_lines(length);
+        };
+        run_with(seed, if seed % 4 == 0 { at_level_15 } else { World::plan_lines }).tally
+    });
     for what in
         ["replacements", "revivals", "runs withdrawn", "replaced deposits named", "files discarded"]
     {

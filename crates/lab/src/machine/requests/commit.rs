@@ -151,7 +151,8 @@ impl Commit {
         refuse_removed(&digest, services.inventory.ledger())?;
         refuse_late(&self.deposit, services, turn)?;
         loop {
-            let Services { inventory, saver, peers, reconciler, publisher, indexer, .. } = services;
+            let Services { inventory, saver, peers, reconciler, publisher, indexer, bars, .. } =
+                services;
             let known =
                 inventory.ledger().number_of(&digest).filter(|_| reconciler.is_reconciled());
             let is_another =
@@ -224,13 +225,17 @@ impl Commit {
                 (Stage::Recorded(..) | Stage::Reading { .. }, Some(_)) => Stage::Copied,
                 (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
                 (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
-                    Some(era) => {
+                    // A replacement's marks go first, or a lost disk would leave its record without them.
+                    Some(era)
+                        if self.deposit.reading.provenance.replaces.is_none()
+                            || bars.is_at_rest(era, inventory.ledger()) =>
+                    {
                         let basis = reconciler.record_basis(&digest, inventory.ledger());
                         turn.act(Action::Record(era, self.deposit.clone(), basis));
                         Stage::Recording(era)
                     }
-                    None if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),
-                    None => return Ok(None),
+                    _ if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),
+                    _ => return Ok(None),
                 },
                 (Stage::Recording(_), None) => return Ok(None),
                 // Only a directory that was emptied does not know a lab that it knew.

@@ -3,6 +3,7 @@
 //! 1. The directory is read, so that the curator's number means here what it means there.
 //! 2. The removal enters the ledger, by digest. From then on it takes effect whatever happens.
 //! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
+//!    It is also given [the digests and the marks](crate::machine::bar_mirror).
 //! 4. It is [confirmed](super::confirmation), and the curator is told. That needs a second node
 //!    even if its port refuses connections, since a firewall does so too for a node that runs.
 //! 5. If that shows a replacement which was recorded meanwhile, the steps are repeated for it.
@@ -12,6 +13,7 @@
 
 use std::time::Instant;
 
+use directory::DirectoryError;
 use library::Digest;
 
 use super::closing::{
@@ -28,13 +30,14 @@ use crate::machine::turn::Turn;
 enum Stage {
     Reading(Ticket, Instant),
     Recording(Ticket, Instant),
+    Barring(Ticket, Instant),
     Confirming(Confirmation),
 }
 
 #[derive(Clone, Copy)]
 pub enum Removed {
     Deposit(DepositName),
-    /// If it has no number, only the ledgers keep its withdrawal.
+    /// It may have no number.
     File(Digest),
     Lab,
 }
@@ -75,8 +78,27 @@ impl Removal {
                     if let Err(error) = services.reconciler.outcome(*ticket, *deadline, turn)? {
                         return Some(Err(Refusal::NotRecorded(error)));
                     }
-                    Stage::Confirming(Confirmation::begin(Needed::Everything, services, turn))
+                    match self.removed {
+                        Removed::Lab => Stage::Confirming(Confirmation::begin(
+                            Needed::Everything,
+                            services,
+                            turn,
+                        )),
+                        _ => Stage::Barring(services.bars.ticket(), turn.after(DIRECTORY_TIMEOUT)),
+                    }
                 }
+                &mut Stage::Barring(ticket, deadline) => match services.bars.outcome(ticket) {
+                    Some(true) => {
+                        Stage::Confirming(Confirmation::begin(Needed::Everything, services, turn))
+                    }
+                    _ if turn.has_reached(deadline) => {
+                        let silence =
+                            DirectoryError::Unavailable("it has not answered in time".into());
+                        return Some(Err(Refusal::NotRecorded(silence)));
+                    }
+                    Some(false) => Stage::Barring(services.bars.ticket(), deadline),
+                    None => return None,
+                },
                 Stage::Confirming(confirmation) => {
                     let outcome = confirmation.step(services, turn)?.map_err(reworded);
                     match outcome.and_then(|()| self.is_line_gone(services)) {
