@@ -577,6 +577,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U15 | [`lab watch` neither deposited nor named a file beside an unreadable one](U15-watch-passes-over-a-file.md) |
 | K4, K6 | [`lab watch` saved a copy of a run as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
+| Z12 | [A rival that was retired during its run's withdrawal stayed on the disks](Z12-retired-rival-outlasts-a-withdrawal.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

@@ -1,6 +1,6 @@
 //! Scenes in which a lab meets a half-done replacement. Those that 0.3.0 left have no marks.
 
-use directory::LabChange;
+use directory::{Command, LabChange};
 use library::Digest;
 use spectra::{Provenance, shorten};
 use spectramesh_lab::machine::{DepositName, Event, Fact, LabMachine, Refusal, Request};
@@ -248,5 +248,21 @@ fn from_level_16_empty_disks_forget_no_file_that_was_withdrawn_without_a_number(
         (0..world.nodes.len()).for_each(|node| world.start_node(node));
         world.run_for(ms(5000));
         assert_eq!(world.first_machine().is_withdrawn(&digest(2)), !is_at_level_15);
+    }
+}
+
+#[test]
+fn a_rival_that_is_retired_during_the_withdrawal_is_erased_too() {
+    for mut world in worlds() {
+        world.save([1]);
+        [2, 3].into_iter().for_each(|file| world.mean_to_replace(digest(file)));
+        [2, 3].into_iter().for_each(|file| world.find_replacement(digest(file), None));
+        world.request(0, Request::WithdrawFile(digest(2)), |_, outcome| assert!(outcome.is_ok()));
+        world.run_until(|it| it.first_machine().is_withdrawn(&digest(2)));
+        world.promises[0].asked_to_retire.insert(digest(3));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 3 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(30_000));
+        assert!(world.nodes.iter().all(|node| node.disk.files.is_empty()));
     }
 }

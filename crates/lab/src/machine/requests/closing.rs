@@ -80,10 +80,13 @@ pub fn has_unrecorded_part(digest: Digest, inventory: &Inventory) -> bool {
     later.iter().any(|it| ledger.is_withdrawn(&it.digest) && !ledger.is_retired(it.number))
 }
 
-/// Withdraws the replacements that have been recorded while their line was being closed.
+/// Withdraws the replacements that have been recorded while their line was being closed, and a
+/// spared rival that has been retired meanwhile.
 pub fn stop_late_replacements(digest: Digest, inventory: &mut Inventory) {
-    let (published, lines) = (inventory.ledger().published(), inventory.lines());
-    let late =
-        lines.later(digest).into_iter().filter(|it| it.number > published && lines.is_stopped(it));
+    let (ledger, lines) = (inventory.ledger(), inventory.lines());
+    let late = lines.later(digest).into_iter().filter(|it| {
+        let is_stopped = it.number > ledger.published() && lines.is_stopped(it);
+        !ledger.is_withdrawn(&it.digest) && (is_stopped || ledger.is_retired(it.number))
+    });
     Vec::from_iter(late.map(|it| it.digest)).into_iter().for_each(|it| close(it, inventory));
 }
