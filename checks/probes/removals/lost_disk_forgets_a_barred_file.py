@@ -40,6 +40,8 @@ with staged("--labs", 1) as mesh:
     print("`withdraw` says:", done.stderr.splitlines()[-1])
     need("the file is refused", deposit(mesh, 2)[0] == 409)
     time.sleep(11)
+    # The gateways have seen the forgotten deposit, so the lab is damaged until then.
+    until("its loss is accepted", lambda: mesh.at_lab(0, "/v1/losses", method="DELETE")[0] == 200)
 
     stop(mesh, lab)
     shutil.rmtree(lab["data_dir"])
