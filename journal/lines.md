@@ -49,6 +49,21 @@ A mark can only be asked for. A *note* is a mark whose last 12 bytes can be read
 The plan was a new line in the ledger, at level 16. Notes need no level, and nodes of 0.3.0 keep and pass them on. But those nodes list each as a withdrawn file, so a watcher that asks one of them holds more files.
 An ordinary deposit leaves no note, because nodes send each other the whole set whenever it differs.
 
+## The directory keeps the marks
+
+From level 16, each node gives the directory its ledger's withdrawn digests, marks and notes (`machine/bar_mirror.rs`). The directory only stores them. A withdrawal waits for that, and so does a replacement before it is recorded. A note follows a moment after it is made.
+
+| Option | Why not |
+|---|---|
+| A revocation for each | It would outlast a restore too. But every node holds revocations, and a long list [keeps gateways out](bugs/G4-long-reply-of-the-directory-never-arrives.md) |
+| Sending them with every read of the lab's records | Each deposit makes such a read, and the set only grows |
+| **One set for each lab, read at a node's start** | Chosen. Running nodes hear of new ones from their peers |
+
+These were judged by reading. With the set, the simulation no longer excuses lost marks at level 16, unless the directory was restored too.
+
+It costs 32 bytes for each digest on every replica, up to a million for a lab. After a restart of the directory each node sends its whole set again, of which only the missing go into the log.
+The set ends the snapshot's record, and takes no byte while it is empty, so no new format was needed.
+
 ## What the upgrade finishes
 
 0.3.0 let a mistyped number replace another run (K13). So a replacement without a mark is finished only if its record proves that it is of the same files or bytes. The node does not compare spectra for this.
@@ -89,8 +104,8 @@ A replacement waits for one more write of the ledger, on two nodes. No time was 
 
 ## What stays open
 
-- The directory keeps no mark. If it and the lab's disks both go back, withdraw again, as the guide says.
-- So the loss of two disks, or of a lab's only one, can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
+- If the directory and the lab's disks both go back, withdraw again, as the guide says.
+- At level 15, the loss of two disks, or of a lab's only one, can lose the mark that other files were meant to replace a deposit. An unfinished replacement is then `half_replaced`. If two replacements of one deposit had raced, withdrawing the loser no longer names the winner (3 of 60,000 schedules). The simulation excuses both.
 - A node of 0.3.0 obeys no mark, and takes each for a withdrawn file, so it asks more questions. [S15](bugs/S15-replacements-after-a-lost-disk.md) has what an abandoned upload can still do.
 - A replacement that 0.3.0 had recorded after the withdrawal cannot be told from a revival by 0.3.0, and is searched. Withdrawing the run again names it.
 - In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement at that very time.

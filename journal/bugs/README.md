@@ -15,7 +15,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
-| S10 | [A lost disk forgets the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
@@ -578,6 +577,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U15 | [`lab watch` neither deposited nor named a file beside an unreadable one](U15-watch-passes-over-a-file.md) |
 | K4, K6 | [`lab watch` saved a copy of a run as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
 | Z12 | [A rival that was retired during its run's withdrawal stayed on the disks](Z12-retired-rival-outlasts-a-withdrawal.md) |
+| S10 | [A lost disk forgot the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

@@ -19,11 +19,11 @@ Two more cases erased a deposit after its receipt. Both were found by reading, a
 
 ## Suspected cause
 
-The marks that tie a replacement to its deposit are only in the lab's ledgers, and the directory keeps none. Nothing records in which order a curator sent two uploads.
+At level 15, the marks that tie a replacement to its deposit are only in the lab's ledgers. From level 16 [the directory has them too](S10-lost-disk-forgets-a-barred-file.md), and both must go back to lose one. Nothing records in which order a curator sent two uploads.
 
 ## Leads
 
-The directory must record them, which needs a new level, as for [S10](S10-lost-disk-forgets-a-barred-file.md).
+A replacement's receipt could leave a note that bars each rival which has no receipt. An earlier draft that discarded the slower file [lost deposits](../lines.md#what-failed-on-the-way).
 
 ## Tests
 
@@ -32,10 +32,10 @@ The probe `abandoned_replacement_doubles_the_run` shows the first case, and is e
 | Excuse | What it accepts |
 |---|---|
 | `is_double` | Two live readings, if neither replaces the other and every node reports the pair |
-| `may_be_double` | A doubled run with two sets of files, after two ledgers or a lab's only one were lost |
+| `may_be_double` | A doubled run with two sets of files, after two ledgers or a lab's only one were lost at level 15 |
 | `has_rivals_in` | After the same loss, a withdrawn run that is searched, if it had two replacements of one deposit |
 | `may_have_forgotten_lines` | Any count of live readings, after both a lost disk and a restore of the directory |
 | `is_gone` | A withdrawn run's file or context on a disk, after any lost disk |
 | `allow_erasing` | The erasure of any reading, once a curator has asked to withdraw its run |
 
-Without the second and the third, 21 of 20,000 schedules fail. Seed 3897 fails even with them. By its trace, a record commits after the withdrawal, and the lab's only disk is then lost with its marks.
+At level 15, without the second and the third, 21 of 20,000 schedules fail. Before level 16 was added, seed 3897 failed even with them. By its trace, a record commits after the withdrawal, and the lab's only disk is then lost with its marks.

@@ -1,8 +1,9 @@
 //! What a ledger remembers about a [line](super::lines), beyond its records.
 //!
 //! A mark is kept among the withdrawn digests, as a digest that no file has. So it is saved and
-//! passed on as a withdrawal is, and together with it, even by nodes of 0.3.0. The directory keeps
-//! none. Ledgers have these bytes, so they must never change.
+//! passed on as a withdrawal is, and together with it, even by nodes of 0.3.0. From level 16 the
+//! directory [keeps them too](super::bar_mirror). Ledgers have these bytes, so they must never
+//! change.
 
 use std::ops::RangeInclusive;
 
