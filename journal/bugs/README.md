@@ -578,6 +578,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K4, K6 | [`lab watch` saved a copy of a run as a second deposit](K4-copy-of-a-run-is-a-second-deposit.md) |
 | Z12 | [A rival that was retired during its run's withdrawal stayed on the disks](Z12-retired-rival-outlasts-a-withdrawal.md) |
 | S10 | [A lost disk forgot the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
+| Z13 | [A context that no disk had could leave a lab with a new key waiting for it](Z13-unsaved-context-blocks-a-lab-with-a-new-key.md) |
+| Z14 | [After a restore, a lab was covered without a deposit that it had yet to publish again](Z14-lab-is-covered-before-it-has-published-again.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

@@ -37,6 +37,10 @@ impl State {
         if lab.count() < seen.deposits {
             return Ok(Comparison::Known { has_lost: true });
         }
+        // Until then the gateway would cover the lab without deposits that it has seen.
+        if lab.published < seen.deposits {
+            return Err(DirectoryError::unavailable("a lab has yet to publish its records again"));
+        }
         let (own, index) = (lab.deposits.history_with(seen.deposits), volume_of(seen.deposits));
         Ok(match lab.deposits.bounds(index).filter(|_| own.deposits != seen.deposits) {
             Some(bounds) => Comparison::InVolume(seen, VolumeId { lab: id, index }, bounds),

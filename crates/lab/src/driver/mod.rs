@@ -276,7 +276,7 @@ impl ProgressSink for Arc<Driver> {
     }
 
     fn context_of(&self, digest: &Digest) -> Option<VersionedContext> {
-        self.query(|machine| machine.context_of(digest).cloned())
+        self.query(|machine| machine.context_to_record(digest).cloned())
     }
 
     async fn index(&self) {

@@ -56,6 +56,7 @@ mod settler;
 mod status;
 mod sync_message;
 mod turn;
+mod unsaved_contexts;
 mod upkeep;
 mod verdict;
 
@@ -355,6 +356,11 @@ impl LabMachine {
     pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
         let ledger = self.services.inventory.ledger();
         ledger.contexts().get(digest).filter(|_| !ledger.is_withdrawn(digest))
+    }
+
+    /// The one that an [`Action::Record`] takes along.
+    pub fn context_to_record(&self, digest: &Digest) -> Option<&VersionedContext> {
+        self.services.inventory.ledger().context_to_record(digest)
     }
 
     pub fn has_lost_context(&self, digest: &Digest) -> bool {

@@ -65,7 +65,7 @@ impl World {
             Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
             Action::Record(era, mut deposit, basis) => {
                 let digest = deposit.digest;
-                if let Some(context) = running.machine.context_of(&digest) {
+                if let Some(context) = running.machine.context_to_record(&digest) {
                     deposit.name = self.contexts.sealed(id, context);
                 }
                 self.call_directory(
