@@ -45,6 +45,7 @@ DRILLED_PARTS = (1, 3, 4)  # The other keeps the default settings.
 SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
 EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL})
 assert sorted(sum(PARTS.values(), [])) == EPISODES
+BINARY = os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh"))
 
 
 def episodes(options):
@@ -111,7 +112,7 @@ def run(options):
     split = options.mesh_cores or max(1, len(cores) // 2)
     folder.mkdir(parents=True)
     flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *repairs.DRILL_FLAGS * options.drills, *options.flags]
-    mesh, workers = Mesh(os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh")), options.dir, options.labs, cores[:split], flags), []
+    mesh, workers = Mesh(options.upgrade_from or BINARY, options.dir, options.labs, cores[:split], flags), []
     raw = multiprocessing.RawValue
     shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1), leaver=raw("i", -1),
                              offered=multiprocessing.Value("q"), good=multiprocessing.Value("q"), sent=multiprocessing.RawArray("i", 2 * options.labs))
@@ -120,6 +121,7 @@ def run(options):
         mesh.arrange(options.tls)
         mesh.layout["has_contexts"] = mesh.layout["has_runs"] = not options.short
         mesh.layout["is_upgraded"] = bool(options.upgrade)
+        mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from
         mesh.layout["has_drills"] = options.drills
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
@@ -189,6 +191,7 @@ def main():
     parser.add_argument("--part", type=int, choices=PARTS, help="play this part of the episodes; the fourth has eight regions")
     parser.add_argument("--short", action="store_true", help="play a few episodes at a fixed load; verdicts that rest on timing are printed, and fail nothing")
     parser.add_argument("--upgrade", type=os.path.abspath, metavar="BINARY", help="as --short, but upgrade the mesh to the binary that `python3 -m checks.next_level` builds")
+    parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="as --upgrade, but from that release to this build")
     parser.add_argument("--mixed", type=os.path.abspath, metavar="BINARY", help="half of each role's nodes run that binary throughout, and the level stays")
     parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
     parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1, 3 and 4")
@@ -209,6 +212,9 @@ def main():
     parser.add_argument("--only", action="append", choices=EPISODES, help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
+    if options.upgrade and options.upgrade_from:
+        parser.error("give --upgrade or --upgrade-from")
+    options.upgrade = BINARY if options.upgrade_from else options.upgrade
     needs_regions = set(options.only or PARTS.get(options.part, ())) & set(REGIONAL)
     options.wan = options.wan or ("global" if needs_regions else "lan")
     if options.wan == "lan" and needs_regions:

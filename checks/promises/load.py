@@ -278,7 +278,7 @@ def main_load(layout, shared, folder, seed, number, of):
 def side_load(layout, shared, folder, seed):
     fixed = {"witness": 15, "watched": 12, "scoped": 8, "lookup": 5, "costly": 3, "patient": 2, "identify": 1, "bad": 0.5}
     fixed.update({"in_context": 15, "sequences": 3} if layout["has_contexts"] else {})
-    fixed.update({"new_option": 8} if layout.get("is_upgraded") else {})
+    fixed.update({"new_option": 8} if layout.get("has_made_up_level") else {})
     Client(layout, shared, folder, seed, "side").run({**{stream: (lambda rate=rate: rate) for stream, rate in fixed.items()},
                                                       "hurried": lambda: shared.hurried.value, "large": lambda: shared.large.value})
 

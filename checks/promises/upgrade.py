@@ -1,4 +1,4 @@
-"""The episode `upgrade`: docs/guide/upgrading.md, followed under load, from this build to the made-up level of next_level/example.py."""
+"""The episode `upgrade`: docs/guide/upgrading.md, followed under load, from the last release to this build, or on to next_level/example.py."""
 import hashlib
 import json
 import re
@@ -24,6 +24,11 @@ class Upgrade(Scenes):
 
     def new_command(self, *words):
         return subprocess.run([self.next_binary, *words, "--mesh", self.mesh.folder / "mesh"], capture_output=True, text=True, timeout=60)
+
+    def announce(self, holds, promise, when, *text):
+        """Only the made-up level has this command."""
+        if self.mesh.layout["has_made_up_level"]:
+            self.expect(holds(said := self.new_command("admin", "announce", *text)), promise, f"a new command {when}: {said}")
 
     def releases(self):
         return json.loads(self.new_command("status", "--json").stdout)["releases"]
@@ -93,8 +98,7 @@ class Upgrade(Scenes):
 
     def take_back(self):
         """Nothing new has been logged or written yet, so one node of each role goes back, and forward again."""
-        early = self.new_command("admin", "announce", "early")
-        self.expect(early.returncode == 1 and f"needs level {self.level + 1}" in early.stderr, "UPG-2", f"a new command before the level rose: {early}")
+        self.announce(lambda said: said.returncode == 1 and f"needs level {self.level + 1}" in said.stderr, "UPG-2", "before the level rose", "early")
         self.expect(set((formats := self.formats()).values()) == {self.format}, "UPG-2", f"formats before the level rose: {formats}")
         self.one_of_each_role = [self.leader(), self.gateways[0], self.aggregators[-1], self.labs[self.labs_of(3)[0]][0]]
         self.switch(self.one_of_each_role, self.mesh.binary)
@@ -120,11 +124,10 @@ class Upgrade(Scenes):
             self.expect(shown == measured == truth and releases["level"] == self.level + 1, "UPG-6", f"`status` has {releases}, and the metrics {measured}")
 
     def use_new_level(self):
-        said = self.new_command("admin", "announce", "welcome")
-        self.expect(said.stdout == "welcome\n", "UPG-2", f"a new command after the level rose: {said}")
+        self.announce(lambda said: said.stdout == "welcome\n", "UPG-2", "after the level rose", "welcome")
         # Every node writes its revocations again.
         self.new_command("admin", "revoke-certificate", "12345")
-        due = {name: self.format + (name not in self.left_old) for name in self.mesh.nodes}
+        due = {name: self.format + (self.mesh.layout["has_made_up_level"] and name not in self.left_old) for name in self.mesh.nodes}
         self.expect(self.wait(60, lambda: self.formats() == due), "UPG-2", f"formats after the level rose: {self.formats()}")
 
     def start_too_old(self):
@@ -152,10 +155,8 @@ class Upgrade(Scenes):
             self.expect(False, "UPG-4", f"the old {name} did not stop")
 
     def restore_lower_level(self, backup):
-        said = self.new_command("admin", "announce")
-        self.expect(said.stdout == "welcome\n", "UPG-2", f"the new command's effect is gone: {said}")
+        self.announce(lambda said: said.stdout == "welcome\n", "UPG-2", "has lost its effect")
         self.restore_directory(backup, self.rng)
         self.await_health()
         self.expect(self.wait(30, lambda: self.releases()["level"] == self.level + 1), "UPG-7", "the level fell with a restore")
-        said = self.new_command("admin", "announce", "again")
-        self.expect(said.stdout == "again\n", "UPG-7", f"a new command after a restore: {said}")
+        self.announce(lambda said: said.stdout == "again\n", "UPG-7", "after a restore", "again")

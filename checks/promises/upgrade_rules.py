@@ -56,6 +56,6 @@ def good_share(h, tally):
 
 def gaps(h, tally):
     if h.layout.get("is_upgraded"):
-        needed = ["new options refused for the level", "new options answered", "labs that were outdated"]
+        needed = ["new options refused for the level", "new options answered", "labs that were outdated"] * h.layout["has_made_up_level"]
         needed += ["batches during the upgrade" for each in h.of("episode") if each["name"] == "upgrade"]
         yield from (f"the record has no {what}" for what in needed if not tally[what])

@@ -20,6 +20,7 @@ from .schedule import PLACES_PER_SET, Cores, run_all
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
+LAST_RELEASE = "124c1e1f"
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 900
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: []}
 LINES_SHOWN = 25
@@ -82,6 +83,9 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
         for part, flags in CHECK_PARTS.items():
             seed = random.randrange(10_000, 1_000_000)
             yield check_job(f"check-part-{part}-seed-{seed}", ["--part", str(part), "--seed", str(seed), *flags])
+        release = str(earlier.binaries({LAST_RELEASE}, TARGET / "earlier").get(LAST_RELEASE, LAST_RELEASE))
+        yield check_job("check-upgrade", ["--upgrade-from", release])
+        yield check_job("check-upgrade-mishaps", ["--upgrade-from", release, "--mishaps", "--rate", "30"])
 
 
 def report(outcomes: list[Outcome], seconds: float) -> None:
