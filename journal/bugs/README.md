@@ -8,6 +8,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
+| H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -464,6 +465,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | H4 | [Labs whose nodes bore one name shared one limit at a leaf](H4-labs-with-one-node-name-share-a-limit.md) |
 | M4 | [The job `release` failed for every tag](M4-release-job-stops-at-unzip.md) |
 | M10 | [The guide's `/mnt/index` was read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
+| H10 | [A look-up with contexts covered a lab without a deposit that had a receipt](H10-look-up-lacks-a-saved-deposit.md) |
+| H13 | [After a restore, `/v1/peaks` gave another file's peaks](H13-peaks-of-an-abandoned-number.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -246,3 +246,12 @@ fn a_leaf_asks_the_twin_of_a_node_that_has_held_a_request_for_a_while() {
     }
     assert_eq!([first, asked(&mut leaf, node.now).0], children);
 }
+
+#[test]
+fn a_look_up_that_waives_its_contexts_is_still_not_searched_at_an_old_pin() {
+    let (mut node, mut request) = (Node::new(), request(1, true));
+    (node.state.through, node.state.retired, node.state.lease) = (2, &[1], Lease::without_peers(2));
+    let params = Arc::make_mut(&mut request.params);
+    (params.work, params.context) = (Work::Lookup("PEPK".into()), Some(Default::default()));
+    assert_eq!(outcomes(node.ask(request)), [Outcome::Missing(Reason::Ahead)]);
+}

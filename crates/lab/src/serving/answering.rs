@@ -13,6 +13,7 @@ use super::cancellation::Cancellations;
 use super::lab::Lab;
 use super::long_replies::LongReplies;
 use super::search_job::{JobContext, Replies, SearchJob};
+use crate::driver::Searchable;
 use crate::machine::Event;
 
 /// The node's end of one link.
@@ -144,7 +145,10 @@ impl Answerer {
         }
         lab.load.note_frame(&actions.searches, actions.shed);
         for (id, fetch) in actions.fetches {
-            lab.peaks_service.attend(id, fetch, searchable.clone(), sender.clone());
+            // A restore may have given a number that was never published to another file.
+            let through = searchable.through.min(lease.published.unwrap_or(0));
+            let published = Searchable { through, ..searchable.clone() };
+            lab.peaks_service.attend(id, fetch, published, sender.clone());
         }
         let for_notices = sender.clone();
         let context = JobContext {

@@ -100,6 +100,10 @@ impl SearchableState<'_> {
             [target] if target.lab == lab => target,
             _ => return Err(Obstacle::Lasting(Reason::Unreachable)),
         };
+        // It is checked again once it has waived its contexts, and its pin has still not moved.
+        if request.word.named.as_ref().is_some_and(|named| !named.is_searched) {
+            return Err(Obstacle::Lasting(Reason::Ahead));
+        }
         // In another era, the pin may count a deposit that this node has never heard of.
         let is_of_another_era = self.era != Some(request.params.era);
         if request.word.named.is_some() || !is_of_another_era && !target.may_move(&request.params) {

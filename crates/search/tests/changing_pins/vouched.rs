@@ -180,3 +180,12 @@ fn it_is_not_asked_again_in_another_era_or_among_other_members() {
         assert_eq!(gateway.answer().missing, [(0, Reason::Unproven), (2, Reason::Stalled)].into());
     }
 }
+
+#[test]
+fn a_lab_that_searches_less_than_it_names_is_asked_for_all_of_that() {
+    let mut gateway = Gateway::new();
+    let first = look_up(&mut gateway);
+    gateway.name(0, 11, &[1], false);
+    gateway.reply(&first, ALL, &[]);
+    assert_eq!(pins(&gateway.next_request().unwrap()), [(0, 11)]);
+}

@@ -180,7 +180,10 @@ impl PendingBatch {
         let searched = (fits && outcome == Outcome::Covered)
             .then(|| reply.searched_through(lab, pinned.deposits, params.as_of));
         let is_ahead = fits && outcome == Outcome::Missing(Reason::Ahead);
-        let told = searched.or_else(|| is_ahead.then(|| self.labs.pins[lab].deposits));
+        // A lab's word is the most that it names. One of 0.3.0 may go on to search less.
+        let named = reply.named_by(lab).filter(|_| !params.as_of).map(|it| it.history.deposits);
+        let told = searched.map(|deposits| named.fold(deposits, u32::max));
+        let told = told.or_else(|| is_ahead.then(|| self.labs.pins[lab].deposits));
         if let Some(deposits) = told.filter(|_| vouches) {
             self.labs[lab].owe_at_most(deposits);
             self.labs[lab].has_vouched = true;
