@@ -53,9 +53,9 @@ def with_shiftable_clocks(mesh: Scene, name: str) -> tuple[Node, Callable[..., N
     """Restarts a node. Returns it, and a function that shifts the clocks of all nodes so restarted by whole seconds."""
     shim, dial, node = compile_shim(mesh.folder, "shifted_clocks"), mesh.folder / "shift", mesh.node(name)
 
-    def shift_clocks(monotonic: int = 0, wall: int = 0) -> None:
+    def shift_clocks(monotonic: int = 0, wall: int = 0, boot: int = 0) -> None:
         with dial.open("r+b") as file:  # Truncating it would kill the nodes that have mapped it.
-            file.write(struct.pack("ll", monotonic, wall))
+            file.write(struct.pack("lll", monotonic, wall, boot))
 
     dial.touch()
     shift_clocks()

@@ -1,5 +1,5 @@
-"""promises.md: every answer arrives by its deadline, or is refused. Other systems than Linux have no timer for one thread, and there a gateway only looks
-at the clock before it writes. Here a gateway is denied its timer, which leads to the same code, and is held up right after that look. Needs `cc`."""
+"""promises.md: every answer arrives by its deadline, or is refused. A gateway is denied its timer, as under a `ulimit -i` that is used up, and is held up
+right after its next look at the clock. It must not answer late, and must answer again once it can have a timer. Needs `cc`."""
 import sys, time
 
 from checks.harness.machine import compile_library
@@ -16,6 +16,7 @@ SHIM = r"""
 #include <unistd.h>
 static __thread int is_about_to_look;
 int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+    if (access(getenv("ALLOW_TIMERS"), F_OK) == 0) return ((typeof(timer_create) *)dlsym(RTLD_NEXT, "timer_create"))(clock, event, timer);
     is_about_to_look = 1;
     errno = ENOSYS;
     return -1;
@@ -32,12 +33,14 @@ with staged("--labs", 1) as mesh:
     gateway, switch = mesh.nodes("gateway")[0], mesh.folder / "hold-up"
     mesh.kill(gateway)
     time.sleep(0.5)
-    gateway["argv"] = ["env", f"LD_PRELOAD={shim}", f"HOLD_UP={switch}", *gateway["argv"]]
+    gateway["argv"] = ["env", f"LD_PRELOAD={shim}", f"HOLD_UP={switch}", f"ALLOW_TIMERS={mesh.folder / 'timers'}", *gateway["argv"]]
     mesh.restart(gateway)
-    until("the gateway answers", lambda: mesh.search(noise(1))[0] == 200)
+    until("the gateway answers, or says that it has no timer", lambda: (reply := mesh.search(noise(1)))[0] == 200 or "no timer" in str(reply[1]))
     switch.touch()
     began = time.monotonic()
     status, took = mesh.search(noise(1), deadline_ms=1000)[0], time.monotonic() - began
     until("the gateway was held up", lambda: not switch.exists(), 1)
     print(f"status {status} after {took:.2f} s")
+    (mesh.folder / "timers").touch()
+    until("the gateway answers with a timer", lambda: mesh.search(noise(1))[0] == 200)
 sys.exit(status == 200 and took > 1)
