@@ -2,14 +2,14 @@
 
 Found by a developer, while fixing another bug.
 
-This bug is open. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) leaves.
+This bug is fixed on Linux, for which alone releases are built. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) left.
 
 ## How it showed
 
 By reading. The wheel, the binary and the container are all for Linux, but the source has code for other Unix systems too, and there a gateway only looks at the clock before it writes.
-It does the same on Linux while `timer_create` fails, as under a `ulimit -i` that is used up.
+It did the same on Linux while `timer_create` failed, as under a `ulimit -i` that is used up.
 
-`checks/probes/deadlines/gateway_without_a_timer_answers_late.py` denies a gateway its timer, and holds it up after that look. It then answers 200 after its deadline.
+`checks/probes/deadlines/gateway_without_a_timer_answers_late.py` denies a gateway its timer, and holds it up after that look. It then answered 200 after its deadline.
 
 ## Cause
 
@@ -17,7 +17,10 @@ The kernel itself must interrupt the one thread that is about to write. POSIX ha
 
 ## Fix
 
-There is none yet. These were thought through:
+On Linux, nothing that has a deadline is written without a timer. A gateway that is denied one refuses with 503 and names `ulimit -i`, and answers again once it has one. That is the cost.
+The probe first waited for an answer without a timer. It now takes that refusal too, and requires an answer once timers are allowed.
+
+A gateway that is built for another system still only looks at the clock. These were thought through:
 
 | Idea | Why not |
 |---|---|

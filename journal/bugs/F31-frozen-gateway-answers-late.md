@@ -22,6 +22,12 @@ Asking a witness once more before each write would only move the moment, and wou
 
 Only the client can tell. Ours drop an answer that comes after the deadline by their own clock, and ask again.
 
+## What is fixed
+
+A suspend stops only the monotonic clock. So the last look and the timer now obey Linux's boot clock too (`net/http/boot_clock.rs`), and a gateway that wakes from a suspend refuses.
+`nothing_is_written_once_the_limit_has_passed_on_the_boot_clock_alone` and `checks/probes/deadlines/suspended_gateway_answers_late.py` show that. The proof holds for a freeze that stops the boot clock as well.
+We have not tried narrowing that by the clocks of peers.
+
 ## Tests
 
 `checks/probes/deadlines/frozen_gateway_answers_late.py` shows it, and is expected to fail. `python/tests/test_late_answers.py` shows that our clients drop late answers.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::expiry::{Expiry, Gatherer, TakenBack};
+use super::expiry::{Gatherer, NextExpiry, TakenBack};
 use super::lapses::Lapses;
 use super::unsent::{MemoryGuard, Unsent};
 use crate::congestion::BbrRestarts;
@@ -96,7 +96,7 @@ impl TimestampedStream {
         Handshake { delay: self.earlier_delays + last, ended: Instant::now() }
     }
 
-    pub fn next_expiry(&self) -> Arc<Mutex<Option<Expiry>>> {
+    pub fn next_expiry(&self) -> NextExpiry {
         self.gatherer.next.clone()
     }
 

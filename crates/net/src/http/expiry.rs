@@ -7,24 +7,47 @@
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::Response;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
+use super::boot_clock::Moment;
 use super::timed_write::write_before;
+
+/// Each write shares it until its witnesses have been told.
+static WRITING: RwLock<()> = RwLock::new(());
+const LONGEST_WAIT_FOR_WITNESSES: Duration = Duration::from_millis(200);
 
 /// An extension of a response. From `at` on, `refusal` goes in its place and the connection is
 /// closed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub struct Expiry {
     pub at: Instant,
     /// What a socket [does not take at once](super::Outlet) is not written after this.
     pub cut_at: Instant,
     pub refusal: &'static Response<String>,
+    /// Each is told the response's fate once, unless the client goes away first.
+    pub witnesses: Vec<Arc<dyn Fn(Fate) + Send + Sync>>,
 }
+
+/// What became of a response with an [`Expiry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Written,
+    /// It was replaced by its refusal, or cut.
+    Expired,
+}
+
+/// Waits until witnesses know of every response that a client may have read by now.
+pub fn wait_for_witnesses() {
+    drop(WRITING.try_write_for(LONGEST_WAIT_FOR_WITNESSES));
+}
+
+/// The expiry of the response that is about to be written, and when its request was read.
+pub(crate) type NextExpiry = Arc<Mutex<Option<(Expiry, Moment)>>>;
 
 /// A response that expired before any of it had left.
 pub(crate) struct TakenBack {
@@ -36,8 +59,7 @@ pub(crate) struct TakenBack {
 /// Holds one connection's expiring response, from its first byte until it is flushed.
 #[derive(Default)]
 pub(crate) struct Gatherer {
-    /// Where to put the expiry of the response that is about to be written.
-    pub next: Arc<Mutex<Option<Expiry>>>,
+    pub next: NextExpiry,
     gathered: Option<Gathered>,
     /// A refusal must not land inside an earlier response that a client has left unread.
     is_inside_response: bool,
@@ -45,6 +67,7 @@ pub(crate) struct Gatherer {
 
 struct Gathered {
     expiry: Expiry,
+    asked: Moment,
     bytes: Vec<u8>,
     written: usize,
     follows_whole_response: bool,
@@ -62,10 +85,11 @@ impl Gatherer {
             ready!(self.poll_write_out(socket, context))?;
         }
         let follows_whole_response = !std::mem::replace(&mut self.is_inside_response, true);
-        if let Some(expiry) = self.next.lock().take() {
+        if let Some((expiry, asked)) = self.next.lock().take() {
             let bytes = Vec::new();
             self.gathered.get_or_insert(Gathered {
                 expiry,
+                asked,
                 bytes,
                 written: 0,
                 follows_whole_response,
@@ -86,22 +110,33 @@ impl Gatherer {
         context: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
         self.is_inside_response = false;
-        while let Some(Gathered { expiry, bytes, written, .. }) = &mut self.gathered {
+        while let Some(Gathered { expiry, asked, bytes, written, .. }) = &mut self.gathered {
             ready!(socket.poll_write_ready(context))?;
             let limit = if *written == 0 { expiry.at } else { expiry.cut_at };
-            let write = || write_before(socket, &bytes[*written..], limit);
+            let write = || write_before(socket, &bytes[*written..], asked.advanced_to(limit));
+            // This kind of lock does not queue behind one who waits for the witnesses.
+            let _writing = WRITING.read_recursive();
             match socket.try_io(Interest::WRITABLE, write) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    // The server may flush once more before it gives the connection up.
+                    expiry.witnesses.drain(..).for_each(|witness| witness(Fate::Expired));
+                    return Poll::Ready(Err(error));
+                }
                 outcome => *written += outcome?,
             }
-            self.gathered.take_if(|gathered| gathered.written == gathered.bytes.len());
+            if *written == bytes.len() {
+                expiry.witnesses.iter().for_each(|witness| witness(Fate::Written));
+                self.gathered = None;
+            }
         }
         Poll::Ready(Ok(()))
     }
 
     /// The response that could not be written, if not one byte of it has left.
     pub fn take_back(&mut self) -> Option<TakenBack> {
-        let Gathered { expiry, bytes, written, follows_whole_response } = self.gathered.take()?;
+        let Gathered { expiry, bytes, written, follows_whole_response, .. } =
+            self.gathered.take()?;
         (written == 0 && follows_whole_response)
             .then(|| TakenBack { unsent: bytes, refusal: encode(expiry.refusal) })
     }

@@ -1,6 +1,7 @@
 //! Serves an axum router: plain on loopback, TLS anywhere else, and proof against slow clients.
 
 mod arrival;
+mod boot_clock;
 mod countdown;
 mod expiry;
 mod lapses;
@@ -38,14 +39,17 @@ use tower_service::Service;
 
 pub use self::arrival::{Arrival, receive_timestamped};
 use self::arrival::{Handshake, TimestampedStream, enable_timestamps};
+use self::boot_clock::Moment;
 use self::countdown::{Countdown, CountdownTimer};
-pub use self::expiry::Expiry;
+use self::expiry::NextExpiry;
+pub use self::expiry::{Expiry, Fate, wait_for_witnesses};
 use self::lapses::Lapses;
 pub use self::outlet::Outlet;
 use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
 use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
+pub use self::timed_write::check_timer;
 pub use self::unsent::MemoryGuard;
 use self::unsent::limit_unsent_bytes;
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
@@ -223,7 +227,7 @@ struct Served {
     outlet: Outlet,
     arrival: Arc<Mutex<Arrival>>,
     handshake: Option<Handshake>,
-    expiry: Arc<Mutex<Option<Expiry>>>,
+    expiry: NextExpiry,
     guards: Arc<Mutex<Vec<MemoryGuard>>>,
     slot: Arc<Slot>,
     identify: Identify,
@@ -275,7 +279,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
         request.extensions_mut().insert(outlet);
-        let arrival = *arrival.lock();
+        let (arrival, asked) = (*arrival.lock(), Moment::now());
         let previous = previous_arrival.lock().replace(arrival.0);
         let handshake = handshake.filter(|_| previous.is_none());
         request.extensions_mut().insert(handshake.map_or(arrival, |it| it.backdate(arrival)));
@@ -288,7 +292,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
                 if is_pipelined || shutdown.begun.is_cancelled() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                *expiry.lock() = response.extensions().get().copied();
+                *expiry.lock() = response.extensions_mut().remove().map(|expiry| (expiry, asked));
                 guards.lock().extend(response.extensions().get().cloned());
                 response
             })

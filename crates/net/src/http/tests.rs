@@ -42,10 +42,17 @@ fn router() -> Router {
     let refusal = hyper::Response::builder().status(503).body("{}".to_owned()).unwrap();
     let refusal = &*Box::leak(Box::new(refusal));
     let (now, later) = (Instant::now(), Instant::now() + Duration::from_secs(600));
+    let fates = Arc::new(Mutex::new(Vec::new()));
     let respond = |at, cut_at| {
+        let fates = fates.clone();
+        let witness = Arc::new(move |fate: Fate| fates.lock().push(fate));
         get(async move |Path(length): Path<usize>| {
             let guard = Extension(MemoryGuard(Arc::new(())));
-            (Extension(Expiry { at, cut_at, refusal }), guard, "x".repeat(length))
+            (
+                Extension(Expiry { at, cut_at, refusal, witnesses: vec![witness] }),
+                guard,
+                "x".repeat(length),
+            )
         })
     };
     let age = async |Extension(Arrival(arrival))| arrival.elapsed().as_millis().to_string();
@@ -55,6 +62,13 @@ fn router() -> Router {
         .route("/one-write/{length}", respond(later, now))
         .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
         .route("/age", get(age))
+        .route(
+            "/fates",
+            get(async move || {
+                wait_for_witnesses();
+                format!("{:?}", fates.lock())
+            }),
+        )
         .route(
             "/wait/{seconds}",
             get(async |Path(seconds)| tokio::time::sleep(Duration::from_secs(seconds)).await),
@@ -305,5 +319,15 @@ async fn a_server_that_stops_answers_the_requests_that_it_had_not_read() {
     server.stop.cancel();
     for link in links {
         assert_eq!(finish(link, "").await.1, "word");
+    }
+}
+
+#[tokio::test]
+async fn a_witness_is_told_once_what_the_client_got() {
+    for version in VERSIONS {
+        let server = Server::start(version).await;
+        assert!(server.get("/fresh/10").await.0.contains("200"));
+        assert!(server.get("/stale/10").await.0.contains("503"));
+        assert_eq!(server.get("/fates").await.1, "[Written, Expired]");
     }
 }

@@ -6,10 +6,18 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::time::Instant;
 
-/// Fails with `TimedOut` if it is too late.
-pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Instant) -> io::Result<usize> {
+use super::boot_clock::Moment;
+
+/// Fails if Linux denies this thread the timer without which it writes no response that expires.
+pub fn check_timer() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    alarm::with_timer(|_| Ok(()))?;
+    Ok(())
+}
+
+/// Fails with `TimedOut` if it is too late, or if Linux gives no timer to make sure that it is not.
+pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Moment) -> io::Result<usize> {
     write_after_look(socket, bytes, limit, || {})
 }
 
@@ -17,21 +25,19 @@ pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Instant) -> i
 fn write_after_look(
     socket: impl AsFd,
     bytes: &[u8],
-    limit: Instant,
+    limit: Moment,
     after_look: impl Fn(),
 ) -> io::Result<usize> {
     let look = || {
-        let is_in_time = Instant::now() < limit;
+        let is_in_time = !limit.has_passed();
         after_look();
         if is_in_time { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
     };
     #[cfg(target_os = "linux")]
-    if let written @ 1.. = alarm::write(socket.as_fd(), bytes, limit, look)? {
-        return Ok(written);
-    }
-    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have.
-    look()?;
-    Ok(rustix::io::write(socket, bytes)?)
+    let written = alarm::write(socket.as_fd(), bytes, limit.since_boot, look)?;
+    #[cfg(not(target_os = "linux"))]
+    let written = look().and_then(|()| Ok(rustix::io::write(socket, bytes)?))?;
+    if written > 0 { Ok(written) } else { Err(io::ErrorKind::TimedOut.into()) }
 }
 
 /// POSIX has no timer that signals one chosen thread.
@@ -42,7 +48,7 @@ mod alarm {
     use std::io;
     use std::os::fd::{AsRawFd, BorrowedFd};
     use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
-    use std::time::{Duration, Instant};
+    use std::time::Duration;
 
     use nix::libc;
     use nix::sys::signal::{
@@ -86,22 +92,20 @@ mod alarm {
             SigEvent::new(SigevNotify::SigevSignal { signal: SIGNAL, si_value: 0 }).sigevent();
         event.sigev_notify = libc::SIGEV_THREAD_ID;
         event.sigev_notify_thread_id = nix::unistd::gettid().as_raw();
-        Timer::new(ClockId::CLOCK_MONOTONIC, SigEvent::from(&event))
+        Timer::new(ClockId::CLOCK_BOOTTIME, SigEvent::from(&event))
     }
 
     /// Writes nothing if the alarm rings first, or cannot be set.
     pub fn write(
         socket: BorrowedFd<'_>,
         bytes: &[u8],
-        limit: Instant,
+        since_boot: Duration,
         look: impl Fn() -> io::Result<()>,
     ) -> io::Result<usize> {
         BUFFER.with(|buffer| {
             buffer.start.store(bytes.as_ptr().cast_mut(), SeqCst);
             buffer.length.store(bytes.len(), SeqCst);
-            // In this order, so that losing the core in between makes the alarm early, not late.
-            let now = Duration::from(ClockId::CLOCK_MONOTONIC.now()?);
-            if !set_timer(now + limit.saturating_duration_since(Instant::now())) {
+            if !set_timer(since_boot) {
                 return Ok(0);
             }
             let written = look().and_then(|()| {
@@ -115,14 +119,18 @@ mod alarm {
         })
     }
 
-    /// To a reading of the monotonic clock. Zero stops it.
+    /// To a reading of the boot clock. Zero stops it.
     fn set_timer(moment: Duration) -> bool {
         let (moment, absolute) =
             (Expiration::OneShot(moment.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME);
-        TIMER.with_borrow_mut(|timer| {
+        with_timer(|timer| timer.set(moment, absolute)).is_ok()
+    }
+
+    pub fn with_timer(act: impl FnOnce(&mut Timer) -> nix::Result<()>) -> nix::Result<()> {
+        TIMER.with_borrow_mut(|kept| {
             // Timers count against a limit that all the user's processes share, so a failure may pass.
-            *timer = timer.take().or_else(|| timer_for_this_thread().ok());
-            timer.as_mut().is_some_and(|timer| timer.set(moment, absolute).is_ok())
+            let timer = kept.take().map_or_else(timer_for_this_thread, Ok)?;
+            act(kept.insert(timer))
         })
     }
 }
@@ -131,19 +139,35 @@ mod alarm {
 mod tests {
     use std::io::Read;
     use std::os::unix::net::UnixStream;
-    use std::time::Duration;
+    use std::time::{Duration, Instant};
 
     use super::*;
+
+    fn after(time: Duration) -> Moment {
+        Moment::now().advanced_to(Instant::now() + time)
+    }
+
+    #[test]
+    fn nothing_is_written_once_the_limit_has_passed_on_the_boot_clock_alone() {
+        let (near, _far) = UnixStream::pair().unwrap();
+        let instant = Instant::now() + Duration::from_secs(600);
+        let limit = Moment { instant, ..after(Duration::from_millis(50)) };
+        let suspend = || std::thread::sleep(Duration::from_millis(150));
+        let after_the_look = write_after_look(&near, b"late", limit, suspend);
+        for late in [after_the_look, write_before(&near, b"late", limit)] {
+            assert_eq!(late.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        }
+    }
 
     #[test]
     fn a_thread_that_is_held_up_after_its_look_at_the_clock_writes_nothing() {
         let (near, mut far) = UnixStream::pair().unwrap();
-        let limit = Instant::now() + Duration::from_millis(200);
+        let limit = after(Duration::from_millis(200));
         let hold_up = || std::thread::sleep(Duration::from_millis(300));
         let late = write_after_look(&near, b"late", limit, hold_up);
         assert_eq!(late.unwrap_err().kind(), io::ErrorKind::TimedOut);
 
-        let limit = Instant::now() + Duration::from_secs(600);
+        let limit = after(Duration::from_secs(600));
         assert_eq!(write_before(&near, b"in time", limit).unwrap(), 7);
         drop(near);
         let mut received = String::new();

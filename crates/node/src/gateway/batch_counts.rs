@@ -2,10 +2,12 @@
 //! counts name no lab and no researcher.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Instant;
 
-use api::Problem;
+use api::{Problem, Refusal};
 use axum::response::{IntoResponse, Response};
+use net::http::{Expiry, Fate};
 use net::{Histogram, Metrics};
 use parking_lot::Mutex;
 use search::{Answer, Reason};
@@ -75,7 +77,7 @@ impl Default for BatchCounts {
     fn default() -> BatchCounts {
         let zero = |reason: &str| (reason.to_owned(), 0);
         let totals = Totals {
-            refusals: api::Refusal::ALL.map(|refusal| zero(refusal.as_str())).into(),
+            refusals: Refusal::ALL.map(|refusal| zero(refusal.as_str())).into(),
             partial_answers: USUAL_REASONS.into_iter().chain([STALE_MEMBERS]).map(zero).collect(),
             missing_labs: USUAL_REASONS.map(zero).into(),
             ..Totals::default()
@@ -86,23 +88,37 @@ impl Default for BatchCounts {
 
 impl BatchCounts {
     /// The response to a batch, counted as answered or refused. Bad input is neither.
-    pub fn count(&self, mut outcome: Result<Response, Problem>) -> Response {
+    pub fn count(self: &Arc<Self>, mut outcome: Result<Response, Problem>) -> Response {
         match &mut outcome {
-            Ok(response) => self.count_answer(response.extensions_mut().remove()),
-            Err(problem) if problem.is_transient() => {
-                let reason = problem.refusal.as_str().to_owned();
-                *self.totals.lock().refusals.entry(reason).or_default() += 1;
-            }
+            Ok(response) => self.count_once_written(response),
+            Err(problem) if problem.is_transient() => self.count_refusal(problem.refusal),
             Err(_) => {}
         }
         outcome.into_response()
     }
 
-    fn count_answer(&self, facts: Option<AnswerFacts>) {
+    /// An answer with a deadline may still be replaced by a refusal.
+    fn count_once_written(self: &Arc<Self>, response: &mut Response) {
+        let (facts, ready) = (response.extensions_mut().remove(), Instant::now());
+        let Some(expiry) = response.extensions_mut().get_mut::<Expiry>() else {
+            return self.count_answer(facts, ready);
+        };
+        let counts = self.clone();
+        expiry.witnesses.push(Arc::new(move |fate| match fate {
+            Fate::Written => counts.count_answer(facts.clone(), ready),
+            Fate::Expired => counts.count_refusal(Refusal::Deadline),
+        }));
+    }
+
+    fn count_refusal(&self, refusal: Refusal) {
+        *self.totals.lock().refusals.entry(refusal.as_str().to_owned()).or_default() += 1;
+    }
+
+    fn count_answer(&self, facts: Option<AnswerFacts>, ready: Instant) {
         let mut totals = self.totals.lock();
         totals.answered += 1;
         let Some(AnswerFacts { arrival, is_stale, missing }) = facts else { return };
-        self.waits.observe(arrival.elapsed().as_secs_f64());
+        self.waits.observe((ready - arrival).as_secs_f64());
         totals.complete += u64::from(missing.is_empty() && !is_stale);
         if is_stale {
             *totals.partial_answers.entry(STALE_MEMBERS.to_owned()).or_default() += 1;
@@ -114,6 +130,7 @@ impl BatchCounts {
     }
 
     pub fn measure(&self, metrics: &mut Metrics) {
+        net::http::wait_for_witnesses();
         let Totals { answered, complete, refusals, partial_answers, missing_labs } =
             self.totals.lock().clone();
         let by_reason = |counts: BTreeMap<String, u64>| {

@@ -15,7 +15,7 @@ use search::Priority;
 use tokio_util::sync::CancellationToken;
 
 use super::batch_counts::AnswerFacts;
-use super::deadline::{Deadline, refuse_after, too_late};
+use super::deadline::{Deadline, refuse_after, refuse_without_timer, too_late};
 use super::fair_share::Claim;
 use super::gzip::{self, Gzip};
 use super::resource_shares::{self, out_of_memory};
@@ -125,9 +125,10 @@ impl Caller {
         let (body, is_gzip) = self.encode(json);
         let last_start = deadline.last_start(body.len());
         refuse_after(last_start)?;
+        refuse_without_timer()?;
         let mut response = self.respond(body, is_gzip)?;
-        let (cut_at, refusal) = (deadline.last_write(), &*TOO_LATE_RESPONSE);
-        response.extensions_mut().insert(Expiry { at: last_start, cut_at, refusal });
+        let (cut_at, refusal, witnesses) = (deadline.last_write(), &*TOO_LATE_RESPONSE, Vec::new());
+        response.extensions_mut().insert(Expiry { at: last_start, cut_at, refusal, witnesses });
         Ok(response)
     }
 

@@ -54,6 +54,17 @@ pub(super) fn refuse_after(moment: Instant) -> Result<(), Problem> {
     if Instant::now() < moment { Ok(()) } else { Err(too_late()) }
 }
 
+/// Only a timer keeps a thread that is paused just before its write from answering late.
+pub(super) fn refuse_without_timer() -> Result<(), Problem> {
+    net::http::check_timer().map_err(|error| {
+        Problem::unavailable(format!(
+            "this gateway cannot keep a deadline, since its system gives it no timer ({error}); use \
+             another gateway, and ask the operator to raise `ulimit -i`"
+        ))
+        .because(Refusal::Deadline)
+    })
+}
+
 pub(super) fn too_late() -> Problem {
     Problem::unavailable(
         "the deadline passed before the answer was ready; try again, or raise deadline_ms \

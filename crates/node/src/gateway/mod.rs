@@ -79,7 +79,7 @@ struct Gateway {
     top_hit_counts: TopHitCounts,
     roll_calls: RollCalls,
     absences: Absences,
-    batches: BatchCounts,
+    batches: Arc<BatchCounts>,
     lease_refreshes: AtomicU64,
 }
 
@@ -106,7 +106,7 @@ pub async fn run(
         top_hit_counts: TopHitCounts::default(),
         roll_calls: RollCalls::default(),
         absences: Absences::default(),
-        batches: BatchCounts::default(),
+        batches: Arc::default(),
         lease_refreshes: AtomicU64::new(0),
     });
     tokio::spawn(renumbering::follow(
