@@ -98,6 +98,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
 | [surging-quota.md](surging-quota.md) | How a gateway finds out that a flood was only a fault, and why idle labs do not prove it |
+| [quota-of-work-in-flight.md](quota-of-work-in-flight.md) | Why gateways limit the work in flight and not a rate, so that refusals end with their cause |
 | [easing-a-quota.md](easing-a-quota.md) | An easing that ends refusals soon after any fault, what it costs people in a flood, and why refusing gateways leave cores idle |
 | [congested-lines.md](congested-lines.md) | A region on a thin line is shed as a slow lab is |
 | [fewer-rules.md](fewer-rules.md) | The rules of overload on twenty seeds, and a starved machine |
@@ -146,8 +147,7 @@ In the order in which we would take them on.
 
 1. **A query at a large lab.** Thirty-two labs of 6 million carry 1.31 times the rate of 0.2.0, and we need twice ([results-0.3.md](results-0.3.md)). Labs take three quarters of the CPU there ([query-costs.md](query-costs.md)).
    The kernel is bound by its instructions ([pacing.md](pacing.md), [second-lines.md](second-lines.md)), and few labs give weak thresholds ([patience.md](patience.md)).
-2. **Gateways are slow to stop refusing after a fault** ([surging-quota.md](surging-quota.md)), and once they refuse, they settle with a quarter of the cores idle.
-   The cut goes on deepening while the queue drains. A quota that eases quickly mends the first, and fails in floods ([easing-a-quota.md](easing-a-quota.md)).
+2. **Gateways that refuse left a quarter of the cores idle** ([easing-a-quota.md](easing-a-quota.md)). That has not been measured on a large mesh since they [limit the work in flight](quota-of-work-in-flight.md).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer
    take another round trip or two ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).

@@ -15,7 +15,7 @@ A gateway's cut falls by at most 0.25 a second, from as high as 5, and a leaf's 
 A quicker fall would overshoot in every flood. So a cut falls as before, and after 3.2 s under its aim it is lifted on trial (`overload/trial.rs`). If the delay returns within 3 s, the cut is back
 at once, no deeper than it was. A cut that overshoots at the start of a flood can be calm for as long, but its delay creeps back. So the calm must last twice as long if the delay is over two thirds of the aim.
 That was not enough [on real processes](../cost-of-fixes.md). So it must also last twice as long under far more requests than before the cut, unless they have ebbed or the mean delay is under a third of the aim.
-A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix), or after it has been [eased](F205-heavy-researcher-refused-after-a-fault.md#fix).
+A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix), or after it has been [eased](F205-heavy-researcher-refused-after-a-fault.md#the-first-fix).
 
 An aggregator that has been idle for half a second reports no backlog.
 

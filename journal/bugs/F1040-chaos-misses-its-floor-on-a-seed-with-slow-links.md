@@ -40,5 +40,10 @@ The first four each have a test, in `congested_lines.rs` and `extra_work.rs`.
 **So we showed no gain on this seed.** Two runs of one build differ by more than the builds do, since the faults shift against each other by up to a second.
 Half of the loss is from 18 to 23 s, when a leaf at 0.04 Mbit/s, a regional at 0.35 and then the other leaf are slow, and the other regional has just been paused.
 
-One slow regional of two still passes for a full mesh, which begins a quota. We tried leaving out the delay of an aggregator whose twin has taken its work ("Try leaving a relieved aggregator out of the backlog").
-The whole simulation passed, but `the_delay_behind_leaves_that_are_all_avoided_is_still_reported` did not, so it is not kept.
+## The refusals
+
+One slow regional of two passed for a full mesh, and the quota that it began outlived it by 6 to 8 s. Gateways now have [a quota of work in flight](../quota-of-work-in-flight.md), which ends soon after its cause.
+The delay of an aggregator is also left out once sound twins are at work for all its labs (`search/relay/upper_tier.rs`). `the_lag_of_an_aggregator_whose_twin_has_taken_over_is_no_backlog` tests that.
+An earlier try did not ask whether the twin reports any labs, and so failed `the_delay_behind_leaves_that_are_all_avoided_is_still_reported`.
+
+The cuts of labs and lines still begin at one delay and hold a stricter one. That may be why healthy labs are missing.

@@ -2,7 +2,7 @@
 
 Found by a developer or a reviewer of the fixes; we did not note which.
 
-This bug is what the fix of [D3](D3-refusals-outlast-the-fault.md) left. It is fixed for heavy researchers, and open where labs are late even when they are idle.
+This bug is what the fix of [D3](D3-refusals-outlast-the-fault.md) left. It was fixed first for heavy researchers, and later where labs are late even when they are idle.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ and for about 7 s on a real mesh. A researcher who had been sending for 15 s was
 A trial let everything in at once, and a cut that stops only heavy researchers is calm by design. So it was tried only if the load was like that from before it.
 Nothing is known of a load that has just begun, and the cut fell by 0.25 a second.
 
-## Fix
+## The first fix
 
 Such a cut now has a graded trial (`overload/easing.rs`). While the delay is under two thirds of the aim, the cut is *eased* at an even pace, and after 3.2 s it stops nothing that is on offer. Only then is it lifted.
 One sample above that mark suspends the easing, and a delay that lasts undoes it. So a flood shows itself while most of it is still refused, and nothing need be known of the load.
@@ -29,20 +29,20 @@ One sample above that mark suspends the easing, and a delay that lasts undoes it
 
 ## Since then
 
-The easing is gone: heavy researchers now have [a quota](../sharing-a-full-mesh.md), which allows for the delay of idle labs. So the heavy researcher's part below is mended, and the rest is open.
+The easing is gone: heavy researchers now have [a quota](../sharing-a-full-mesh.md), which allows for the delay of idle labs.
 We also tried a trial whenever the least delay before the cut was over a third of the usual one, whatever the load. It failed `a_load_under_which_the_queue_only_grew_does_not_pass_for_usual` and `a_slow_lab_is_not_excused_by_one_other_that_is_as_late`, and was dropped.
 
-## What is left
+## The second fix
 
-Where even idle labs have some delay, nothing tells a new load from a flood that is held at the limit. From a wait of 30 ms, light researchers whose load has grown by half get their trial only after 6.4 s.
-From 40 ms, a heavy researcher's cut is not eased. If the idle labs' delay is over the aim, the cut stays until the trial that [D2](D2-cut-outlives-its-cause.md#fix) holds every two minutes.
+Where even idle labs had some delay, nothing told a new load from a flood that was held at the limit, and light researchers were refused for 7 s to two minutes.
+They now have [a quota of work in flight](../quota-of-work-in-flight.md), which grows in every calm and need not tell the two apart.
 
 ## Tests
 
 `a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault`, in the simulation, failed before the fix. `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` bounds the queue that an easing can make.
 `checks/probes/overload/heavy_researcher_is_refused_after_a_fault.py` now has no refusal from 4 s after the fault.
 
-These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `checks/probes/overload/new_load_is_refused_on_a_busy_host.py`.
+These failed before the second fix: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `checks/probes/overload/new_load_is_refused_on_a_busy_host.py`.
 
 ## Cost
 
@@ -52,4 +52,4 @@ The others kept 99.9% of their batches beside such a flood, on five more seeds. 
 ## Review
 
 The easing was read for a state that outlives its cut, and for values out of range. A failed trial and an open spell both reset it, and it can only lower a cut, never below what is on offer while it is in force.
-Its probe passes, as do those of D3 and D12, and the open one fails as expected. No flood was played against it on real processes.
+Its probe passes, as do those of D3 and D12. No flood was played against it on real processes.

@@ -1,20 +1,21 @@
 # K50, K51: A gateway's quota refuses more than it must
 
-They were found by our own runs under overload, while [a quota's easing](../easing-a-quota.md) was tried. They are open.
+They were found by our own runs under overload, while [a quota's easing](../easing-a-quota.md) was tried. They are partly fixed.
 
-## How it shows
+## How it showed
 
 - K50: a gateway that refuses everything takes that for calm. A fourth batch makes a debt, a lone researcher is served in bursts, and tiny searches are refused.
 - K51: near its limit the mesh collapses, and then refuses with a quarter of its cores idle. [A stop of 0.25 s](../hiccups.md) spoils 1 to 2 s. One saturated machine throttles all.
 
-## Suspected cause
+## What is fixed
 
-A gateway limits a rate, and hears of a queue half a second late, so its cut deepens while the queue drains (`search/overload/controller.rs`).
+A gateway limited a rate, and heard of a queue half a second late, so its cut deepened while the queue drained. It now [limits the work in flight](../quota-of-work-in-flight.md), keeps pinging while it has a quota, and leaves room for small batches.
+In simulation, a load up to the limit is no longer refused five seconds after a fault.
 
-## Leads
+## What is left
 
-They share the cause and the trial cure of [F1240](F1240-busy-labs-get-no-surge.md).
+One saturated machine still throttles all, and a short stop near the limit still spoils batches. We have not measured the idle cores again on a large real mesh.
 
 ## Tests
 
-There is none, since we have not staged them apart from F1240, whose tests fail on the same quota.
+`search/tests/quota.rs` and `five_seconds_after_any_fault_a_load_is_refused_no_more_than_without_it` cover what is fixed. We have not staged the rest.

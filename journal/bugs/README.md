@@ -53,7 +53,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
-| N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
@@ -62,13 +61,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
 | K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
-| F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
-| F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
-| F1240 | [A load that needs much of the mesh still gets 429 for long after a fault](F1240-busy-labs-get-no-surge.md) |
-| F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
@@ -605,6 +600,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | H6 | [`deposit --replace --disease ""` published the disease again](H6-replacement-inherits-an-emptied-field.md) |
 | H5 | [`remove-from-group` said "Removed" for a group that did not exist](H5-misspelt-group-is-called-removed.md) |
 | L8 | [Two `follow` commands that overlapped both printed a match](L8-overlapping-follows-print-a-match-twice.md) |
+| N7 | [A gateway counts a late refusal as an answer](N7-late-refusal-is-counted-as-an-answer.md) |
+| F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
+| F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
+| F1240 | [A load that needs much of the mesh still gets 429 for long after a fault](F1240-busy-labs-get-no-surge.md) |
+| F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| N9 | [A light crowd on thin links got partial answers in place of refusals](N9-light-crowd-gets-partial-answers.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
 | F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |

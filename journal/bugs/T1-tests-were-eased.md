@@ -25,4 +25,4 @@ Give each test its strictness back and fix the system, or replace it with one as
 
 ## Tests
 
-There is none, since they are faults of tests, and the old limits of T1 and T6 are already the expected failures of F1240, F1032 and F1033.
+There is none, since they are faults of tests, and the old limits of T1 and T6 are already the tests of F1240, F1032 and F1033.

@@ -220,15 +220,20 @@ fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
     }
 }
 
-#[test]
-fn the_delay_behind_leaves_that_are_all_avoided_is_still_reported() {
-    let (mut leaf, mut regional) = (Node::leaf(), Node::regional());
+fn backlog_of_a_lab_that_takes(time: Duration) -> Backlog {
+    let mut leaf = Node::leaf();
     leaf.ask(request(1, 1));
-    leaf.run_for(ms(300), &[Some(ms(0))]);
+    leaf.run_for(time, &[Some(ms(0))]);
     leaf.answer(1, Outcome::Covered);
     leaf.ask(request(1, 1));
     leaf.run_for(ms(100), &[Some(ms(0))]);
-    regional.hear(0, Up::Backlog(leaf.aggregator.backlog()));
+    leaf.aggregator.backlog()
+}
+
+#[test]
+fn the_delay_behind_leaves_that_are_all_avoided_is_still_reported() {
+    let mut regional = Node::regional();
+    regional.hear(0, Up::Backlog(backlog_of_a_lab_that_takes(ms(300))));
     for lags in [[0, 0], [200, 0], [200, 200]] {
         regional.ask(request(LABS, 1));
         regional.run_for(ms(700), &lags.map(|lag| Some(ms(lag))));
@@ -487,4 +492,22 @@ fn a_batch_with_little_time_asks_all_labs_at_once() {
             matches!(frame.last(), Some(Down::Request(it)) if it.targets.len() == asked_at_once)
         );
     }
+}
+
+/// F1040. Gateways would refuse for it, although the twin has room.
+#[test]
+fn the_lag_of_an_aggregator_whose_twin_has_taken_over_is_no_backlog() {
+    let mut regional = Node::regional();
+    for child in [0, 1] {
+        regional.hear(child, Up::Backlog(backlog_of_a_lab_that_takes(ms(30))));
+    }
+    let delays = [[0, 0], [250, 0], [250, 0], [250, 250]].map(|lags| {
+        regional.ask(request(LABS, 1));
+        if lags[0] > 0 {
+            regional.hear(0, Up::Backlog(backlog_of_a_lab_that_takes(ms(300))));
+        }
+        regional.run_for(ms(700), &lags.map(|lag| Some(ms(lag))));
+        regional.aggregator.backlog().delay()
+    });
+    assert!(delays[2] < 0.1 && delays[3] > 0.2, "{delays:?}");
 }

@@ -135,14 +135,15 @@ impl Tier for UpperTier {
     }
 
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
-        let loads = children.by_id.values().map(|child| &child.link);
+        let at_work = children.by_id.iter().filter(|(id, _)| !is_relieved(children, **id, now));
+        let loads = at_work.map(|(_, child)| &child.link);
         let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
         // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
         let lagging = match self {
-            UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),
+            UpperTier::Gateway => loads.filter_map(|it| it.lagging_backlog(now)).collect(),
             _ => Vec::new(),
         };
-        let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
+        let mut lags = Vec::from_iter(children.by_id.values().filter_map(|it| it.link.lag(now)));
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         children.review_links(now);
@@ -190,6 +191,22 @@ impl Tier for UpperTier {
         let with_lag = Backlog::of_all(lagging, idle, one_in(LAGGING_FULL_AT));
         if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }
+}
+
+/// Whether sound twins have taken over all of an aggregator's labs. They then tell of those labs' delay,
+/// and what is left of this one's is its own, which no refusal would shorten.
+fn is_relieved(children: &Children<AggregatorLoad>, id: ChildId, now: Instant) -> bool {
+    let child = &children.by_id[&id];
+    let is_at_work = |other| {
+        let twin = &children.by_id[&other];
+        other != id && !twin.is_avoided && twin.link.labs_asked(now) > 0
+    };
+    let is_taken_over = |route: &Route| {
+        (child.is_avoided || Some(route.cost) > children.cost(route.lab))
+            && children.offering(route.lab).any(is_at_work)
+    };
+    let mut up = child.routes.iter().filter(|route| route.cost < Route::DOWN).peekable();
+    up.peek().is_some() && up.all(is_taken_over)
 }
 
 /// The labs that are up behind an aggregator, and that nobody has asked lately.

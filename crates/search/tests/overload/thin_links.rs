@@ -114,3 +114,13 @@ fn the_cut_for_a_surge_on_a_thin_link_ends_although_a_run_goes_on() {
     let (run, others) = observe(federation, 10.0, 10);
     assert!(run.complete() == 1.0 && others.good() >= 0.98);
 }
+
+/// The leaves begin to shed too, and hold the delay near the gateways' aim.
+#[test]
+fn a_light_crowd_that_fills_all_links_is_refused_and_not_answered_in_part() {
+    let mut federation = with_thin_links(24, us(500));
+    federation.batch_sizes = Some([10, 10]);
+    let record = federation.observe(400.0, 10, 15);
+    println!("{record}");
+    assert!(record.good() + record.refused() >= 0.97 && record.good() >= 0.4);
+}
