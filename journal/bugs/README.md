@@ -605,6 +605,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
 | F1240 | [A load that needs much of the mesh still gets 429 for long after a fault](F1240-busy-labs-get-no-surge.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| N10 | [One large batch shut a researcher out while a crowd lasted](N10-large-batch-shuts-a-researcher-out.md) |
 | N9 | [A light crowd on thin links got partial answers in place of refusals](N9-light-crowd-gets-partial-answers.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
