@@ -55,3 +55,5 @@ We first measured that from the least delay seen. If that estimate may rise, it 
 
 A light crowd on thin links gets some partial answers for about ten seconds, where it was three. In such a crowd, a researcher whose last batch was large can be refused for ten seconds ([N10](bugs/N10-large-batch-shuts-a-researcher-out.md)). Beside twenty real runs, the first form refused 2% of single spectra, and their median wait was 297 ms against 169.
 **The constants were searched for on the tests' own seeds.** Nearby values fail the floods with long deadlines, the hundred runs, or the rule of five seconds at 65 batches a second.
+
+The short promise check passed on five shared cores. Among what rests on timing, it still had four spells in which most batches were refused or partial after a recovery. We have not traced those.

@@ -46,4 +46,4 @@ One slow regional of two passed for a full mesh, and the quota that it began out
 The delay of an aggregator is also left out once sound twins are at work for all its labs (`search/relay/upper_tier.rs`). `the_lag_of_an_aggregator_whose_twin_has_taken_over_is_no_backlog` tests that.
 An earlier try did not ask whether the twin reports any labs, and so failed `the_delay_behind_leaves_that_are_all_avoided_is_still_reported`.
 
-The cuts of labs and lines still begin at one delay and hold a stricter one. That may be why healthy labs are missing.
+Seed 9311 then had 85.1% good batches, in one run on busy cores. The cuts of labs and lines still begin at one delay and hold a stricter one. That may be why healthy labs are missing.
