@@ -1,22 +1,23 @@
-# O1: A revoked replica or leaf that still listens keeps its heir out
+# O1: A revoked replica or leaf that still listened kept its heir out
 
-It was found by an independent tester of the operator's tools. It is open.
+It was found by an independent tester of the operator's tools.
 
-## How it shows
+## How it showed
 
-A replica is revoked, and its heir starts at a new address, as the guide says. While the old process runs, the heir never joins. After the restart of one other replica, there is no majority. Labs likewise never dial the heirs of revoked leaves.
+A replica was revoked, and its heir started at a new address, as the guide says. While the old process ran, the heir never joined. After the restart of one other replica, there was no majority. Labs likewise never dialled the heirs of revoked leaves.
 
-## Suspected cause
+## Cause
 
-`dial_any` in `net/endpoint.rs` races the listed and the registered address only as far as TLS, and the listed one has a head start. The role and the revocation are checked afterwards, and no other address is tried.
+`dial_any` in `net/endpoint.rs` raced the listed and the registered address only as far as TLS, and the listed one has a head start. The role and the revocation were checked afterwards, and no other address was tried.
 
-## Leads
+## Fix
 
-Check both within the race. A node of another role at a moved replica's old address did the same, once, by hand.
+Each attempt checks both as soon as it has the peer's certificate. So such a peer also loses the inner race, among the addresses of one host name.
 
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
+`a_node_that_is_revoked_or_has_another_role_hides_no_other_address`, in `net/tests/net/calls.rs`. The probes are `revoked_replica_keeps_its_heir_out` and `revoked_leaves_keep_their_heirs_from_labs`.
 
-- `operating/revoked_replica_keeps_its_heir_out.py`
-- `operating/revoked_leaves_keep_their_heirs_from_labs.py`
+## Cost
+
+While the old process listens, each new connection to its heir takes one more handshake.

@@ -309,12 +309,12 @@ impl Endpoint {
         }
         // Only the winner greets, so the peer never sees two links.
         let places = (0..addresses.len()).collect();
-        let first = Box::pin(race_with(HEAD_START, places, |n: usize| self.secure(&addresses[n])));
+        let attempt = |place: usize| self.secure(&addresses[place], service);
+        let first = Box::pin(race_with(HEAD_START, places, attempt));
         let (address, mut secured, deadline) =
             first.await.ok_or_else(|| unreachable("the node", NO_ADDRESS))??;
         let dial = async {
             let peer = secured.session.peer()?;
-            service.check(self.identity(), &peer)?;
             let (ours, site) = (self.0.versions, self.0.wan.as_ref().map(Wan::site));
             secured.greet(ours.newest, &Hello { service, site }).await?;
             let (version, welcome) =
@@ -337,14 +337,25 @@ impl Endpoint {
     /// Finds out whether a node that offers `service` is at `address`. It hangs up before the
     /// greeting, so that node gets no link.
     pub async fn knock(&self, address: &str, service: Service) -> Result<()> {
-        let (_, secured, _) = self.secure(address).await?;
-        service.check(self.identity(), &secured.session.peer()?)
+        self.secure(address, service).await.map(drop)
     }
 
-    /// Sets TLS up, and says by when the greetings must be over.
-    async fn secure<'a>(&self, address: &'a str) -> Result<(&'a str, Secured, Instant)> {
-        let secure =
-            |socket| async { Secured::establish(socket, Session::dialer(&self.tls())?).await };
+    /// Sets TLS up, and says by when the greetings must be over. A peer that is of no use fails
+    /// here, so that it wins no race against one that is.
+    async fn secure<'a>(
+        &self,
+        address: &'a str,
+        service: Service,
+    ) -> Result<(&'a str, Secured, Instant)> {
+        let secure = |socket| async move {
+            let secured = Secured::establish(socket, Session::dialer(&self.tls())?).await?;
+            let peer = secured.session.peer()?;
+            service.check(self.identity(), &peer)?;
+            if self.has_shut_out(&peer) {
+                return Err(NetError::Revoked(peer.to_string()));
+            }
+            Ok(secured)
+        };
         let (secured, deadline) = self.0.hosts.reach(address, HANDSHAKE_TIMEOUT, secure).await?;
         Ok((address, secured, deadline))
     }

@@ -56,6 +56,24 @@ async fn a_lost_connection_fails_its_call_and_the_next_dials_again() {
     assert_eq!(client.call(&1, PATIENT).await.unwrap(), 2);
 }
 
+#[tokio::test]
+async fn a_node_that_is_revoked_or_has_another_role_hides_no_other_address() {
+    let members = Members::new();
+    let roles = [(Role::Directory, "revoked"), (Role::Gateway, "other"), (Role::Directory, "heir")];
+    let (nodes, mut listeners) = (roles.map(|(role, name)| members.node(role, name)), Vec::new());
+    for node in &nodes {
+        listeners.push(node.listen("127.0.0.1:0").await.unwrap());
+    }
+    let addresses = Vec::from_iter(listeners.iter().map(|it| it.local_addr().to_string()));
+    let lab = members.lab("lab", 1);
+    lab.shut_out(net::Revoked {
+        serials: [nodes[0].identity().serial].into(),
+        ..Default::default()
+    });
+    assert_eq!(lab.dial_any(&addresses, Service::Directory).await.unwrap().peer().name, "heir");
+    assert!(matches!(lab.dial(&addresses[0], Service::Directory).await, Err(NetError::Revoked(_))));
+}
+
 async fn echo_server(address: &str) -> (String, u16) {
     let members = Members::new();
     let listener =
