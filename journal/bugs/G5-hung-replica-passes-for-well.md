@@ -1,19 +1,25 @@
-# G5: A replica whose disk hangs passes for well
+# G5: A replica whose disk hung passed for well
 
-It was found by an independent tester of the directory. It is open.
+It was found by an independent tester of the directory.
 
-## How it shows
+## How it showed
 
-A follower has synced nothing for 45 s. Every `/healthz` gives 200, and `status` exits with 0. The operator restarts another replica, as in an upgrade. That never gets back in, and deposits get 503.
+A follower had synced nothing for 45 s. Every `/healthz` gave 200, and `status` exited with 0. The operator restarted another replica, as in an upgrade. That never got back in, and deposits got 503.
 
-## Suspected cause
+## Cause
 
-Raft applies entries that are not yet synced, and `directory/replica/membership.rs` judges a follower by what it has applied. Nothing watches the writer in `storage/log.rs`.
+Raft applies entries that a majority has, whether or not this replica has synced them, and a replica was judged by what it had applied. Nothing watched its disk.
 
-## Leads
+## Fix
 
-Replicas could report `disk_hangs`, as labs do.
+Every 2 s a replica touches its file `lock` and syncs that (`directory/replica/disk_watch.rs`). While such a trial has taken over 8 s, it fails its `/healthz`, and `status` names its disk. It goes on answering, since its state is right.
+
+Timing the log's own writes would have cost nothing, but an idle directory makes none, and the restart that needs this disk would have been the first. Labs try their disks only while work waits, which is enough there.
 
 ## Tests
 
-`checks/probes/directory/hung_replica_passes_for_well.py` is expected to fail, and its control to pass.
+The test in `disk_watch.rs`, and the probe `hung_replica_passes_for_well`.
+
+## Cost
+
+One more sync every 2 s at each replica. A disk that has hung for under 10 s still passes for well, and so does one on which only the log's file hangs.

@@ -38,7 +38,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K42, X10 | [Searches take a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
 | X5, M2 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
-| G5 | [A replica whose disk hangs passes for well](G5-hung-replica-passes-for-well.md) |
 | K44 | [One restart stops a directory that has a replica down](K44-one-restart-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10, O3 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
@@ -119,6 +118,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
+| G5 | [A replica whose disk hung passed for well](G5-hung-replica-passes-for-well.md) |
 | O1 | [A revoked replica or leaf that still listened kept its heir out](O1-revoked-node-keeps-its-heir-out.md) |
 | V6 | [A withdrawal in a dropped history erased the name of the deposit that got its number](V6-dropped-withdrawal-erases-a-live-name.md) |
 | G4, O13, H3 | [A long reply of the directory was given up for ever](G4-long-reply-of-the-directory-never-arrives.md) |

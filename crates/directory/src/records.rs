@@ -321,7 +321,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     /// Has not caught up since it started, and neither votes nor answers. Or its state is out of
-    /// date or in doubt.
+    /// date or in doubt, or its disk hangs.
     #[default]
     Joining,
     /// A member that has not lately heard from a leader with a majority.

@@ -5,6 +5,7 @@ mod callers;
 mod check_ins;
 mod compaction;
 mod comparing;
+mod disk_watch;
 mod erasing;
 mod findings;
 mod glances;
@@ -159,6 +160,7 @@ impl Replica {
             probation: Default::default(),
             current_as_of: Mutex::new(Instant::now().into()),
             folder: data_dir.to_owned(),
+            disk: Default::default(),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -203,6 +205,7 @@ impl Replica {
             () = core.spread_revocations() => Ok(()),
             () = core.keep_up() => Ok(()),
             () = core.compare_states() => Ok(()),
+            () = core.disk.keep_trying(&core.folder) => Ok(()),
             () = core.erase_names() => Ok(()),
             () = core.compact_log() => Ok(()),
             () = core.peers.keep_connected() => Ok(()),
@@ -288,6 +291,7 @@ struct Core {
     probation: probation::Probation,
     current_as_of: Mutex<tokio::time::Instant>,
     folder: PathBuf,
+    disk: disk_watch::DiskWatch,
 }
 
 impl Core {
@@ -380,10 +384,11 @@ impl Core {
         }
     }
 
-    /// For operators, who must not restart another replica while this one lacks a file.
+    /// For operators, who must not restart another replica while this one lacks a file or a disk.
     fn shown_phase(&self) -> Phase {
         match self.checked_phase() {
             phase if phase.is_serving() && !self.volumes.lacking().is_empty() => Phase::Joining,
+            _ if self.disk.waiting_for().is_some() => Phase::Joining,
             phase => phase,
         }
     }
@@ -410,7 +415,8 @@ impl Core {
         let phase = self.shown_phase();
         let noted = Some(self.notes().waiting_for.clone()).filter(|what| !what.is_empty());
         let is_behind = || (!self.is_current()).then(|| "a majority to bring it up to date".into());
-        let waiting_for = noted.or_else(|| self.doubt()).or_else(is_behind);
+        let waiting_for =
+            self.disk.waiting_for().or(noted).or_else(|| self.doubt()).or_else(is_behind);
         let waiting_for = waiting_for.or_else(|| self.volumes.waiting_for()).unwrap_or_default();
         let applied = self.machine.read();
         ReplicaStatus {
