@@ -1,21 +1,33 @@
-# V4: A gateway that missed a change through a replica of 0.3.0 stays wrong after the upgrade
+# V4: A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade
 
-It is open. Found by a tester of the fix of [S0](S0-replica-skips-a-withdrawal.md).
+It was found by a tester of the fix of [S0](S0-replica-skips-a-withdrawal.md).
 
-## How it shows
+## How it showed
 
-The gateways are upgraded first. A replica of 0.3.0 that has skipped a withdrawal then leads, and they miss a change. The upgrade replays that replica's log rightly, so no replica is in doubt.
-`complete` answers go on lacking a deposit that has a receipt, until each gateway is restarted.
+The gateways were upgraded first. A replica of 0.3.0 that had skipped a withdrawal then led, and they missed a change. The upgrade replayed that replica's log rightly, so no replica was in doubt.
+`complete` answers went on lacking a deposit that had a receipt, until each gateway was restarted.
 
 ## Cause
 
-A gateway reads the changes after its revision, and nothing compares its view with the directory's state. The replicas can also become equal again under 0.3.0, when the lab gives its withdrawal again.
+A gateway reads the changes after its revision, and a replica that is a revision short gives the next change a number that the gateway has passed. Nothing compared the view with the directory's state later.
 
-## What we have done, and what is left to try
+## Fix
 
-The guide now has the gateways upgraded after the replicas, which avoids it. That is no fix.
-A page of changes could carry a digest of what the reader should now have, so that it reads all anew if its view differs. That needs a new reply, and so a level.
+While the mesh is at level 15, a gateway asks the replicas for their releases every second. When it has seen one of 0.3.0, and then none that answers is, it reads all changes again (`directory/client/rereading.rs`).
+It does so on connections of their own, joins the pages, and takes them in as one. So its view never goes back, and it serves meanwhile.
 
-## Test
+| Option | Why not |
+|---|---|
+| A digest in each page, of what the reader should have | It needs a level, and the gateway would stay wrong until that is raised |
+| Reading anew at each change from an old replica to a new one | A gateway may change over many times a minute |
+| Starting over, as after a restore | The first pages have old counts, and the operator would be told of a loss |
 
-The probe `upgrade_hides_a_split_and_gateways_stay_wrong` is expected to fail.
+## Tests
+
+`a_gateway_reads_all_again_once_the_last_replica_of_0_3_0_is_upgraded`, in `directory/tests/differing.rs`, and the probe `upgrade_hides_a_split_and_gateways_stay_wrong`.
+
+## Cost, and what is left
+
+Each gateway reads the whole directory once more in an upgrade, and holds that in memory for a moment. At level 15 it makes one small call a second to each replica.
+
+A gateway can still be wrong for as long as such a replica of 0.3.0 runs, which is S0 in that release. So the guide still has the replicas upgraded first.

@@ -6,6 +6,7 @@ mod glancing;
 mod losses;
 mod own_lab;
 mod registering;
+mod rereading;
 pub mod spreading;
 mod vouching;
 
@@ -61,6 +62,7 @@ impl DirectoryClient {
             replicas,
             endpoint,
             paging: Mutex::default(),
+            endpoint,
         };
         DirectoryClient(Arc::new(shared), None)
     }

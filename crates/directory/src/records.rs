@@ -151,6 +151,17 @@ pub struct LabUpdate {
     pub revoked: bool,
 }
 
+impl LabUpdate {
+    /// Takes the place of the lab's earlier update among `all`, and keeps the bins of that.
+    pub(crate) fn join(mut self, all: &mut BTreeMap<LabId, LabUpdate>) {
+        if let Some(mut earlier) = all.remove(&self.id) {
+            earlier.new_bins.union_with(&self.new_bins);
+            self.new_bins = earlier.new_bins;
+        }
+        all.insert(self.id, self);
+    }
+}
+
 /// Replaces whatever was known under the name, the old token included.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResearcherUpdate {

@@ -33,14 +33,10 @@ impl State {
                 Change::Of(Subject::Lab(id)) => {
                     let lab = &self.labs[id];
                     let step = lab.steps.iter().find(|step| step.revision == changed_at);
-                    let mut update = lab.update_at(*id, step.expect("a change names its step"));
+                    let update = lab.update_at(*id, step.expect("a change names its step"));
                     spent += UPDATE_BYTES + update.contact.len();
                     spent += update.new_bins.serialized_size() + 4 * update.retired.len();
-                    if let Some(mut earlier) = labs.remove(id) {
-                        earlier.new_bins.union_with(&update.new_bins);
-                        update.new_bins = earlier.new_bins;
-                    }
-                    labs.insert(*id, update);
+                    update.join(&mut labs);
                 }
                 Change::Of(Subject::Researcher(name)) => {
                     let researcher = &self.researchers[name];
