@@ -19,11 +19,13 @@ They were found by independent testers of the directory, of the operator's tools
   After a call of over 8 s the client turns to the next replica, since the thin line may be the replica's own.
 - A page of changes walks through revocations and other changes together, by revision, and counts the bytes of both.
 - The news at a check-in end after 4 MiB of revocations. A node that gets a full page asks on at once, and gives back only what none of the pages has listed.
-- A page of records needed no change. It has at most 1,024 records, each under 1 KB.
+- A page of published records ends after 120 KiB. That also cures a lab of 0.3.0 on such a line.
 
 No message has changed. A node of 0.3.0 follows the shorter pages by their cursors.
 
-## What we did not do
+## What failed, and what we did not do
+
+We first left the pages of records alone, since they have under 1 MB. G4's probe still failed: our simulator of slow links hands the dialling side a frame whole, so that side sees no progress.
 
 A flag for "more follows" would have needed a level, and the size of a page says the same. Small pages of news would have cost a restored directory more round trips before it hears what it has lost.
 A lab's list of retired numbers still travels whole, at up to 4 bytes a number, and the news still have one notice for each lab with a retirement.
@@ -31,8 +33,8 @@ A long *request* shows its sender no progress. Only an administrator's sheet is 
 
 ## Cost
 
-A replica that stalls in the middle of a long reply is given up 2 s after its last bytes. A gateway of 0.3.0 that holds over 4 MiB of revocations gives the later ones back needlessly, once after each start.
+A lab that reads all its records makes a round trip for each 120 KiB, where it made one for each 1,024 records. A replica that stalls in the middle of a long reply is given up 2 s after its last bytes. A gateway of 0.3.0 that holds over 4 MiB of revocations gives the later ones back needlessly, once after each start.
 
 ## Tests
 
-`directory/tests/slow_links.rs` has one for each of the first three points. The probes are `thin_line_never_reads_a_full_page`, `large_sheet_keeps_a_far_gateway_out` and `old_tokens_keep_gateways_out`.
+`directory/tests/slow_links.rs` has one for each of the first three points, and `replica/records.rs` one for the last. The probes are `thin_line_never_reads_a_full_page`, `large_sheet_keeps_a_far_gateway_out` and `old_tokens_keep_gateways_out`.

@@ -15,6 +15,22 @@ use crate::state::{
 };
 use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
+/// A second's worth on 1 Mbit/s. The lab's other calls wait behind a page, and a node of 0.3.0 gives
+/// one up after 2 s.
+const PAGE_BYTES: usize = 120 << 10;
+
+/// Unpublished records stay together, since others could take their numbers between two pages.
+fn shorten(mut page: DepositPage) -> DepositPage {
+    let mut spent = 0;
+    let full_at =
+        page.deposits.iter().take_while(|it| it.number <= page.published).position(|it| {
+            spent += postcard::experimental::serialized_size(it).expect("a record is plain data");
+            spent > PAGE_BYTES
+        });
+    page.deposits.truncate(full_at.map_or(usize::MAX, |last| last + 1));
+    page
+}
+
 impl Core {
     pub async fn deposit_page(
         &self,
@@ -25,11 +41,11 @@ impl Core {
             let state = &self.machine.read().state;
             match state.volume_after(lab, after) {
                 Some(id) => id,
-                None => return state.ledger(lab, after),
+                None => return state.ledger(lab, after).map(shorten),
             }
         };
         let volume = self.volume(id).await?;
-        self.machine.read().state.ledger_from(lab, after, &volume)
+        self.machine.read().state.ledger_from(lab, after, &volume).map(shorten)
     }
 
     /// Only for a volume that is lost, since these records have no names.
@@ -180,5 +196,23 @@ impl Core {
         };
         let too_slow = |_| DirectoryError::unavailable("the change was not recorded in time");
         timeout(TIMEOUT, written).await.map_err(too_slow)?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_ends_by_its_bytes_but_not_among_the_unpublished() {
+        let (digest, name, reading) = ([0; 32], SealedName(vec![0; 800]), Reading::of(1));
+        let record = |number| RecordedDeposit { number, digest, name: name.clone(), reading };
+        let page = |published| {
+            let deposits = (1..=1000).map(record).collect();
+            shorten(DepositPage { count: 1000, published, deposits, ..DepositPage::default() })
+        };
+        let bytes = postcard::to_stdvec(&page(1000)).unwrap().len();
+        assert!((PAGE_BYTES..PAGE_BYTES + 1024).contains(&bytes));
+        assert_eq!(page(10).deposits.len(), 1000);
     }
 }
