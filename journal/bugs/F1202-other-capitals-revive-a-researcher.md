@@ -10,7 +10,7 @@ Rows were compared with each other without regard to case, but with earlier name
 
 ## Fix
 
-A new name is a fault of its row if the folder has given it with other capitals. `admin add-researcher` still takes such a name, since somebody types it on purpose. A name that only the directory knows, as after the folder was restored, is still compared exactly.
+A new name is a fault of its row if the folder has given it with other capitals. `admin add-researcher` still takes such a name, since somebody types it on purpose. A name that only the directory knows, as after the folder was restored, is still compared exactly. [K35](K35-revoked-person-comes-back.md) has since closed both.
 
 ## Test
 

@@ -20,4 +20,4 @@ The administrator's folder keeps the hashes of the tokens that it has made, and 
 
 ## Cost
 
-One more entry for each such command, and 65 bytes in the folder for each token. The folder has no hash of a token that an earlier release made, so for those the guide's step of repeating the command after a restore is still needed.
+One more entry for each such command, and 65 bytes in the folder for each token. The folder has no hash of a token that an earlier release made, so for those the guide's step of repeating the command after a restore is still needed below level 16 ([K35](K35-revoked-person-comes-back.md)).

@@ -1,4 +1,4 @@
-# K33, O12, K35: After a restore, a revoked key or token works
+# K33, O12: After a restore, a revoked key or token works
 
 They were found by independent testers of the known issues and of the operator's tools. They are open.
 
@@ -6,15 +6,14 @@ They were found by independent testers of the known issues and of the operator's
 
 - K33: the restored replicas start 10 s before the other nodes. A revoked administrator makes a token and retires a deposit, and both last. If the replicas are lost just after a revocation, that key works for good.
 - O12: a sheet of 5,000 researchers was added since the backup. A gateway that has lost its disk answers a revoked token for 25 s.
-- K35: after the administrator's folder is restored, a sheet with other capitals lets a revoked person back in. A token that was revoked on an empty directory works again after a restore.
 
 ## Suspected cause
 
-The directory's probation ends after 2 s, whoever has spoken (`directory/replica/probation.rs`). A gateway gives back records that revoke nothing before those that do (`directory/held.rs`). The directory compares people's names with their case.
+The directory's probation ends after 2 s, whoever has spoken (`directory/replica/probation.rs`). A gateway gives back records that revoke nothing before those that do (`directory/held.rs`).
 
 ## Leads
 
-A removal should succeed only once more than half of the gateways and aggregators have saved it, and a new era should open only when half have handed theirs over. That needs a new level. People could be revoked by name and generation, as certificates are.
+A removal should succeed only once more than half of the gateways and aggregators have saved it, and a new era should open only when half have handed theirs over. That needs a new level.
 
 ## Tests
 
@@ -22,4 +21,3 @@ These probes in `checks/probes` are expected to fail, and their controls to pass
 
 - `access/restored_directory_obeys_a_revoked_key.py`
 - `access/large_sheet_delays_a_revoked_token.py`
-- `access/revoked_person_comes_back.py`

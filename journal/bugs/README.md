@@ -23,10 +23,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
-| K33, O12, K35 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
+| K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
-| P6 | [Repeating the commands after a restore drops a researcher from a blocked group](P6-repeated-commands-lose-a-group.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
@@ -40,7 +39,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | K44 | [One restart stops a directory that has a replica down](K44-one-restart-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
-| P4, P10, O3 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
+| P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | P7 | [Draining a regional exits with 0, and takes every lab from a gateway](P7-drain-cuts-a-gateway-off.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
@@ -117,6 +116,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
+| P6, O3 | [After a restore, the commands took forgotten researchers for revoked](P6-repeated-commands-lose-a-group.md) |
+| K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | G5 | [A replica whose disk hung passed for well](G5-hung-replica-passes-for-well.md) |
 | O1 | [A revoked replica or leaf that still listened kept its heir out](O1-revoked-node-keeps-its-heir-out.md) |

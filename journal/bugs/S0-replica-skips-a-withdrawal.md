@@ -32,12 +32,12 @@ In `crates/directory/src`:
 - `tests/differing.rs` has the first scene on real replicas, a wrong leader, a wrong majority, and `raise-level`.
 
 The four scenes are probes. `mixed_replicas_skip_a_withdrawal` runs beside the real 0.3.0 in both directions. `split_directory_is_healed` splits a mesh with it, upgrades, and follows the steps.
+The promise check plays the scene under load, as the episode `sealed_records`.
 
 ## What is left
 
 - A tester of the fix found [three holes](V1-split-gets-past-the-comparison.md), which are mended, and [V4](V4-gateway-keeps-what-it-missed.md).
 - A replica of 0.3.0 can still skip a withdrawal that 0.3.0 alone has logged. That shows once it is upgraded.
-- The promise check does not play this scene yet.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 //! their removal is recorded all the same. The folder tells such a name from one that is misspelt
 //! or free.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use directory::{Admission, DirectoryError, NewResearcher};
 
 use crate::{AdminFolder, Token};
@@ -19,6 +19,9 @@ impl AdminFolder {
         directory::check_name(name)?;
         let given = self.given_tokens()?;
         ensure!(is_same_person || !given.has(name)?, DirectoryError::TakenName(name.to_owned()));
+        if !is_same_person && let Some(taken) = given.spellings()?.get(&name.to_ascii_lowercase()) {
+            bail!(directory::misspelt(name, taken));
+        }
         let (earlier, token) = (given.hashes_of(name)?, Token::generate());
         let directory = self.directory().await?;
         let researcher = NewResearcher { name: name.to_owned(), token_hash: token.hash };
@@ -35,12 +38,16 @@ impl AdminFolder {
     pub async fn add_to_group(&self, group: &str, names: &[String]) -> anyhow::Result<()> {
         let directory = self.directory().await?;
         let all = directory.researchers().await?;
-        for name in names {
-            ensure!(
-                all.binary_search_by(|one| one.name.cmp(name)).is_ok(),
-                "no researcher is named {name}, or their token is revoked; `spectramesh admin \
-                 researchers` lists them"
-            );
+        let is_absent = |name: &&String| all.binary_search_by(|one| one.name.cmp(name)).is_err();
+        if names.iter().any(|name| is_absent(&name)) {
+            let absentees = directory.absentees().await?;
+            for name in names.iter().filter(is_absent) {
+                ensure!(
+                    absentees.lacks_only_token(name),
+                    "no researcher is named {name}, or their token is revoked; `spectramesh admin \
+                     researchers` lists them"
+                );
+            }
         }
         Ok(directory.set_group(group, names, true).await?)
     }
@@ -53,6 +60,7 @@ impl AdminFolder {
             outcome => outcome?,
         }
         directory.revoke_tokens(name, given.hashes_of(name)?).await?;
+        directory.dismiss_by_name(name).await?;
         // Another administrator may have added the name, and this folder must not give it again.
         if !given.has(name)? {
             self.note_researcher(name, None)?;

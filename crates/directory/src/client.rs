@@ -1,5 +1,6 @@
 //! How every other node, and an administrator, talks to the directory.
 
+pub mod absentees;
 mod administering;
 mod bars;
 mod glancing;

@@ -41,6 +41,7 @@ mod witness;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
+pub use client::absentees::{Absence, Absentees};
 pub use client::spreading::Unheard;
 pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
@@ -61,7 +62,7 @@ pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
 pub use seen_histories::{SeenHistories, Withheld};
-pub use state::researchers::{MAX_ENTRANTS, check_entrants};
+pub use state::researchers::{MAX_ENTRANTS, check_entrants, misspelt};
 pub use state::{
     Amendment, Command, Comparison, LabChange, RecordBasis, State, VOLUME, check_name,
 };

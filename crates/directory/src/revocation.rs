@@ -50,10 +50,24 @@ pub enum Revocation {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Exclusion {
     Suspension(LabId),
-    FromGroup { researcher: String, group: String },
+    FromGroup {
+        researcher: String,
+        group: String,
+    },
+    /// No token works under this researcher's name, whoever knows of it. Since level 16.
+    Dismissal(String),
 }
 
 impl Revocation {
+    /// The level that brought it.
+    pub(crate) fn level(&self) -> u16 {
+        match self {
+            Revocation::Excluded(Exclusion::Dismissal(_), _)
+            | Revocation::Lifted(Exclusion::Dismissal(_), _) => Level::SECOND,
+            _ => Level::FIRST,
+        }
+    }
+
     /// A lifting that ends nothing by name, and says that the administrator undid the exclusion in
     /// this era. While that lasts, it is later than all that a directory with another key has done.
     pub(crate) fn lifted_in(era: Era, subject: Exclusion) -> Revocation {

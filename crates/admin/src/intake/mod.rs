@@ -10,12 +10,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use directory::{Admission, DirectoryError, Entrant, MAX_ENTRANTS, NewResearcher};
+use directory::{
+    Absence, Absentees, Admission, DirectoryError, Entrant, MAX_ENTRANTS, NewResearcher,
+};
 use formats::People;
 
 use self::rows::{Faults, Row};
 use self::token_file::TokenFile;
-use crate::AdminFolder;
+use crate::{AdminFolder, Token};
 
 pub struct Intake {
     pub sheet: PathBuf,
@@ -57,6 +59,14 @@ impl AdminFolder {
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
         let (present, spellings) = (directory.researchers().await?, given.spellings()?);
         let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
+        let is_absent = |row: &Row| {
+            !present.contains_key(&row.name)
+                && spellings.contains_key(&row.name.to_ascii_lowercase())
+        };
+        let absentees = match rows.iter().any(is_absent) {
+            true => directory.absentees().await?,
+            false => Absentees::default(),
+        };
 
         let mut report = IntakeReport { unread_columns, ..IntakeReport::default() };
         let (mut entrants, mut replaced, mut faults) = (Vec::new(), Vec::new(), Faults::default());
@@ -66,19 +76,27 @@ impl AdminFolder {
             let (saved, is_known) = (tokens.hash_of(name), held.is_some() || given.has(name)?);
             // Under other capitals, somebody who is revoked or blocked would pass for a newcomer.
             if !is_known && let Some(spelling) = spellings.get(&name.to_ascii_lowercase()) {
-                let advice = "write it so, or give a new person another name";
-                faults.note(row.line, format_args!("{name} was added as {spelling}; {advice}"));
+                faults.note(row.line, directory::misspelt(name, spelling));
             }
+            let absence = (is_known && held.is_none()).then(|| absentees.reason(name, &earlier));
+            let is_repeated = saved.is_some_and(|hash| earlier.contains(&hash));
             match intake.taken_names {
                 // A restored directory may have forgotten them, so they are sent all the same.
-                _ if saved.is_some_and(|hash| earlier.contains(&hash)) => report.repeated.push(name.clone()),
+                _ if is_repeated => report.repeated.push(name.clone()),
                 TakenNames::Skip if is_known && saved.is_none() => {
                     report.skipped.push(name.clone());
                     continue;
                 }
                 TakenNames::Refuse if is_known && saved.is_none() => faults.note_taken(row),
                 // An old sheet must not let somebody back in.
-                TakenNames::Replace if is_known && held.is_none() => faults.note(
+                TakenNames::Replace if absence == Some(Absence::Unexplained) => faults.note(
+                    row.line,
+                    format_args!(
+                        "the directory cannot tell whether {name} was revoked; give --tokens the \
+                         file that has their token, or use `admin add-researcher {name} --replace`"
+                    ),
+                ),
+                TakenNames::Replace if absence == Some(Absence::Revoked) => faults.note(
                     row.line,
                     format_args!("{name} was revoked; delete the row, or use `admin add-researcher {name} --replace`"),
                 ),
@@ -89,10 +107,18 @@ impl AdminFolder {
                     replaced.extend(earlier.into_iter().filter(|_| saved.is_none()));
                 }
             }
-            let token_hash = saved.unwrap_or_else(|| tokens.add(name, &row.email));
+            let replaces = intake.taken_names == TakenNames::Replace;
+            let comes_back = absence == Some(Absence::Forgotten) && (is_repeated || replaces);
+            let token_hash = match saved {
+                // A later command has replaced it, and will be repeated too. The row's groups must
+                // be there by then, so they come with a token that nobody has.
+                Some(hash) if comes_back && absentees.has_ended(&hash) => Token::generate().hash,
+                Some(hash) => hash,
+                None => tokens.add(name, &row.email),
+            };
             let admission = Admission {
                 researcher: NewResearcher { name: name.clone(), token_hash },
-                is_same_person: intake.taken_names == TakenNames::Replace && held.is_some(),
+                is_same_person: comes_back || replaces && held.is_some(),
                 expires: row.expires.or(intake.expires),
             };
             entrants.push(Entrant { admission, groups: groups.clone() });

@@ -99,6 +99,16 @@ impl DirectoryClient {
             .await
     }
 
+    /// Shuts out every token of this name that a backup may bring back, until the researcher is
+    /// admitted again. It does nothing in a mesh whose level lacks that.
+    pub async fn dismiss_by_name(&self, name: &str) -> Result<(), DirectoryError> {
+        if self.roster().await?.level < net::Level::SECOND {
+            return Ok(());
+        }
+        let (subject, now) = (Exclusion::Dismissal(name.to_owned()), self.cursor().await?.stamp());
+        self.record_revocations(vec![Revocation::Excluded(subject, now)]).await
+    }
+
     /// Keeps researchers out of a group, should a backup bring them back into the directory.
     pub async fn exclude_forgotten(
         &self,

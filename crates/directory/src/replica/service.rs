@@ -199,6 +199,7 @@ impl Core {
         if self.machine.read().has_lost(read) {
             return Err(DirectoryError::Overtaken);
         }
+        self.machine.read().state.check_spellings(&amendment)?;
         let liftings = self.machine.read().state.liftings_for(&amendment);
         self.obey(admin, Command::Amend { read, amendment }).await?;
         if !liftings.is_empty() {

@@ -6,6 +6,7 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
+use net::Level;
 use serde::{Deserialize, Serialize};
 
 use super::{Command, State};
@@ -60,9 +61,20 @@ impl Amendment {
 
 impl State {
     /// For each exclusion that it undoes, the [lifting of this era](Revocation::lifted_in), unless
-    /// that is recorded.
+    /// that is recorded. A dismissal must be lifted by its names too, since no admission does that.
     pub(crate) fn liftings_for(&self, amendment: &Amendment) -> Vec<Revocation> {
+        let mut by_name = None;
         let subjects = match amendment {
+            // A late copy, whose token has been revoked since, lifts nothing. Nor does any sheet.
+            Amendment::AdmitResearcher(Admission { researcher, is_same_person: true, .. })
+                if self.level() >= Level::SECOND
+                    && !self.holds(&Revocation::Token(researcher.token_hash)) =>
+            {
+                let subject = Exclusion::Dismissal(researcher.name.clone());
+                let names = self.revocations.in_force(&subject);
+                by_name = (!names.is_empty()).then(|| Revocation::Lifted(subject.clone(), names));
+                vec![subject]
+            }
             Amendment::SetGroup { group, researchers, is_member: true } => (researchers.iter())
                 .map(|name| Exclusion::FromGroup { researcher: name.clone(), group: group.clone() })
                 .collect(),
@@ -75,7 +87,8 @@ impl State {
             _ => Vec::new(),
         };
         let all = subjects.into_iter().map(|one| Revocation::lifted_in(self.eras.current, one));
-        all.filter(|lifting| !self.holds(lifting)).collect()
+        // In this order, or the dismissal would be enforced again, against the new token.
+        by_name.into_iter().chain(all).filter(|lifting| !self.holds(lifting)).collect()
     }
 
     /// Whether it would reverse something that was done after `read`. Its own first copy is no such

@@ -11,6 +11,9 @@ impl Command {
     fn level(&self) -> u16 {
         match self {
             Command::ForLab { change: LabChange::Bar(_), .. } => Level::SECOND,
+            Command::RevokeAgain(all) => {
+                all.iter().map(Revocation::level).fold(Level::FIRST, u16::max)
+            }
             Command::RecordDeposit { .. }
             | Command::AddLabs(_)
             | Command::AddResearchers(_)
@@ -25,7 +28,6 @@ impl Command {
             | Command::SetSuspended { .. }
             | Command::AddNewLab(_)
             | Command::SetSealKey(_)
-            | Command::RevokeAgain(_)
             | Command::RevokeName { .. }
             | Command::UseInvitation { .. }
             | Command::Amend { .. }

@@ -106,3 +106,40 @@ fn no_page_has_a_token_before_its_end() {
     }
     assert_eq!(Vec::from_iter(state.researchers().iter().map(|one| one.expires)), [None, Some(77)]);
 }
+
+#[test]
+fn a_new_name_may_not_differ_from_a_taken_one_in_its_capitals_alone() {
+    let mut restored = backup();
+    let lost = after(&restored, [admit("eve", "lost", false)]);
+    give_back(&mut restored, heard(&lost));
+    let may_add = |state: &State, name| {
+        state.check_spellings(&Amendment::AdmitResearcher(admission(name, "new", true))).is_ok()
+    };
+    assert_eq!(
+        ["Ada", "EVE", "eve", "Fay"].map(|it| may_add(&restored, it)),
+        [false, false, true, true]
+    );
+    let of_0_3_0 = after(&restored, [admit("Ada", "other", false)]);
+    assert!(may_add(&of_0_3_0, "Ada") && may_add(&of_0_3_0, "ada"));
+}
+
+#[test]
+fn a_dismissal_ends_a_token_that_nobody_named_and_only_a_live_admission_lifts_it() {
+    let subject = crate::Exclusion::Dismissal("ada".into());
+    let dismissal = Revocation::Excluded(subject.clone(), backup().cursor().stamp());
+    let dismiss = Command::RevokeAgain(vec![dismissal]);
+    assert!(backup().check_level_of(&dismiss).is_err());
+    let earlier = after(&backup(), [Command::RaiseLevel(net::Level::SECOND)]);
+    let mut later = after(&earlier, [admit("ada", "second", true)]);
+    give_back(
+        &mut later,
+        heard(&after(&earlier, [Command::DismissResearcher("ada".into()), dismiss])),
+    );
+    assert!(later.researchers().is_empty());
+
+    let again = |token| Amendment::AdmitResearcher(admission("ada", token, true));
+    assert!(later.liftings_for(&again("second")).is_empty());
+    let liftings = Command::RevokeAgain(later.liftings_for(&again("third")));
+    let back = after(&later, [admit("ada", "third", true), liftings]);
+    assert!(back.researchers().len() == 1 && back.revocations.in_force(&subject).is_empty());
+}

@@ -3,11 +3,11 @@
 //! Labs trust a researcher by name, so a name is given once. Only the administrator's word that it
 //! is the same person gives it again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::groups::MAX_GROUPS_PER_RESEARCHER;
 use super::rules::{MAX_ADMIN_REQUEST, check_name, require};
-use super::{Researcher, State, Subject};
+use super::{Amendment, Researcher, State, Subject};
 use crate::{
     Admission, DirectoryError, Entrant, Exclusion, NewResearcher, ResearcherSummary, Revocation,
 };
@@ -29,6 +29,11 @@ pub fn check_entrants(all: &[Entrant]) -> Result<(), DirectoryError> {
             format_args!("the name or the token of {name} is listed twice"),
         )
     })
+}
+
+/// What is said of a new name that differs from a `taken` one only in its capitals.
+pub fn misspelt(name: &str, taken: &str) -> String {
+    format!("{name} was added as {taken}; write it so, or give a new person another name")
 }
 
 pub(super) fn size_of_entrants(all: &[Entrant]) -> usize {
@@ -76,11 +81,35 @@ impl State {
         Ok(())
     }
 
+    /// Under other capitals, somebody who is revoked or blocked would pass for a newcomer. This is
+    /// asked before the entry is logged, since the logs of 0.3.0 may have such pairs.
+    pub(crate) fn check_spellings(&self, amendment: &Amendment) -> Result<(), DirectoryError> {
+        let admissions = match amendment {
+            Amendment::AdmitResearcher(one) => vec![one],
+            Amendment::AdmitResearchers(all) => all.iter().map(|one| &one.admission).collect(),
+            _ => return Ok(()),
+        };
+        let names = admissions.into_iter().map(|one| &one.researcher.name);
+        let new = names.filter(|name| !self.is_taken(name));
+        let new = BTreeMap::from_iter(new.map(|name| (name.to_ascii_lowercase(), name)));
+        let forgotten = self.revocations.sorted().filter_map(|record| match record {
+            Revocation::TakenName(name) => Some(name),
+            _ => None,
+        });
+        let mut taken = self.researchers.keys().chain(forgotten);
+        match taken.find_map(|old| Some((new.get(&old.to_ascii_lowercase())?, old))) {
+            Some((new, old)) => Err(DirectoryError::Invalid(misspelt(new, old))),
+            None => Ok(()),
+        }
+    }
+
+    fn is_taken(&self, name: &str) -> bool {
+        self.researchers.contains_key(name) || self.holds(&Revocation::TakenName(name.to_owned()))
+    }
+
     fn check_name_is_free(&self, admission: &Admission) -> Result<(), DirectoryError> {
         let name = &admission.researcher.name;
-        let is_taken =
-            self.researchers.contains_key(name) || self.holds(&Revocation::TakenName(name.clone()));
-        if is_taken && !admission.is_same_person {
+        if self.is_taken(name) && !admission.is_same_person {
             return Err(DirectoryError::TakenName(name.clone()));
         }
         Ok(())

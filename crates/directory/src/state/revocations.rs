@@ -209,6 +209,13 @@ impl State {
                     one.groups.retain(|name| !is_excluded || *name != group);
                 });
             }
+            Exclusion::Dismissal(name) if self.researchers.contains_key(&name) => {
+                if is_excluded {
+                    self.revoke_researcher(name).expect("the researcher is known");
+                } else {
+                    self.change_researcher(name, |_| {});
+                }
+            }
             _ => {}
         }
     }

@@ -2,6 +2,7 @@
 //! no other build contains.
 
 mod abandoned_disks;
+mod absentees;
 mod catching_up;
 mod cluster;
 mod differing;

@@ -66,6 +66,7 @@ impl DirectoryCache {
                 let (researcher, group) = (researcher.name.clone(), group.clone());
                 !held.excludes(&Exclusion::FromGroup { researcher, group })
             });
+            researcher.revoked |= held.excludes(&Exclusion::Dismissal(researcher.name.clone()));
             let name: Arc<str> = researcher.name.into();
             self.unlisted.remove(&name);
             if let Some(old_token) = self.tokens_by_name.remove(&name) {

@@ -1,0 +1,72 @@
+//! Why a researcher has no token that works. That alone proves nothing, since a restored directory
+//! has forgotten the tokens that were given after its backup.
+
+use std::collections::BTreeMap;
+
+use super::DirectoryClient;
+use crate::revocation::in_force;
+use crate::{Delta, DirectoryError, Exclusion, Revocation};
+
+/// What the directory has on record of those whom [`DirectoryClient::researchers`] does not list.
+#[derive(Default)]
+pub struct Absentees {
+    last_tokens: BTreeMap<String, [u8; 32]>,
+    records: BTreeMap<Revocation, ()>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    Revoked,
+    /// The directory has heard of them, and has lost a token that was not revoked.
+    Forgotten,
+    /// It could not tell if they had been revoked, as when it has begun again on empty disks.
+    Unexplained,
+}
+
+impl DirectoryClient {
+    /// It reads all changes, which a replica of any release gives. So ask only if somebody is absent.
+    pub async fn absentees(&self) -> Result<Absentees, DirectoryError> {
+        let mut all = Delta::default();
+        self.read_on(&mut all).await?;
+        Ok(Absentees {
+            last_tokens: all.researchers.into_iter().map(|it| (it.name, it.token_hash)).collect(),
+            records: all.revocations.into_iter().map(|sealed| (sealed.revocation, ())).collect(),
+        })
+    }
+}
+
+impl Absentees {
+    /// `given` has the hashes of the tokens that they are known to have got.
+    pub fn reason(&self, name: &str, given: &[[u8; 32]]) -> Absence {
+        let was_revoked = |token: &[u8; 32]| self.has_ended(token) && !self.was_replaced(token);
+        let last = self.last_tokens.get(name);
+        let dismissals = in_force(&self.records, &Exclusion::Dismissal(name.to_owned()));
+        let is_heard_of =
+            last.is_some() || self.records.contains_key(&Revocation::TakenName(name.to_owned()));
+        let has_token = !given.iter().all(|token| self.has_ended(token));
+        if !dismissals.is_empty()
+            || last.is_some_and(was_revoked)
+            || !has_token && given.iter().any(was_revoked)
+        {
+            Absence::Revoked
+        } else if has_token && is_heard_of {
+            Absence::Forgotten
+        } else {
+            Absence::Unexplained
+        }
+    }
+
+    /// Whether the directory has them and their groups, and has lost only their latest token.
+    pub fn lacks_only_token(&self, name: &str) -> bool {
+        self.last_tokens.get(name).is_some_and(|last| self.was_replaced(last))
+    }
+
+    /// Whether the token has been revoked or replaced.
+    pub fn has_ended(&self, token: &[u8; 32]) -> bool {
+        self.records.contains_key(&Revocation::Token(*token)) || self.was_replaced(token)
+    }
+
+    fn was_replaced(&self, token: &[u8; 32]) -> bool {
+        self.records.contains_key(&Revocation::Replaced(*token))
+    }
+}
