@@ -29,6 +29,7 @@ from .limits import LIMITED, Limits
 from .mesh import Mesh
 from .regions import REGIONAL
 from .scenes import STAGED
+from .volumes import SEALED
 from .wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
@@ -39,11 +40,12 @@ PARTS = {
     2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks", "full_memory"],
     3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
     4: REGIONAL,
+    5: SEALED,
 }
 DRILLED_PARTS = (1, 3, 4)  # The other keeps the default settings.
 # The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
 SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
-EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL})
+EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL, *SEALED})
 assert sorted(sum(PARTS.values(), [])) == EPISODES
 BINARY = os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh"))
 

@@ -22,7 +22,7 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
 LAST_RELEASE = "124c1e1f"
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 900
-CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: []}
+CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: []}
 LINES_SHOWN = 25
 
 
