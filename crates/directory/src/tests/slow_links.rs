@@ -46,6 +46,11 @@ async fn revoke_tokens(cluster: &Cluster, seeds: std::ops::Range<u32>) {
     persist(|| admin.revoke_replaced_tokens(hashes.clone())).await;
 }
 
+fn tokens_in(page: Delta) -> impl Iterator<Item = Revocation> {
+    let all = page.revocations.into_iter().map(|sealed| sealed.revocation);
+    all.filter(|one| matches!(one, Revocation::Token(_)))
+}
+
 #[tokio::test]
 async fn a_reply_that_keeps_coming_is_not_given_up() {
     let cluster = Cluster::start(1, 1000).await;
@@ -63,7 +68,7 @@ async fn a_reply_that_keeps_coming_is_not_given_up() {
         page = gateway.changes_since(Cursor::default()) => page.unwrap(),
         never = impatient => never,
     };
-    assert_eq!(page.revocations.len(), 5000);
+    assert_eq!(tokens_in(page).count(), 5000);
 }
 
 #[tokio::test]
@@ -75,7 +80,7 @@ async fn revocations_count_towards_a_page_of_changes() {
     assert!(!first.complete && postcard::to_stdvec(&first).unwrap().len() < 513 << 10);
     let second = persist(|| gateway.changes_since(first.cursor)).await;
     assert!(second.complete);
-    let heard = first.revocations.into_iter().chain(second.revocations).map(|one| one.revocation);
+    let heard = tokens_in(first).chain(tokens_in(second));
     assert!(heard.eq((0..10_000).map(|seed| Revocation::Token(deposit(seed).digest))));
 }
 
@@ -99,5 +104,5 @@ async fn news_come_in_pages_and_what_none_of_them_lists_is_given_back() {
 
     cluster.restart(&[(0, Some(&backup))]).await;
     let page = persist(|| gateway.changes_since(Cursor::default())).await;
-    assert_eq!(page.revocations.len(), 3001);
+    assert_eq!(tokens_in(page).count(), 3001);
 }
