@@ -7,13 +7,22 @@ It is open. A second tester of the fix of [S0](S0-replica-skips-a-withdrawal.md)
 Under 0.3.0, all replicas have skipped one withdrawal alike, and the lab has left. The first follower to be upgraded starts on an empty disk, or a follower later starts with a damaged snapshot.
 It ends a revision ahead, so all are in doubt, and deposits are refused until the operator [heals the directory](../../docs/design/directory.md#when-the-replicas-differ).
 
-## Suspected cause
+## Cause
 
 That replica replays the log rightly. A leader of 0.3.0 has not purged it, and a replica's own file keeps purged entries as spare ones.
 
-## What is left to try
+## Why we let it stop
 
-A replica could refuse to apply such an erased entry from the log, and ask for a snapshot. But then no mesh would be mended by its upgrade alone, and a leader of 0.3.0 cannot be asked for one.
+The newcomer is the one sound replica, and the others may lack more than the withdrawal. An administrator's change names the revision that it read, so a replica that is a revision short refuses it when it replays the log.
+`replicas_that_all_skipped_a_withdrawal_can_all_lack_a_later_revocation`, in `directory/state/tests/determinism.rs`, plays this scene with a confirmed `revoke-researcher` at its end. Only the newcomer has that revocation.
+
+| Cure | Why not |
+|---|---|
+| The newcomer takes the majority's snapshot, or replays as 0.3.0 did | It would drop the last copy of such a revocation in the directory, and nobody would be told |
+| The others take the newcomer's state | They may have applied a change since that it refuses, and the gateways' revisions are theirs |
+
+So one side has to be chosen, and labs and gateways have to give back what it lacks. That is the healing. What is left to try is to have the replicas do that restore by themselves.
+It needs every replica of 0.3.0 to have replayed the erased entries, and then a bad disk before the log has dropped them.
 
 ## Test
 

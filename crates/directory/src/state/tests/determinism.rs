@@ -271,6 +271,25 @@ proptest! {
     }
 }
 
+/// So a replica that has replayed the log rightly must not give way to a majority that has not.
+#[test]
+fn replicas_that_all_skipped_a_withdrawal_can_all_lack_a_later_revocation() {
+    let removal = [Event::Name(0, 1), Event::Withdraw(1), Event::Leave];
+    let events = (0..VOLUME).map(Event::Record).chain(removal).map(|event| (event, 0));
+    let (mut log, _, states) = live(events.collect(), Authors::Old);
+    let ada = crate::NewResearcher { name: "ada".into(), token_hash: [1; 32] };
+    log.push(Command::AddResearchers(vec![ada]));
+    let (mut skipped, mut replayed) = (states[0].clone(), states[0].clone());
+    for mut entry in log {
+        entry.erase_names(|_, _| true);
+        let _ = (apply_as_0_3_0(&mut skipped, entry.clone()), replayed.apply(entry));
+    }
+    let amendment = Amendment::DismissResearcher("ada".into());
+    let revoke = Command::Amend { read: replayed.cursor(), amendment };
+    assert_eq!(replayed.apply(revoke.clone()), Ok(0));
+    assert_eq!(skipped.apply(revoke), Err(DirectoryError::Overtaken));
+}
+
 #[test]
 fn a_fingerprint_is_the_same_in_every_release_and_shows_the_order_of_withdrawals() {
     let after = |numbers: [u32; 2]| {
