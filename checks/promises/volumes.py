@@ -55,7 +55,7 @@ class Volumes(Regions):
         lab = rng.choice(self.labs_of(1))
         node, sealed = self.labs[lab][0], self.fill_a_volume(lab)
         curator = Worker(self.mesh.layout, self.record, self.shared, self.shared.seed, lab, 3)
-        for turn, (name, receipt) in enumerate(rng.sample(sealed, min(6, len(sealed)))):
+        for turn, (name, receipt) in enumerate(rng.sample(sealed, min(4, len(sealed)))):
             leader = self.leader()
             away = leader if turn % 2 else rng.choice([other for other in self.replicas if other != leader])
             with self.holding([away]), self.down([away], rng.choice(["kill", "term"])):
@@ -64,8 +64,14 @@ class Volumes(Regions):
                 if not self.wait(40, lambda name=name, receipt=receipt: curator.withdrawal(lab, node, name, receipt)["status"] in (200, 204)):
                     raise RuntimeError(f"{name} could not be withdrawn")
                 time.sleep(4)
-            is_back = self.until_well(self.replicas, 60)
-            self.expect(is_back, "LIV-6", f"a replica is unwell 60 s after {away} came back")
-            self.compare_replicas()
-            if not is_back:
-                return
+            # A lab that runs would give a skipped withdrawal again, and so hide the difference.
+            with self.holding([node]), self.down([node]):
+                for _ in range(3):
+                    self.until_well(self.replicas)
+                    self.strike("kill", [self.leader()], 3, rng)
+                    if not (are_well := self.until_well(self.replicas, 60)):
+                        break
+                self.expect(are_well, "LIV-6", f"60 s after a change of leader, the replicas say {[self.mesh.health(one)['body'] for one in self.replicas]}")
+                if not are_well:
+                    return
+                self.compare_replicas()
