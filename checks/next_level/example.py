@@ -102,7 +102,7 @@ COMMAND = [
     after("directory", ["impl Command {", "fn validate", "match self {"], "Command::Announce(text) => check_name(text),"),
     after("directory", ["Display for Command", "match self {"], """Command::Announce(text) => write!(out, "announce {text}"),"""),
     at_end_of("directory", ["Serialize, Deserialize)]\npub struct State"], "#[serde(skip)] pub(crate) announcement: String,"),
-    after("directory", ["fn apply(&mut self, command: Command)", "match command {"], "Command::Announce(text) => self.announcement = text,"),
+    after("directory", ["fn decide(&mut self, command: Command)", "match command {"], "Command::Announce(text) => self.announcement = text,"),
     at_end_of("directory", ["pub enum Request"], "Announcement,"),
     at_end_of("directory", ["pub enum Reply"], "Announcement(String),"),
     after("directory", ["fn carry_out", "match request {"], """

@@ -63,7 +63,6 @@ impl DirectoryClient {
             replicas,
             endpoint,
             paging: Mutex::default(),
-            endpoint,
         };
         DirectoryClient(Arc::new(shared), None)
     }
