@@ -118,6 +118,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
 | P6, O3 | [After a restore, the commands took forgotten researchers for revoked](P6-repeated-commands-lose-a-group.md) |
 | K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |
+| P35, P36, P40 | [A sheet undid a revocation, or did not know a revoked name](P35-sheet-lets-a-revoked-researcher-back.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | G5 | [A replica whose disk hung passed for well](G5-hung-replica-passes-for-well.md) |
 | O1 | [A revoked replica or leaf that still listened kept its heir out](O1-revoked-node-keeps-its-heir-out.md) |

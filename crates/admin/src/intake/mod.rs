@@ -51,19 +51,38 @@ pub struct IntakeReport {
 
 impl AdminFolder {
     pub async fn add_researchers(&self, intake: &Intake) -> anyhow::Result<IntakeReport> {
+        let is_taken = |error: &anyhow::Error| {
+            matches!(error.downcast_ref(), Some(DirectoryError::TakenName(_)))
+        };
+        match self.take_in(intake, false).await {
+            // The folder lacks the name of somebody who was revoked, as one from a backup may.
+            Err(error) if intake.taken_names == TakenNames::Skip && is_taken(&error) => {
+                self.take_in(intake, true).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn take_in(
+        &self,
+        intake: &Intake,
+        folder_lacks_names: bool,
+    ) -> anyhow::Result<IntakeReport> {
         let People { rows, unread_columns } = People::read(&intake.sheet, MAX_ENTRANTS)?;
         ensure!(!rows.is_empty(), "{} lists nobody", intake.sheet.display());
         let rows = rows::check(rows, &intake.groups)?;
         let _alone = self.lock()?;
         let mut tokens = TokenFile::open(&intake.tokens)?;
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
+        // Before all that the rows are judged by.
+        let read = directory.cursor().await?;
         let (present, spellings) = (directory.researchers().await?, given.spellings()?);
         let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
         let is_absent = |row: &Row| {
             !present.contains_key(&row.name)
                 && spellings.contains_key(&row.name.to_ascii_lowercase())
         };
-        let absentees = match rows.iter().any(is_absent) {
+        let absentees = match folder_lacks_names || rows.iter().any(is_absent) {
             true => directory.absentees().await?,
             false => Absentees::default(),
         };
@@ -73,7 +92,8 @@ impl AdminFolder {
         for row in &rows {
             let Row { name, groups, .. } = row;
             let (earlier, held) = (given.hashes_of(name)?, present.get(name));
-            let (saved, is_known) = (tokens.hash_of(name), held.is_some() || given.has(name)?);
+            let saved = tokens.hash_of(name);
+            let is_known = held.is_some() || given.has(name)? || absentees.is_taken(name);
             // Under other capitals, somebody who is revoked or blocked would pass for a newcomer.
             if !is_known && let Some(spelling) = spellings.get(&name.to_ascii_lowercase()) {
                 faults.note(row.line, directory::misspelt(name, spelling));
@@ -128,7 +148,7 @@ impl AdminFolder {
 
         tokens.save()?;
         let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));
-        match directory.admit_researchers(entrants).await {
+        match directory.admit_researchers(read, entrants).await {
             Ok(()) => {}
             Err(refusal @ (DirectoryError::TakenName(_) | DirectoryError::Invalid(_))) => {
                 tokens.take_back()?;

@@ -41,19 +41,23 @@ impl Absentees {
         let was_revoked = |token: &[u8; 32]| self.has_ended(token) && !self.was_replaced(token);
         let last = self.last_tokens.get(name);
         let dismissals = in_force(&self.records, &Exclusion::Dismissal(name.to_owned()));
-        let is_heard_of =
-            last.is_some() || self.records.contains_key(&Revocation::TakenName(name.to_owned()));
         let has_token = !given.iter().all(|token| self.has_ended(token));
         if !dismissals.is_empty()
             || last.is_some_and(was_revoked)
             || !has_token && given.iter().any(was_revoked)
         {
             Absence::Revoked
-        } else if has_token && is_heard_of {
+        } else if has_token && self.is_taken(name) {
             Absence::Forgotten
         } else {
             Absence::Unexplained
         }
+    }
+
+    /// Whether anybody has or had the name.
+    pub fn is_taken(&self, name: &str) -> bool {
+        self.last_tokens.contains_key(name)
+            || self.records.contains_key(&Revocation::TakenName(name.to_owned()))
     }
 
     /// Whether the directory has them and their groups, and has lost only their latest token.

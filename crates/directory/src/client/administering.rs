@@ -31,8 +31,13 @@ impl DirectoryClient {
     }
 
     /// Admits all of them, or none. Those whose tokens were given before stay as they are.
-    pub async fn admit_researchers(&self, all: Vec<Entrant>) -> Result<(), DirectoryError> {
-        self.amend(Amendment::AdmitResearchers(all)).await
+    /// It replaces the token of nobody who has been revoked or changed since `read`.
+    pub async fn admit_researchers(
+        &self,
+        read: Cursor,
+        all: Vec<Entrant>,
+    ) -> Result<(), DirectoryError> {
+        self.amend_after(read, Amendment::AdmitResearchers(all)).await
     }
 
     /// The directory need not know them.

@@ -68,7 +68,8 @@ impl DirectoryClient {
         all.iter().any(is_gateway).then(|| unaware.chain(forgotten.cloned()).collect())
     }
 
-    pub(super) async fn cursor(&self) -> Result<Cursor, DirectoryError> {
+    /// How far the directory has got. For administrators.
+    pub async fn cursor(&self) -> Result<Cursor, DirectoryError> {
         match self.call(Request::Cursor).await? {
             Reply::Cursor(cursor) => Ok(cursor),
             _ => Err(out_of_turn()),

@@ -34,3 +34,23 @@ async fn a_restored_directory_tells_whom_it_has_forgotten_from_who_was_revoked()
         [true, false, false]
     );
 }
+
+#[tokio::test]
+async fn a_sheet_undoes_no_revocation_that_came_after_its_rows_were_judged() {
+    let cluster = Cluster::start(1, 1000).await;
+    let admin = cluster.admin();
+    let sheet = |token| {
+        let researcher = NewResearcher { name: "eve".into(), token_hash: [token; 32] };
+        let admission = Admission { researcher, is_same_person: true, expires: None };
+        vec![Entrant { admission, groups: Default::default() }]
+    };
+    let read = persist(|| admin.cursor()).await;
+    persist(|| admin.admit_researchers(read, sheet(1))).await;
+    let read = persist(|| admin.cursor()).await;
+    persist(|| admin.revoke_researcher("eve")).await;
+    assert_eq!(
+        settled(|| admin.admit_researchers(read, sheet(2))).await,
+        Err(DirectoryError::Overtaken)
+    );
+    assert!(persist(|| admin.absentees()).await.is_taken("eve"));
+}
