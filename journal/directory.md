@@ -61,7 +61,7 @@ Recovery is safe whenever it runs, so the rule for *when* it runs need only be l
 could win an election, or when elections have failed for 8 s with every slot present.
 
 The price is availability. Of three replicas, one down and one restarted stop the directory until the
-first is back, where plain Raft would go on. Deposits wait, and searches do not.
+first is back, where plain Raft would go on. Deposits wait, and searches do not. [K44](bugs/K44-one-restart-stops-the-directory.md) has since lifted that for a clean stop.
 
 ## The rest of the design
 

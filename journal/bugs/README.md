@@ -37,7 +37,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K42, X10 | [Searches take a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
 | X5, M2 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
-| K44 | [One restart stops a directory that has a replica down](K44-one-restart-stops-the-directory.md) |
+| V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | P7 | [Draining a regional exits with 0, and takes every lab from a gateway](P7-drain-cuts-a-gateway-off.md) |
@@ -116,6 +116,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G2 | [A replica that was out of date answered check-ins](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
+| K44 | [One clean restart stopped a directory that had a replica down](K44-one-restart-stops-the-directory.md) |
 | P6, O3 | [After a restore, the commands took forgotten researchers for revoked](P6-repeated-commands-lose-a-group.md) |
 | K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |
 | P35, P36, P40 | [A sheet undid a revocation, or did not know a revoked name](P35-sheet-lets-a-revoked-researcher-back.md) |

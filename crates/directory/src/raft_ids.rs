@@ -9,7 +9,8 @@ pub type LogId = openraft::LogId<openraft::impls::leader_id_adv::LeaderId<u64, I
 
 /// One life of one slot: what Raft knows as a node.
 ///
-/// Raft is safe only if a node never forgets. An incarnation cannot, for it ends with its process.
+/// Raft is safe only if a node never forgets. An incarnation cannot, for it ends with its process,
+/// unless another replica can vouch that its disk is as it left it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -31,6 +31,11 @@ impl Core {
         *known = known.max(moment);
     }
 
+    /// For an incarnation that resumes, and so was born long ago.
+    pub fn note_out_of_date(&self) {
+        *self.current_as_of() = Instant::now() - CURRENT_FOR;
+    }
+
     fn current_as_of(&self) -> MutexGuard<'_, Instant> {
         self.current_as_of.lock().expect("comparing times does not panic")
     }

@@ -83,6 +83,11 @@ impl Core {
                     stuck_since = Instant::now();
                 }
                 self.wait_for(describe(&action));
+                if matches!(action, Action::AwaitSlots(_))
+                    && let Err(error) = self.try_to_resume(&peer_statuses).await
+                {
+                    return error;
+                }
                 if action == (Action::Recover { by: self.slot })
                     && let Err(error) = self.recover(&peer_statuses).await
                 {

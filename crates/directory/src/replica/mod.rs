@@ -25,6 +25,7 @@ mod reach;
 mod records;
 mod recovery;
 mod rejoin;
+mod resuming;
 mod service;
 mod signed_notices;
 mod volumes;
@@ -161,6 +162,7 @@ impl Replica {
             current_as_of: Mutex::new(Instant::now().into()),
             folder: data_dir.to_owned(),
             disk: Default::default(),
+            farewells: resuming::Farewells::new(id),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -214,6 +216,9 @@ impl Replica {
         };
         let _no_restart = core.restart_lock.lock().await;
         let _ = core.instance().raft.shutdown().await;
+        if outcome.is_ok() {
+            let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, core.say_farewell()).await;
+        }
         outcome
     }
 }
@@ -292,6 +297,7 @@ struct Core {
     current_as_of: Mutex<tokio::time::Instant>,
     folder: PathBuf,
     disk: disk_watch::DiskWatch,
+    farewells: resuming::Farewells,
 }
 
 impl Core {
@@ -312,12 +318,18 @@ impl Core {
     }
 
     async fn start_next_instance(&self, era: Option<Era>) -> Result<Incarnation, ReplicaError> {
-        let (id, config) = (Incarnation::fresh(self.slot), self.instance().raft.config().clone());
+        let id = Incarnation::fresh(self.slot);
+        self.start_instance(id, era).await?;
+        self.note_current_as_of(Instant::now().into());
+        Ok(id)
+    }
+
+    async fn start_instance(&self, id: Incarnation, era: Option<Era>) -> Result<(), ReplicaError> {
+        let config = self.instance().raft.config().clone();
         let next = RaftInstance::begin(id, config, &self.network, &self.log, &self.machine).await?;
         era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;
-        self.note_current_as_of(Instant::now().into());
-        Ok(id)
+        Ok(())
     }
 
     async fn check_running(&self) -> Result<(), ReplicaError> {

@@ -23,6 +23,11 @@ impl Core {
                 self.peers.hear(&theirs);
                 Ok(PeerReply::Whereabouts(self.peers.whereabouts()))
             }
+            PeerRequest::Farewell(farewell) => {
+                self.hear_farewell(farewell);
+                Ok(PeerReply::Done)
+            }
+            PeerRequest::FarewellOf(slot) => Ok(PeerReply::Farewell(self.give_farewell_back(slot))),
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }

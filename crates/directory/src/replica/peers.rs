@@ -42,6 +42,10 @@ pub enum PeerRequest {
     /// To any replica.
     Volume(VolumeId),
     Whereabouts(Whereabouts),
+    /// Since version 16, as is the next.
+    Farewell(Farewell),
+    /// By slot.
+    FarewellOf(usize),
 }
 
 /// Where a replica is, and where those are that answer its calls now. It passes on nothing older, so
@@ -86,6 +90,7 @@ pub enum PeerReply {
     /// The snapshot is not installed yet, for the replica is fetching the files that it needs.
     StillFetching,
     Whereabouts(Whereabouts),
+    Farewell(Option<Farewell>),
 }
 
 /// What a replica tells the others about itself.
@@ -136,6 +141,21 @@ pub struct Newcomer {
     pub era: Era,
     pub settled: Settled,
     pub cursor: Cursor,
+}
+
+/// What an incarnation leaves with another as it stops, so that it can [resume](super::resuming).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Farewell {
+    pub id: Incarnation,
+    pub era: Era,
+    pub end: LogEnd,
+}
+
+/// All that Raft must not forget, since an entry's id stands for all earlier entries too.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub vote: Vote,
+    pub last: LogId,
 }
 
 pub type PeerResponse = Result<PeerReply, DirectoryError>;

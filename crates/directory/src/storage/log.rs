@@ -198,7 +198,11 @@ impl Log {
 
     /// The latest that this replica has voted for or followed.
     pub fn leader(&self) -> Option<LeaderId> {
-        self.contents().vote.map(|vote| vote.leader_id)
+        self.vote().map(|vote| vote.leader_id)
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.contents().vote
     }
 
     /// Oldest first, committed or not.

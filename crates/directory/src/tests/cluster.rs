@@ -43,6 +43,8 @@ impl Disk {
 
 struct Process {
     runtime: Runtime,
+    /// The replica holds the other end until it has stopped.
+    stop: watch::Sender<bool>,
     status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
     purged: Box<dyn Fn() -> Option<u64> + Send + Sync>,
@@ -126,8 +128,11 @@ impl Cluster {
         let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
         let (purged, change) =
             (Box::new(replica.purge_reader()), Box::new(replica.state_changer()));
-        runtime.spawn(async { replica.run(std::future::pending()).await.unwrap() });
-        self.processes[slot] = Some(Process { runtime, status, id, purged, change });
+        let (stop, mut order) = watch::channel(false);
+        runtime.spawn(async move {
+            replica.run(async { drop(order.wait_for(|is_due| *is_due).await) }).await.unwrap()
+        });
+        self.processes[slot] = Some(Process { runtime, stop, status, id, purged, change });
     }
 
     /// Without warning, and waits until nothing more can reach the disk.
@@ -136,6 +141,14 @@ impl Cluster {
         tokio::task::spawn_blocking(|| drop(process)).await.unwrap();
         let lock = fs::File::open(self.data_dir(slot).join("lock")).unwrap();
         eventually("the disk is released", || lock.try_lock().ok()).await;
+    }
+
+    /// As at SIGTERM.
+    pub async fn stop(&mut self, slot: usize) {
+        let stop = &self.processes[slot].as_ref().unwrap().stop;
+        stop.send_replace(true);
+        stop.closed().await;
+        self.kill(slot).await;
     }
 
     pub fn is_up(&self, slot: usize) -> bool {

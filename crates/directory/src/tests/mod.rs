@@ -25,6 +25,7 @@ mod random_restores;
 mod recovering;
 mod relay;
 mod renumbering;
+mod resuming;
 mod revoked_keys;
 mod running_copies;
 mod sealed_records;
