@@ -19,7 +19,7 @@ They were found by independent testers of the directory, of the operator's tools
   After a call of over 8 s the client turns to the next replica, since the thin line may be the replica's own.
 - A page of changes walks through revocations and other changes together, by revision, and counts the bytes of both.
 - The news at a check-in end after 4 MiB of revocations. A node that gets a full page asks on at once, and gives back only what none of the pages has listed.
-- A page of published records ends after 120 KiB. That also cures a lab of 0.3.0 on such a line.
+- A page of published records ends after 120 KiB. That should also cure a lab of 0.3.0 on such a line.
 
 No message has changed. A node of 0.3.0 follows the shorter pages by their cursors.
 
