@@ -80,6 +80,7 @@ mod tests {
         let command =
             Command::ForLab { lab, era: None, change: LabChange::Bar(vec![[2; 32], [1; 32]]) };
         assert!(state.check_level_of(&command).is_err());
+        state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
         state.apply(Command::RaiseLevel(net::Level::SECOND)).unwrap();
         state.check_level_of(&command).and_then(|()| state.apply(command)).unwrap();
         assert_eq!(state.bars_after(lab, Some([1; 32])), Ok(vec![[2; 32]]));
