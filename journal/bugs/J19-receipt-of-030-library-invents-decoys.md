@@ -1,15 +1,23 @@
-# J19: The receipt of a resent library of 0.3.0 invents decoys
+# J19: The receipt of a resent library of 0.3.0 invented decoys
 
-An independent tester of the clients found it. It came from [the fix of J6](J5-deposit-of-030-is-not-restored.md), and is not in 0.3.0. It is open.
+An independent tester of the clients found it. It came from [the fix of J6](J5-deposit-of-030-is-not-restored.md), and is not in 0.3.0.
 
-## How it shows
+## How it showed
 
-The receipt of a resent or restored library of 0.3.0 can hide its faulty entries, and count decoys that it lacks.
+The receipt of a resent or restored library of 0.3.0 hid its faulty entries, and counted decoys that it lacks.
 
 ## Cause
 
-`get_receipt` returns the receipt of `send_as_030` without `left_out`, and the lab counts the MGF's placeholders as decoys.
+`send_as_030` returned the lab's own counts, and the lab counts the converted file's placeholders as decoys.
+
+## Fix
+
+Both ways of sending take the counts from their own conversion, by `with_left_out`.
 
 ## Tests
 
-The probe `receipt_of_030_library_invents_decoys` is expected to fail, and its control to pass.
+The probe `receipt_of_030_library_invents_decoys` fails without the fix.
+
+## Cost
+
+None.

@@ -1,19 +1,23 @@
-# Q6: Two values match if both end in the same ratio in brackets
+# Q6: Two values matched if both ended in the same ratio in brackets
 
-Found by an independent tester of searching. It is open.
+Found by an independent tester of searching.
 
-## How it shows
+## How it showed
 
-A search with `tissue="urine (1:10)"` is `complete`, and has hits from a deposit of `plasma (1:10)`. `Q Exactive (NCE:28)` and `Orbitrap Fusion (NCE:28)` find each other too. The guide promises that such a value "matches only the same text".
+A filter for `urine (1:10)` had hits from `plasma (1:10)`. `Q Exactive (NCE:28)` found `Orbitrap Fusion (NCE:28)`.
 
 ## Cause
 
-By reading, `is_term` in `context/src/vocabulary.rs` takes any `WORD:NUMBER` for an ontology's term. That becomes a key of its own, and one shared key is a match.
+`is_term` took any `WORD:NUMBER` for an ontology's term, and one shared term is a match.
 
-## Leads
+## Fix
 
-A lab's nodes must agree on what a filter matches, also while they run different releases.
+A term has the prefix of a listed ontology, or an id of seven digits, as the OBO Foundry's have. Demanding letters before the colon would not have cured `NCE:28`.
 
 ## Tests
 
-`a_ratio_in_brackets_matches_other_values.py`.
+The probe `a_ratio_in_brackets_matches_other_values` fails without the fix. The crate's test is `values_that_only_look_alike_do_not`.
+
+## Cost
+
+A value with any other term in brackets now matches only its whole text. A node of 0.3.0 keeps the old rule, so while a lab runs both releases, its answer to such a filter depends on the node.

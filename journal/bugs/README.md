@@ -71,13 +71,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | L10 | [Crux's second ranks are deposited](L10-second-ranks-are-deposited.md) |
 | J17 | [An mzSpecLib's targets are dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
-| J19 | [The receipt of a resent library of 0.3.0 invents decoys](J19-receipt-of-030-library-invents-decoys.md) |
-| J20 | [An SDRF loses a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
-| Q6 | [Two values match if both end in the same ratio in brackets](Q6-ratio-in-brackets-matches-other-values.md) |
 | M1, R6 | [`results.ssl` names the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
 | K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
@@ -542,6 +539,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J5, J6 | [A lost deposit of 0.3.0 was not restored from its file](J5-deposit-of-030-is-not-restored.md) |
 | J8, J9, J10 | [New checks refused sound files](J8-sound-files-are-refused.md) |
 | J13, J15 | [A curator's token, and XML without a line break, still passed](J13-token-and-joined-xml-still-pass.md) |
+| L21 | [`lab context --sdrf` relabelled another study's run of the same name](L21-sdrf-relabels-another-studys-run.md) |
+| L18 | [An SDRF gave a run the disease of its namesake in another folder](L18-sdrf-merges-runs-of-two-folders.md) |
+| L17 | [An SDRF's odd accession hid its name from every filter](L17-accession-hides-its-name.md) |
+| Q6 | [Two values matched if both ended in the same ratio in brackets](Q6-ratio-in-brackets-matches-other-values.md) |
+| J20 | [An SDRF lost a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
+| J19 | [The receipt of a resent library of 0.3.0 invented decoys](J19-receipt-of-030-library-invents-decoys.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

@@ -12,4 +12,4 @@ pub use field::{Field, InvalidContext};
 pub use filter::ContextFilter;
 pub use place::countries_of;
 pub use table::ContextTable;
-pub use vocabulary::{in_words, name_of, terms, unknown_terms};
+pub use vocabulary::{in_words, name_of, term_from, terms, unknown_terms};

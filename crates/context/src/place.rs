@@ -20,6 +20,17 @@ const STATES: &str = "alabama alaska arizona arkansas california colorado connec
     newjersey newmexico newyork northcarolina northdakota ohio oklahoma oregon pennsylvania \
     rhodeisland southcarolina southdakota tennessee texas utah vermont virginia washington \
     westvirginia wisconsin wyoming";
+/// Regions that are called like another country, or like a state of the USA.
+const NAMESAKE_REGIONS: [(&str, &str); 6] = [
+    ("BE", "luxembourg"),
+    ("BG", "montana"),
+    ("GN", "mali"),
+    ("LR", "maryland"),
+    ("NG", "niger"),
+    ("UY", "florida"),
+];
+/// With north or south, each of these names another place, as in `Sudan: South`.
+const DIVIDED: [&str; 5] = ["CY", "IE", "KP", "KR", "SD"];
 
 /// The country of one sample, by all the cells that give its place. A pool has several, as in
 /// `Kenya | Uganda`. The error says why there is none.
@@ -55,6 +66,13 @@ fn clear_country(part: &str) -> Option<&str> {
     country(part).filter(|_| !is_code && !AMBIGUOUS.contains(&word.as_str()))
 }
 
+fn is_region_of(country: &str, part: &str) -> bool {
+    match &*words_of(part).concat() {
+        "north" | "northern" | "south" => !DIVIDED.iter().any(|it| is_same(it, country)),
+        name => NAMESAKE_REGIONS.iter().any(|(of, it)| *it == name && is_same(of, country)),
+    }
+}
+
 /// One part must clearly name a country, and no other may speak against it.
 fn country_in(place: &str) -> Option<&str> {
     // Sequence archives write `USA: Georgia`, with the country first.
@@ -71,6 +89,9 @@ fn country_in(place: &str) -> Option<&str> {
     let found = head.or_else(|| parts().find_map(clear_country))?;
     let is_american = is_same(found, "us");
     let objects = |part: &str| {
+        if head.is_some_and(|head| is_region_of(head, part)) {
+            return false;
+        }
         let words = words_of(part);
         let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
         !words.is_empty() && words.iter().all(|word| is_in(QUALIFIERS, word))
@@ -151,6 +172,9 @@ mod tests {
             ("Toronto, ON, Canada", "Canada"),
             ("Kenya (KE)", "Kenya"),
             ("Nigeria, Jos", "Nigeria"),
+            ("Nigeria: Niger", "Nigeria"),
+            ("Liberia: Maryland, Harper", "Liberia"),
+            ("Sierra Leone: Northern", "Sierra Leone"),
             ("Tanzania, United Republic of: Moshi", "TZ"),
         ] {
             assert_eq!(country_in(place), Some(wanted), "{place}");

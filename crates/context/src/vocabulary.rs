@@ -10,6 +10,11 @@ use celes::{Country, LookupTable};
 use crate::field::alternatives;
 use crate::{DepositContext, Field};
 
+/// Those whose ids need not have the seven digits that the OBO Foundry's have.
+const ONTOLOGIES: &str = "bto cellosaurus chebi cl clo cvcl doid efo envo fma foodon gaz hp icd10 \
+    icd11 meddra mesh mod mondo ms ncbi ncbitax ncbitaxid ncbitaxon ncbitaxonomy ncit newt omim ordo \
+    orpha orphanet pato po pride sctid sep snomed snomedct taxid taxon taxonomy uberon unimod xlmod";
+
 /// From each folded spelling to the name for which it stands.
 static NAMES: LazyLock<HashMap<(Field, String), &str>> = LazyLock::new(|| {
     let mut names = HashMap::new();
@@ -60,12 +65,25 @@ fn fold(spelling: &str) -> String {
     plain.replace([' ', '-', '_', '.', ':', '\''], "") + sign
 }
 
-/// Whether it is like `NCBITaxon:9606` or `NCIT:C3262`.
+/// Whether it is like `NCBITaxon:9606` or `NCIT:C3262`, and no ratio or setting like `NCE:28`.
 fn is_term(text: &str) -> bool {
     text.split_once(':').is_some_and(|(ontology, id)| {
         let is_word = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphanumeric());
-        is_word(ontology) && is_word(id) && id.ends_with(|last: char| last.is_ascii_digit())
+        let is_obos = ontology.starts_with(char::is_alphabetic)
+            && id.len() == 7
+            && id.bytes().all(|it| it.is_ascii_digit());
+        let is_known = || ONTOLOGIES.split(' ').any(|it| it.eq_ignore_ascii_case(ontology));
+        (is_obos || is_known())
+            && is_word(ontology)
+            && is_word(id)
+            && id.ends_with(|last: char| last.is_ascii_digit())
     })
+}
+
+/// The term that an accession such as `NCBITaxon_9606`, or its address, stands for.
+pub fn term_from(accession: &str) -> Option<String> {
+    let term = accession.rsplit('/').next()?.replace(' ', "").replace('_', ":");
+    is_term(&term).then_some(term)
 }
 
 /// The usual name for a value, if the vocabulary has it.
@@ -171,6 +189,9 @@ mod tests {
             (Dataset, "run-1-12", "run-11-2"),
             (Instrument, "Q Exactive HF", "Q Exactive HF-X"),
             (Tissue, "lung (left)", "lung (right)"),
+            (Tissue, "urine (1:10)", "plasma (1:10)"),
+            (Tissue, "plasma (1:100)", "plasma (1:10)"),
+            (Instrument, "Q Exactive (NCE:28)", "Orbitrap Fusion (NCE:28)"),
             (Country, "Niger", "Nigeria"),
         ] {
             assert!(!is_same(field, one, other), "{one} is not {other}");

@@ -62,7 +62,7 @@ type Value = (String, Option<String>);
 type Columns = BTreeMap<Field, Vec<(usize, String)>>;
 
 /// What an SDRF file makes of a deposit's context.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct ListedContext {
     pub context: DepositContext,
     /// The fields that have a column but get no value, so that an earlier one must go. Where a cell
@@ -73,7 +73,8 @@ pub struct ListedContext {
 /// What an SDRF file says of each of its data files.
 #[derive(Default)]
 pub struct Sdrf {
-    runs: BTreeMap<String, Values>,
+    /// By the run's name, and then by its folders.
+    runs: BTreeMap<String, BTreeMap<Vec<String>, Values>>,
     /// The data files, by their [`unwrapped`] names.
     files: BTreeSet<String>,
     all: Values,
@@ -114,6 +115,7 @@ impl Sdrf {
             let Some(run) = row.text(data_file) else { continue };
             let name = unwrapped(&run);
             let of_run = sdrf.runs.entry(run_of(&name).to_owned()).or_default();
+            let of_run = of_run.entry(folders_of(&run)).or_default();
             sdrf.files.insert(name);
             let tag_at = |&place| {
                 let cell = row.text(Some(place))?;
@@ -137,16 +139,38 @@ impl Sdrf {
         Ok(sdrf)
     }
 
-    /// By the rows whose data file has this name, whatever its ending.
-    pub fn context_of(&self, file_name: &str) -> Option<ListedContext> {
-        let name = unwrapped(file_name);
+    /// The listed run that a file is named after, whatever its ending.
+    pub fn run_named(&self, file: &str) -> Option<&str> {
+        let name = unwrapped(file);
         let run = run_of(&name);
         // A converter may add its ending to a data file's whole name, as in `run.raw.mgf`.
         let converted = || {
             let stems = std::iter::successors(Some(run), |stem| Some(run_of(stem)));
-            self.runs.get(run_of(stems.take(MAX_ENDINGS).find(|it| self.files.contains(*it))?))
+            self.runs
+                .get_key_value(run_of(stems.take(MAX_ENDINGS).find(|it| self.files.contains(*it))?))
         };
-        self.runs.get(run).or_else(converted).map(context_from)
+        self.runs.get_key_value(run).or_else(converted).map(|(run, _)| run.as_str())
+    }
+
+    /// By the rows of that run. If several folders have such a run and their rows differ, the file's
+    /// own folders must tell which it is.
+    pub fn context_of(&self, file: &str) -> Option<Result<ListedContext, String>> {
+        let (run, own) = (self.run_named(file)?, folders_of(file));
+        let shared = |folders: &[String]| {
+            folders.iter().rev().zip(own.iter().rev()).take_while(|(a, b)| a == b).count()
+        };
+        let most = self.runs[run].keys().map(|folders| shared(folders)).max()?;
+        let nearest = self.runs[run].iter().filter(|(folders, _)| shared(folders) == most);
+        let mut nearest =
+            nearest.map(|(folders, values)| (folders.join("/"), context_from(values)));
+        let (one, listed) = nearest.next()?;
+        Some(match nearest.find(|(_, other)| *other != listed) {
+            None => Ok(listed),
+            Some((other, _)) => Err(format!(
+                "the SDRF file has different rows for a run \"{run:.120}\" in the folders \
+                 \"{one:.120}\" and \"{other:.120}\"; give an SDRF file that lists only the right one"
+            )),
+        })
     }
 
     /// Likewise by all rows, for a library that was made of all the data files.
@@ -188,6 +212,14 @@ fn unwrapped(file: &str) -> String {
     name
 }
 
+/// In lower case, from the outermost.
+fn folders_of(file: &str) -> Vec<String> {
+    let parts = file.split(['/', '\\']).filter(|part| !["", "."].contains(part));
+    let mut folders = Vec::from_iter(parts.map(str::to_lowercase));
+    folders.pop();
+    folders
+}
+
 /// Only one ending goes, since `run.D.mzML` is another run than `run.mzML`.
 fn run_of(name: &str) -> &str {
     FORMATS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name)
@@ -214,7 +246,7 @@ fn values_in(
             }
             _ => name,
         };
-        values.push((name.to_owned(), accession.map(str::to_owned)));
+        values.push((name.to_owned(), accession.and_then(context::term_from)));
     }
     if field != Field::Country || values.is_empty() {
         return Ok(values);
@@ -288,10 +320,10 @@ mod tests {
         ]);
         let sdrf = sdrf.unwrap();
         let ListedContext { context: first, unset: warnings } =
-            sdrf.context_of("a.1.mzML.gz").unwrap();
+            sdrf.context_of("a.1.mzML.gz").unwrap().unwrap();
         let wanted = "Homo sapiens\t\tCOVID-19 | normal\tKenya\t2026-11\tQ Exactive\t\tTMT10plex";
         assert_eq!((first.encoded(), warnings.len()), (wanted, 0));
-        let ListedContext { context: second, unset } = sdrf.context_of("A.2.mgf").unwrap();
+        let ListedContext { context: second, unset } = sdrf.context_of("A.2.mgf").unwrap().unwrap();
         let warnings = Vec::from_iter(unset.into_iter().filter(|(_, why)| why.is_some()));
         let wanted = "Vicugna pacos (NCBITaxon:30538)\t\t\t\t\tLTQ\t\tlabel free sample";
         assert_eq!((second.encoded(), warnings[0].0), (wanted, Field::Collected));
@@ -357,7 +389,10 @@ mod tests {
         for (name, wanted) in
             [("a.mgf", "1"), ("b.d.mzML", "2"), ("c.raw.mgf.gz", "3"), ("c.d.mgf", "4")]
         {
-            assert_eq!(sdrf.context_of(name).unwrap().context.get(Field::Disease), Some(wanted));
+            assert_eq!(
+                sdrf.context_of(name).unwrap().unwrap().context.get(Field::Disease),
+                Some(wanted)
+            );
         }
     }
 
@@ -382,8 +417,11 @@ mod tests {
             "HIV / c.raw",
         ])
         .unwrap();
-        assert!(both.context_of("a.mgf").unwrap().context.is_empty());
-        assert_eq!(both.context_of("a.D.mgf").unwrap().context.get(Field::Disease), Some("HIV"));
+        assert!(both.context_of("a.mgf").unwrap().unwrap().context.is_empty());
+        assert_eq!(
+            both.context_of("a.D.mgf").unwrap().unwrap().context.get(Field::Disease),
+            Some("HIV")
+        );
         assert!(both.context_of("b.mgf").is_none() && both.context_of("c.D.mgf").is_none());
     }
 
@@ -402,5 +440,32 @@ mod tests {
             "TMT127N / NT=TMTpro16plex;AC=UNIMOD:2016 / a.raw",
         ]);
         assert_eq!(sdrf.unwrap().context_of_all().context.get(Field::Label), Some("TMTpro"));
+    }
+
+    #[test]
+    fn runs_of_one_name_are_told_apart_by_their_folders_or_refused() {
+        let header = "characteristics[disease] / comment[data file]";
+        let rows = ["anonymized / one/a.raw", "HIV / two/a.raw", "flu / raw/b.raw", "flu / b.mzML"];
+        let sdrf = read(&[&[header], &rows[..]].concat()).unwrap();
+        let of =
+            |file| sdrf.context_of(file).unwrap().map(|it| it.context.encoded().trim().to_owned());
+        assert_eq!(of("/data/one/a.mgf").unwrap(), "");
+        assert_eq!(of("/data/Two/a.mgf").unwrap(), "HIV");
+        assert_eq!(of("/data/b.mgf").unwrap(), "flu");
+        assert!(of("a.mgf").unwrap_err().contains("\"one\" and \"two\""));
+    }
+
+    #[test]
+    fn only_a_term_is_put_beside_a_name() {
+        for (accession, wanted) in [
+            ("NCBITaxon_12", "Nipah (NCBITaxon:12)"),
+            ("EFO: 01", "Nipah (EFO:01)"),
+            ("12", "Nipah"),
+            ("", "Nipah"),
+        ] {
+            let row = format!("NT=Nipah;AC={accession} / a.raw");
+            let sdrf = read(&["characteristics[organism] / comment[data file]", &row]).unwrap();
+            assert_eq!(sdrf.context_of_all().context.get(Field::Organism), Some(wanted));
+        }
     }
 }

@@ -93,21 +93,27 @@ pub struct ContextSource<'a> {
 impl ContextSource<'_> {
     /// Whether the SDRF file has rows for the file of this name.
     pub fn lists(&self, name: &str) -> bool {
-        self.sdrf.as_ref().is_some_and(|sdrf| sdrf.context_of(name).is_some())
+        self.run_named(name).is_some()
     }
 
-    /// What becomes of the `earlier` context of the file with this name.
-    pub fn apply(&self, name: &str, earlier: &DepositContext) -> anyhow::Result<DepositContext> {
+    /// The run whose rows those are.
+    pub fn run_named(&self, name: &str) -> Option<&str> {
+        self.sdrf.as_ref()?.run_named(name)
+    }
+
+    /// What becomes of the `earlier` context of a file, whose folders are given if they are known.
+    pub fn apply(&self, path: &str, earlier: &DepositContext) -> anyhow::Result<DepositContext> {
+        let name = path.rsplit(std::path::is_separator).next().unwrap_or(path);
         let ListedContext { context: listed, mut unset } = match &self.sdrf {
             None => Default::default(),
             Some(sdrf) if self.flags.whole_sdrf => sdrf.context_of_all(),
-            Some(sdrf) => sdrf.context_of(name).with_context(|| {
+            Some(sdrf) => sdrf.context_of(path).with_context(|| {
                 format!(
                     "the SDRF file has no row whose comment[data file] is named like {}. Add one, or \
                      pass --whole-sdrf if it was made of all the listed runs",
                     printable(name)
                 )
-            })?,
+            })?.map_err(|why| anyhow::anyhow!("{}", printable(&why)))?,
         };
         unset.retain(|(field, _)| self.flags.values().all(|(given, _)| given != *field));
         for (field, reason) in &unset {

@@ -60,11 +60,12 @@ impl Prepared {
         if let Err(error) = library.convert(Readers::Of030, &self.name, &mut rewritten) {
             return if is_of_disk(&error) { Err(error) } else { Ok(None) };
         }
-        rewritten.finish()?;
+        let (left_out, _) = rewritten.finish()?;
         file.rewind()?;
         match lab.deposit(self.upload(&file, &Answer::default())).await.map_err(anyhow::Error::from)
         {
-            Ok(mut saved) => {
+            Ok(saved) => {
+                let mut saved = super::with_left_out(saved, left_out);
                 saved.warnings.push(
                     "this deposit keeps the entries that 0.3.0 read in this file. To withdraw it and \
                      deposit the file as it is read now, add --replace".to_owned(),

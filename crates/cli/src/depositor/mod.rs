@@ -133,7 +133,12 @@ impl Selection {
                  --identifications"
             );
         }
-        let mut context = self.context.read()?.apply(&name, &Default::default())?.to_map();
+        let whole_path = std::path::absolute(path)?;
+        let mut context = self
+            .context
+            .read()?
+            .apply(&whole_path.to_string_lossy(), &Default::default())?
+            .to_map();
         context.extend(self.context.emptied().map(|field| (field.name().into(), String::new())));
         let FixedModifications { fixed_modification, preset } = &self.fixed;
         ensure!(
@@ -327,13 +332,10 @@ impl Prepared {
                 return self.send_as_030(lab, &error).await?.ok_or(error);
             }
         };
-        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) =
-            self.left_out.clone()
-        else {
-            return Ok(saved);
-        };
-        let warnings = [&saved.warnings[..], &warnings].concat();
-        Ok(DepositReceipt { decoys, skipped, problems, warnings, ..saved })
+        Ok(match self.left_out.clone() {
+            Some(left_out) => with_left_out(saved, left_out),
+            None => saved,
+        })
     }
 
     fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
@@ -361,6 +363,13 @@ pub fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
     let time =
         stated.and_then(|it| PrimitiveDateTime::parse(it.get(..19)?, &Iso8601::DEFAULT).ok());
     Ok(time.map(|time| time.assume_utc().unix_timestamp()))
+}
+
+/// The lab has seen only a converted file, in which placeholders stand for all that was left out.
+fn with_left_out(saved: DepositReceipt, left_out: DepositReceipt) -> DepositReceipt {
+    let DepositReceipt { decoys, skipped, problems, warnings, .. } = left_out;
+    let warnings = [&saved.warnings[..], &warnings].concat();
+    DepositReceipt { decoys, skipped, problems, warnings, ..saved }
 }
 
 /// What the curator must decide before the lab takes a file. The error has it in words.

@@ -56,22 +56,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let is_lost = corrects && record.context_lost;
         anyhow::Ok((record, corrected(record, &record.context, is_lost, &source)?))
     });
-    let outcomes =
-        wanted.collect::<Result<Vec<_>, _>>()?.into_iter().map(async |(record, context)| {
-            let deposit = &record.deposit;
-            let saved = match corrects {
-                true => correct(&lab, record, context, &source).await.with_context(|| {
-                    format!("the context of deposit {deposit} is not confirmed")
-                })?,
-                false => ContextRecord {
-                    lab: list.lab.clone(),
-                    deposit: *deposit,
-                    context,
-                    warnings: vec![],
-                },
-            };
-            anyhow::Ok((record, saved))
-        });
+    let wanted = wanted.collect::<Result<Vec<_>, _>>()?;
+    if corrects && arguments.deposits.is_empty() {
+        super::namesake_runs::refuse_doubtful(&wanted, &source)?;
+    }
+    let outcomes = wanted.into_iter().map(async |(record, context)| {
+        let deposit = &record.deposit;
+        let saved = match corrects {
+            true => correct(&lab, record, context, &source)
+                .await
+                .with_context(|| format!("the context of deposit {deposit} is not confirmed"))?,
+            false => ContextRecord {
+                lab: list.lab.clone(),
+                deposit: *deposit,
+                context,
+                warnings: vec![],
+            },
+        };
+        anyhow::Ok((record, saved))
+    });
     let (mut outcomes, mut all) =
         (futures::stream::iter(outcomes).buffered(CORRECTIONS_AT_ONCE), vec![]);
     while let Some((record, saved)) = runtime.block_on(outcomes.next()).transpose()? {

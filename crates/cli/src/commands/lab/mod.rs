@@ -5,6 +5,7 @@ pub mod deposit_context;
 pub mod deposits;
 pub mod doctor;
 pub mod log;
+mod namesake_runs;
 pub mod settle;
 pub mod watch;
 
