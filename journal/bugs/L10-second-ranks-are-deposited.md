@@ -1,19 +1,23 @@
-# L10: Crux's second ranks are deposited
+# L10: Crux's second ranks were deposited
 
-Found by an independent tester of clients. It is open.
+Found by an independent tester of clients.
 
-## How it shows
+## How it showed
 
-With `--prefiltered` and a table from which the decoys were removed, five rows with `xcorr rank` 2 are saved in silence.
+With `--prefiltered` and a table from which the decoys were removed, five rows with `xcorr rank` 2 were saved in silence.
 
 ## Cause
 
-By reading, `formats/src/identifications/dialects.rs` does not know that column.
+No dialect knew that column.
 
-## Leads
+## Fix
 
-A table with `PG.Q.Value` before `Global.Q.Value` is cut by the protein group's.
+`xcorr rank` is read, unless the table has a rank by combined p-value or by residue evidence. A protein group's `PG.Q.Value` is no longer taken for a match's.
 
 ## Tests
 
-`crux_second_rank_is_deposited.py`.
+The probe `crux_second_rank_is_deposited` fails without the fix. The crate's test is `cruxs_second_rank_is_left_out`.
+
+## Cost
+
+None.

@@ -69,8 +69,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
-| L10 | [Crux's second ranks are deposited](L10-second-ranks-are-deposited.md) |
-| J17 | [An mzSpecLib's targets are dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
 | K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
@@ -545,6 +543,15 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q6 | [Two values matched if both ended in the same ratio in brackets](Q6-ratio-in-brackets-matches-other-values.md) |
 | J20 | [An SDRF lost a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | J19 | [The receipt of a resent library of 0.3.0 invented decoys](J19-receipt-of-030-library-invents-decoys.md) |
+| L14 | [One protein's name made a search without decoys pass whole](L14-one-name-passes-a-search-without-decoys.md) |
+| L23 | [A column `-log10(q-value)` was taken for q-values](L23-logarithm-is-taken-for-q-values.md) |
+| L10 | [Crux's second ranks were deposited](L10-second-ranks-are-deposited.md) |
+| L16 | [A library's decoy was published if its mark was `1.0` or `T`](L16-unusual-decoy-marks-pass.md) |
+| L19 | [Matches with a blank run were dropped in silence](L19-rows-without-a-run-are-dropped.md) |
+| L15 | [Comet's fixed and variable masses at one site were saved as two modifications](L15-comets-masses-are-not-added.md) |
+| L25 | [From an open search's pepXML, a shifted peptide was saved as the plain one](L25-pepxml-loses-an-open-searchs-shift.md) |
+| L26 | [Joined mzIdentML files lost targets, and joined blibs their second part](L26-joined-files-lose-their-second-part.md) |
+| J17 | [An mzSpecLib's targets were dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

@@ -1,6 +1,7 @@
 //! The values that every format has, as real tools spell them.
 
 use crate::problem::Fault;
+use crate::readers::Readers;
 use crate::text::excerpt;
 
 /// What a file says of a precursor's charge.
@@ -90,8 +91,27 @@ pub(crate) fn starts_with(text: &[u8], word: &str) -> bool {
     text.get(..word.len()).is_some_and(|head| is(head, word))
 }
 
-pub(crate) fn is_yes(text: &[u8]) -> bool {
-    ["1", "true", "yes", "y", "+", "decoy"].iter().any(|word| is(text, word))
+/// What a field called `decoy` may say, in a library or in a table. A number may end in `.0`.
+pub(crate) const DECOY_MARKS: &str = "1 true t yes y + decoy";
+pub(crate) const TARGET_MARKS: &str = "0 false f no n - target target+decoy";
+
+/// Whether a library's field of that name marks a decoy.
+pub(crate) fn marks_a_decoy(text: &[u8], readers: Readers) -> Result<bool, Fault> {
+    let is_in = |mark, words: &str| words.split(' ').any(|word| is(mark, word));
+    if readers == Readers::Of030 {
+        return Ok(is_in(text, "1 true yes y + decoy"));
+    }
+    let mark = unquote(text);
+    match mark.strip_suffix(b".0").unwrap_or(mark) {
+        mark if is_in(mark, DECOY_MARKS) => Ok(true),
+        mark if mark.is_empty() || is_in(mark, TARGET_MARKS) || is_in(mark, "na nan none null") => {
+            Ok(false)
+        }
+        _ => Err(Fault::Cell(format!(
+            "its decoy mark \"{}\" is neither a decoy's ({DECOY_MARKS}) nor a target's ({TARGET_MARKS})",
+            excerpt(text)
+        ))),
+    }
 }
 
 pub(crate) fn is_comment(line: &[u8]) -> bool {

@@ -223,7 +223,7 @@ impl Header {
         } else if is(key, "USER05") {
             record.decoy |= value.split(|&byte| byte == b';').all(|mark| is(mark, "decoy:true"));
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
-            record.decoy |= fields::is_yes(value);
+            record.add_decoy_mark(value, self.readers);
         } else {
             record.proteins.offer(key, value, self.readers);
         }

@@ -93,7 +93,7 @@ impl Attributes {
                     if lists_accessions(value) { Listing::OtherAttribute } else { Listing::Name };
                 self.listing_follows = (is_current && lists_proteins(value)).then_some(listing);
             }
-            b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
+            b"MS:1003276" if self.decoy_flag_follows && fields::marks_a_decoy(value, readers)? => {
                 self.decoy = Some(true)
             }
             b"MS:1003276" => {
@@ -103,7 +103,8 @@ impl Attributes {
             }
             _ if is_decoy_term(accession) => {
                 let names_a_kind = is_current && is_decoy_term(value);
-                self.decoy = Some(value.is_empty() || fields::is_yes(value) || names_a_kind)
+                self.decoy =
+                    Some(value.is_empty() || names_a_kind || fields::marks_a_decoy(value, readers)?)
             }
             _ => {}
         }
@@ -113,8 +114,11 @@ impl Attributes {
     }
 
     fn add_proteins(&mut self, listing: Listing, list: &[u8], readers: Readers) {
-        let (verdict, more) =
-            (&mut self.proteins[listing as usize], Proteins::in_library(list, readers));
+        let more = match listing {
+            Listing::Name => Proteins::in_free_text(list),
+            _ => Proteins::in_library(list, readers),
+        };
+        let verdict = &mut self.proteins[listing as usize];
         *verdict = Some(verdict.map_or(more, |so_far| so_far.min(more)));
     }
 

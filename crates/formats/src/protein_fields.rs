@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use crate::problem::Fault;
-use crate::proteins::{Proteins, may_be_entry_name};
+use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::text::excerpt;
 
@@ -45,6 +45,8 @@ fn is_called(key: &[u8], name: &str) -> bool {
 struct Listing {
     key: Vec<u8>,
     list: Vec<u8>,
+    /// It is a field of names, in which nothing is an unmistakable mark.
+    has_plain_names: bool,
 }
 
 /// The first field that lists only decoys, and the first that lists a target.
@@ -54,6 +56,8 @@ pub(crate) struct ProteinFields {
     target: Option<Listing>,
     is_in_doubt: bool,
     has_verbatim_target: bool,
+    /// A field of accessions lists no clear target.
+    has_marked_field: bool,
 }
 
 impl ProteinFields {
@@ -62,7 +66,9 @@ impl ProteinFields {
             && !is_called(key, NAME)
             && list.iter().any(u8::is_ascii_alphabetic)
             && !PLACEHOLDERS.iter().any(|word| is_called(list, word));
-        let first = match Proteins::in_library(list, readers) {
+        let verdict = Proteins::in_library(list, readers);
+        self.has_marked_field |= verdict != Proteins::Target && !is_called(key, NAME);
+        let first = match verdict {
             Proteins::Decoy => &mut self.decoy,
             Proteins::Target if shows_targets => {
                 self.has_verbatim_target |= VERBATIM.iter().any(|name| is_called(key, name));
@@ -70,7 +76,13 @@ impl ProteinFields {
             }
             other => return self.is_in_doubt |= other == Proteins::InDoubt,
         };
-        first.get_or_insert_with(|| Listing { key: key.to_vec(), list: list.to_vec() });
+        first.get_or_insert_with(|| Listing {
+            key: key.to_vec(),
+            list: list.to_vec(),
+            has_plain_names: readers == Readers::Current
+                && is_called(key, NAME)
+                && Proteins::in_free_text(list) == Proteins::Target,
+        });
     }
 
     /// Takes any field of a text format, of which 0.3.0 knew one name.
@@ -90,8 +102,7 @@ impl ProteinFields {
             (Some(decoy), Some(target)) if decoy.key == target.key => Ok(Proteins::Target),
             (Some(decoy), Some(target))
                 if self.has_verbatim_target
-                    && is_called(&decoy.key, NAME)
-                    && may_be_entry_name(&decoy.list)
+                    && decoy.has_plain_names
                     && !target.is_cut_from(decoy) =>
             {
                 Ok(Proteins::Target)
@@ -104,6 +115,9 @@ impl ProteinFields {
                 excerpt(&target.key),
                 excerpt(&target.list),
             ))),
+            (Some(decoy), None) if decoy.has_plain_names && !self.has_marked_field => {
+                Ok(Proteins::Target)
+            }
             (Some(_), _) => Ok(Proteins::Decoy),
         }
     }

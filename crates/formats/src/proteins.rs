@@ -26,15 +26,23 @@ impl Proteins {
     }
 
     pub fn in_library(list: &[u8], readers: Readers) -> Self {
+        match readers {
+            Readers::Current => Self::in_field(list, is_decoy_in_library),
+            Readers::Of030 => Self::in_field(list, has_decoy_prefix),
+        }
+    }
+
+    /// For a field of proteins' names, as against their accessions.
+    pub fn in_free_text(list: &[u8]) -> Self {
+        Self::in_field(list, |name| is_decoy_in_library(name) && !reads_as_a_name(name))
+    }
+
+    fn in_field(list: &[u8], is_decoy: fn(&str) -> bool) -> Self {
         let list = String::from_utf8_lossy(list);
         // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
         let separators = [',', ';', '/'];
         let is_count = |it: &&str| it.trim_end_matches(separators).trim().parse::<u64>().is_ok();
         let names = String::from_iter(list.split_inclusive(separators).filter(|it| !is_count(it)));
-        let is_decoy = match readers {
-            Readers::Current => is_decoy_in_library,
-            Readers::Of030 => has_decoy_prefix,
-        };
         Self::in_list(&names, &separators, is_decoy)
     }
 
@@ -109,9 +117,25 @@ fn has_clear_mark(name: &str) -> bool {
         || accession.contains("_reversed|")
 }
 
-/// UniProt calls a protein Rev of any species so, as in `REV_ARATH`.
-pub(crate) fn may_be_entry_name(name: &[u8]) -> bool {
-    name.strip_prefix(b"REV_").is_some_and(|species| species.len() <= MAX_SPECIES_LETTERS)
+/// Whether a species or plain words follow what looks like a mark, and no accession: `REV_ARATH`,
+/// `Reverse_transcriptase` or `Decoy TRAIL receptor`.
+fn reads_as_a_name(name: &str) -> bool {
+    let is_word = |it: &str| it.bytes().skip(1).all(|letter| letter.is_ascii_lowercase());
+    match accession_of(name).split_once('_') {
+        Some(("REV" | "Rev", rest)) => rest.len() <= MAX_SPECIES_LETTERS || rest == "protein",
+        Some(("Reverse" | "reverse", rest)) => is_word(rest),
+        _ => {
+            (name.starts_with("Decoy ") || name.starts_with("decoy ")) && name.contains("receptor")
+        }
+    }
+}
+
+/// Whether a name that passes for a decoy's may be a target's own, as `HXB2_Rev` may. Of a list,
+/// the first is judged.
+pub(crate) fn may_name_a_target(name: &str) -> bool {
+    let name = accession_of(name).to_ascii_lowercase();
+    let marks = "decoy_ decoy- _decoy # xxx_ reversed random_ shuffled_ rev__ _sp| _tr|";
+    !marks.split(' ').any(|mark| name.contains(mark))
 }
 
 fn has_decoy_prefix(name: &str) -> bool {

@@ -94,6 +94,8 @@ pub(crate) struct Record {
     pub usi: Option<String>,
     pub decoy: bool,
     pub may_be_decoy: bool,
+    /// A decoy mark that was not understood. The entry can be searched, but not deposited.
+    pub unclear_mark: Option<Fault>,
     pub proteins: ProteinFields,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
@@ -139,6 +141,14 @@ impl Record {
         self.decoy |= proteins == Proteins::Decoy;
         self.may_be_decoy |= proteins == Proteins::InDoubt;
         self.is_read_anew |= self.may_be_decoy;
+    }
+
+    /// Takes the value of a field called `decoy`.
+    pub fn add_decoy_mark(&mut self, mark: &[u8], readers: Readers) {
+        match crate::fields::marks_a_decoy(mark, readers) {
+            Ok(decoy) => self.decoy |= decoy,
+            Err(fault) => self.unclear_mark = Some(fault),
+        }
     }
 
     /// For when all its fields have been read.
@@ -217,6 +227,9 @@ impl Record {
         }
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
+        }
+        if let Some(fault) = self.unclear_mark.take() {
+            return Err(self.finding(fault));
         }
         if self.may_be_decoy {
             return Err(self.finding(Fault::MayBeDecoy));

@@ -40,17 +40,20 @@ pub const WRONG_TARGETS_PER_DECOY: f64 = 2.0;
 pub const DECOY_MARGIN_FACTOR: f64 = 1.2;
 
 /// Gives q-values to first-ranked matches that have none, over all of the file's runs together.
-pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
+pub(super) fn estimate(matches: &mut [Match]) -> Result<Confidence, String> {
     let Some(kind) = matches.iter().filter_map(|row| Some(row.score?.kind)).min() else {
-        return Confidence::Unknown;
+        return Ok(Confidence::Unknown);
     };
     let spectrum_at = number_spectra(matches);
     let ranked = winners(matches, &spectrum_at, kind);
     let confidence = match kind.scale() {
         Scale::Probability => Confidence::Probabilities,
         Scale::Margin => Confidence::Decoys,
-        _ if ranked.iter().any(|&(_, place)| matches[place].decoy) => Confidence::Decoys,
-        _ => return Confidence::Unknown,
+        _ if ranked.iter().any(|&(_, place)| matches[place].decoy) => {
+            check_decoys(&Vec::from_iter(ranked.iter().map(|&(_, place)| &matches[place])))?;
+            Confidence::Decoys
+        }
+        _ => return Ok(Confidence::Unknown),
     };
 
     // Equal scores pass or fail together.
@@ -79,7 +82,25 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
         q_value = f64::min(q_value, rate);
         tie.iter().for_each(|&(_, place)| matches[place].q_value = Some(q_value));
     }
-    confidence
+    Ok(confidence)
+}
+
+/// One protein called `HXB2_Rev` does not make a search one with decoys. Where only such names mark
+/// them, the scores must bear that out: decoys win about half of a search's worst matches.
+fn check_decoys(ranked: &[&Match]) -> Result<(), String> {
+    const FEWEST_JUDGED: usize = 20;
+    let worst = &ranked[ranked.len().saturating_sub(FEWEST_JUDGED.max(ranked.len() / 10))..];
+    let decoys = worst.iter().filter(|row| row.decoy).count();
+    if 5 * decoys >= worst.len() || ranked.iter().any(|row| row.decoy && !row.may_be_target) {
+        return Ok(());
+    }
+    let example = ranked.iter().find(|row| row.decoy).map_or("", |row| &row.notation);
+    Err(format!(
+        "there are no q-values, and perhaps no decoys: the protein of \"{example:.60}\" is named like \
+         one, but only {decoys} of the {} worst matches have such a protein. Search again with decoys \
+         that begin with DECOY_, or pass --prefiltered if the file holds only accepted matches",
+        worst.len()
+    ))
 }
 
 /// A number for each match's spectrum. A merged file has one scan number several times, and only

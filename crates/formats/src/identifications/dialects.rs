@@ -29,7 +29,7 @@ pub(super) const OURS: Dialect = Dialect {
         (Mz, "precursormz expmasstocharge observedmz spectrumprecursormz precursor mz"),
         (CalculatedMass, "calculatedmass"),
         (QValue, "qvalue spectrumq psmqvalue percolatorqvalue mokapotqvalue q fdr"),
-        (Rank, "rank hitrank num"),
+        (Rank, "rank hitrank num combinedpvaluerank resevrank xcorrrank"),
         (
             Decoy,
             "optglobalcvms1002217decoypeptide isdecoy decoy reverse targetdecoy \
@@ -97,7 +97,11 @@ const SAGE: Dialect = Dialect {
 
 const COMET: Dialect = Dialect {
     required: &["scan", "expneutralmass", "calcneutralmass"],
-    columns: &[(Mass, "expneutralmass"), (CalculatedMass, "calcneutralmass")],
+    columns: &[
+        (PlainPeptide, "plainpeptide"),
+        (Mass, "expneutralmass"),
+        (CalculatedMass, "calcneutralmass"),
+    ],
     notation: Notation::Comet,
 };
 

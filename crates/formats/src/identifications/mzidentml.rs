@@ -1,6 +1,6 @@
 //! mzIdentML 1.0 to 1.3: proteins, peptides and runs first, then the results that refer to them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use super::Stop;
 use super::row::Match;
@@ -9,7 +9,7 @@ use super::table::Table;
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
-use crate::proteins::is_decoy_protein;
+use crate::proteins::{is_decoy_protein, may_name_a_target};
 use crate::reference::{Numbers, Reference, references};
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
@@ -32,11 +32,19 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
     }
 }
 
+/// What shows that a protein is a decoy.
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    Sure,
+    /// A name that a target could have too.
+    Doubtful,
+}
+
 #[derive(Default)]
 struct File {
     /// These four go by the elements' ids.
-    decoy_proteins: HashSet<String>,
-    decoy_evidence: HashSet<String>,
+    decoy_proteins: HashMap<String, Mark>,
+    decoy_evidence: HashMap<String, Mark>,
     peptides: HashMap<String, (String, Result<Peptide, PeptideError>)>,
     runs: HashMap<String, String>,
     peptide: Option<OpenPeptide>,
@@ -50,8 +58,12 @@ impl File {
             return Ok(peptide.open_element(element)?);
         }
         match (element.name(), &mut self.item) {
+            // Each of several joined files has ids of its own.
+            ("MzIdentML" | "mzIdentML", _) => *self = Self::default(),
             ("DBSequence", _) if is_decoy_protein(&element.text("accession")?) => {
-                remember(&mut self.decoy_proteins, element, table)?;
+                let is_doubtful = may_name_a_target(&element.text("accession")?);
+                let mark = if is_doubtful { Mark::Doubtful } else { Mark::Sure };
+                remember(&mut self.decoy_proteins, element, mark, table)?;
             }
             ("Peptide", _) => {
                 let id = element.text("id")?.into();
@@ -59,17 +71,20 @@ impl File {
             }
             ("PeptideEvidence", item) => {
                 let protein = element.either("dBSequence_ref", "DBSequence_Ref")?;
-                let decoy = element.flag("isDecoy")? == Some(true)
-                    || self.decoy_proteins.contains(&*protein);
+                let stated = (element.flag("isDecoy")? == Some(true)).then_some(Mark::Sure);
+                let decoy = stated.or(self.decoy_proteins.get(&*protein).copied());
                 match item {
                     // Version 1.0 has the evidence inside the match.
                     Some(item) => item.add_evidence(decoy),
-                    None if decoy => remember(&mut self.decoy_evidence, element, table)?,
+                    None if let Some(mark) = decoy => {
+                        remember(&mut self.decoy_evidence, element, mark, table)?
+                    }
                     None => {}
                 }
             }
-            ("PeptideEvidenceRef", Some(item)) => item
-                .add_evidence(self.decoy_evidence.contains(&*element.text("peptideEvidence_ref")?)),
+            ("PeptideEvidenceRef", Some(item)) => item.add_evidence(
+                self.decoy_evidence.get(&*element.text("peptideEvidence_ref")?).copied(),
+            ),
             ("SpectraData", _) => {
                 let run = run_at_uri(&element.text("location")?);
                 let id = element.text("id")?;
@@ -156,10 +171,15 @@ impl File {
     }
 }
 
-fn remember(ids: &mut HashSet<String>, of: &Element<'_>, table: &mut Table) -> Result<(), Stop> {
+fn remember(
+    ids: &mut HashMap<String, Mark>,
+    of: &Element<'_>,
+    mark: Mark,
+    table: &mut Table,
+) -> Result<(), Stop> {
     let id = of.text("id")?;
     table.reserve(2 * size_of::<String>() + id.len())?;
-    ids.insert(id.into());
+    ids.insert(id.into(), mark);
     Ok(())
 }
 
@@ -202,8 +222,9 @@ struct Item {
 
 impl Item {
     /// A peptide that a target shares is a target.
-    fn add_evidence(&mut self, decoy: bool) {
-        self.row.decoy = decoy && (self.row.decoy || !self.has_evidence);
+    fn add_evidence(&mut self, decoy: Option<Mark>) {
+        self.row.may_be_target |= decoy == Some(Mark::Doubtful);
+        self.row.decoy = decoy.is_some() && (self.row.decoy || !self.has_evidence);
         self.has_evidence = true;
     }
 }

@@ -7,7 +7,7 @@ use super::table::Table;
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
-use crate::proteins::is_decoy_protein;
+use crate::proteins::{is_decoy_protein, may_name_a_target};
 use crate::reference::{Numbers, Reference, references};
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
@@ -82,6 +82,8 @@ struct Search {
     run: String,
     decoy_prefix: Option<String>,
     has_average_masses: bool,
+    /// As in tables, the `massdiff` of an engine other than MSFragger is only the precursor's error.
+    may_be_open: bool,
     modifications: Vec<Declared>,
 }
 
@@ -97,7 +99,13 @@ struct Declared {
 
 impl Search {
     fn new(run: String) -> Self {
-        Self { run, decoy_prefix: None, has_average_masses: false, modifications: Vec::new() }
+        Self {
+            run,
+            decoy_prefix: None,
+            has_average_masses: false,
+            may_be_open: true,
+            modifications: Vec::new(),
+        }
     }
 
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
@@ -106,6 +114,11 @@ impl Search {
             "terminal_modification" => element.text("terminus")?.to_ascii_lowercase(),
             "search_summary" => {
                 self.has_average_masses = element.text("precursor_mass_type")? == "average";
+                let engine =
+                    [element.text("search_engine")?, element.text("search_engine_version")?]
+                        .concat();
+                self.may_be_open =
+                    !self.has_average_masses && (engine.is_empty() || engine.contains("MSFragger"));
                 return Ok(());
             }
             "parameter" if element.text("name")? == "decoy_prefix" => {
@@ -144,8 +157,11 @@ impl Search {
 
     fn is_decoy(&self, element: &Element<'_>) -> Result<bool, Fault> {
         let protein = element.text("protein")?;
-        let has_prefix = self.decoy_prefix.as_ref().is_some_and(|it| protein.starts_with(it));
-        Ok(has_prefix || is_decoy_protein(&protein))
+        Ok(self.declares_decoy(&protein) || is_decoy_protein(&protein))
+    }
+
+    fn declares_decoy(&self, protein: &str) -> bool {
+        self.decoy_prefix.as_ref().is_some_and(|it| protein.starts_with(it))
     }
 }
 
@@ -184,9 +200,14 @@ struct Hit {
 
 impl Hit {
     fn begin(element: &Element<'_>, query: Match, search: &Search) -> Result<Self, Fault> {
+        let protein = element.text("protein")?;
         let row = Match {
             notation: element.text("peptide")?.into(),
             decoy: search.is_decoy(element)?,
+            may_be_target: !search.declares_decoy(&protein) && may_name_a_target(&protein),
+            delta_mass: Mass::read(element, "massdiff")?
+                .filter(|_| search.may_be_open)
+                .map(|it| it.value),
             rejected: element.flag("is_rejected")? == Some(true),
             calculated_mass: element.number("calc_neutral_pep_mass")?.filter(|&it: &f64| it > 0.0),
             ..query

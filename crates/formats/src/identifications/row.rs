@@ -35,6 +35,8 @@ pub(super) struct Match {
     pub q_value: Option<f64>,
     pub score: Option<Score>,
     pub decoy: bool,
+    /// If it is a decoy, then only by a protein's name that a target could have too.
+    pub may_be_target: bool,
     /// The file itself says that this match is not to be believed.
     pub rejected: bool,
 }

@@ -79,8 +79,9 @@ impl ScoreKind {
     }
 }
 
-/// The q-value of a match, as against that of its peptide or protein.
+/// The q-value of a match, as against that of its peptide or protein, and against its logarithm.
 pub(super) fn is_match_q_value(folded: &str) -> bool {
     folded.contains("qvalue")
-        && !["peptide", "protein", "pepq"].iter().any(|level| folded.contains(level))
+        && !["peptide", "protein", "pepq", "pgq"].iter().any(|level| folded.contains(level))
+        && !["log", "lgq", "lnq", "phred"].iter().any(|scale| folded.contains(scale))
 }

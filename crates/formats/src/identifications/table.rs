@@ -37,6 +37,7 @@ pub(super) struct Table {
     pub summary: Summary,
     max_q: Option<f64>,
     ignores_masses: bool,
+    ignores_shifts: bool,
     run_paths: BTreeSet<String>,
     /// Declared more than once: as two searches of one run, or as two runs that share a name.
     repeated_runs: BTreeSet<String>,
@@ -54,10 +55,15 @@ pub(super) struct RunRows {
 
 impl Table {
     pub fn new(format: &'static str, rules: &TableRules) -> Self {
-        let mut unread = rules.columns.iter().filter(|choice| choice.name.is_none());
-        let ignores_masses = unread.any(|choice| choice.roles.contains(&Role::CalculatedMass));
+        let [ignores_masses, ignores_shifts] =
+            [Role::CalculatedMass, Role::DeltaMass].map(|role| {
+                rules
+                    .columns
+                    .iter()
+                    .any(|choice| choice.name.is_none() && choice.roles.contains(&role))
+            });
         let summary = Summary { format, ..Summary::default() };
-        Self { summary, max_q: rules.max_q, ignores_masses, ..Self::default() }
+        Self { summary, max_q: rules.max_q, ignores_masses, ignores_shifts, ..Self::default() }
     }
 
     /// Accounts for memory that a reader keeps until the end of the file.
@@ -90,6 +96,7 @@ impl Table {
     pub fn add(&mut self, mut row: Match) -> Result<(), String> {
         self.summary.matches += 1;
         row.calculated_mass.take_if(|_| self.ignores_masses);
+        row.delta_mass.take_if(|_| self.ignores_shifts);
         for reference in &row.references {
             if let Reference::PerhapsScan(name) = reference {
                 self.names.add(*name, row.charge);
@@ -116,7 +123,7 @@ impl Table {
         }
         if let Some(max_q) = self.max_q {
             if self.summary.confidence == Confidence::Unknown && !self.matches.is_empty() {
-                self.summary.confidence = confidence::estimate(&mut self.matches);
+                self.summary.confidence = confidence::estimate(&mut self.matches)?;
                 if self.summary.confidence == Confidence::Unknown {
                     return Err("there are no q-values, and no probabilities or scored decoys \
                         to estimate them from; search again with decoys, or pass --prefiltered if \
@@ -143,6 +150,14 @@ impl Table {
     pub fn into_run(mut self, file: &Path) -> Result<RunRows, String> {
         if self.run_paths.len() > 1 {
             let run = runs::choose(&self.run_paths, file)?;
+            if let Some(row) = self.matches.iter().find(|row| row.run.is_empty() && !row.decoy) {
+                let line = row.line.map(|line| format!("line {line}: ")).unwrap_or_default();
+                return Err(format!(
+                    "{line}the match of \"{:.60}\" names no run, so it may be of \"{run:.120}\" or of \
+                     another; name the run of every match",
+                    row.notation
+                ));
+            }
             self.matches.retain(|row| row.run == run);
             self.repeated_runs.retain(|repeated| repeated == run);
         }

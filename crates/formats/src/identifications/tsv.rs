@@ -14,13 +14,16 @@ use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
-use crate::proteins::{Proteins, is_decoy_protein};
+use crate::proteins::{Proteins, is_decoy_protein, may_name_a_target};
 use crate::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
 
 const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
                         section, or a table with the columns scan and peptide";
+
+/// An estimate that is not capped can be a little over 1, and MetaMorpheus writes 2 for none.
+const MAX_Q_VALUE: f64 = 2.0;
 
 const ROW_NAMES: &str = ". The first row has one cell more than the header, so each row's first \
                          cell was taken for R's row name. If it is none, pass --column row_names=none";
@@ -207,6 +210,10 @@ impl Cells<'_> {
         found.charge = charge.or(elsewhere.unwrap_or_default());
         // Tools write -1 where they have none. Such a row passes no cut.
         found.q_value = self.number(Role::QValue, "q_value")?.filter(|&it| it >= 0.0);
+        if self.rules.max_q.is_some() && found.q_value.is_some_and(|it| it > MAX_Q_VALUE) {
+            let what = "is no q-value; name the column that has them with --column q_value=NAME";
+            return Err(self.row.complaint(self.columns.of(Role::QValue), what));
+        }
         if let Some((column, kind)) = self.columns.score {
             found.score = self.row.number(Some(column))?.and_then(|value| kind.of(value));
         }
@@ -329,7 +336,7 @@ impl Cells<'_> {
         };
         let (decoy, target) = match self.columns.has_initials {
             true => ("1 true yes y + decoy d", "0 false no n - target t c target+decoy"),
-            false => ("1 true t yes y + decoy", "0 false f no n - target target+decoy"),
+            false => (fields::DECOY_MARKS, fields::TARGET_MARKS),
         };
         let by_mark = read(Role::Decoy, "decoy", decoy, target).map_err(|why| {
             format!("{why}. If T marks its targets, add --column label=NAME to that")
@@ -348,6 +355,7 @@ impl Cells<'_> {
             None => Proteins::in_list(&list, &[',', ';', '\t'], is_decoy_protein),
         };
         found.decoy = proteins != Proteins::Target;
+        found.may_be_target = found.decoy && may_name_a_target(&list);
         let what = "is a decoy whose description may hide a target; name what parts two proteins \
                     with --protein-separator";
         found.fault = (proteins == Proteins::InDoubt).then(|| self.row.complaint(column, what));

@@ -180,7 +180,7 @@ impl Header {
         } else if is_any(&["Remark", "Status", "Spec"]) {
             record.decoy |= starts_with(value, "DECOY");
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
-            record.decoy |= fields::is_yes(value);
+            record.add_decoy_mark(value, self.readers);
         } else {
             record.proteins.offer(key, value, self.readers);
         }

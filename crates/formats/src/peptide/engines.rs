@@ -53,6 +53,10 @@ impl Notation {
         let peptide = match (self, text.as_bytes()) {
             (Self::MaxQuant, _) => Peptide::parse(&spell_out(text, sites)),
             (Self::FragPipe, _) => fragpipe(text, plain.unwrap_or(text), sites),
+            // The list is whole, and the sequence shows a variable mass even if it only undoes a fixed one.
+            (Self::Comet, _) if sites.contains("_S_") && sites.contains("_V_-") => {
+                Peptide::with_list(plain.unwrap_or(text), SiteList::Comet(sites))
+            }
             (Self::Comet, _) => Peptide::with_list(text, SiteList::Comet(sites)),
             (Self::MetaMorpheus, _) => metamorpheus(text),
             (Self::Discoverer, _) => {

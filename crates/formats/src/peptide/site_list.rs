@@ -71,7 +71,7 @@ impl<'a> SiteList<'a> {
             (Self::Discoverer(_), list) => {
                 super::alternatives(list).try_for_each(|item| discoverer(item.trim(), placing))
             }
-            (_, list) => list.split(',').try_for_each(|item| comet(item.trim(), placing)),
+            (_, list) => comet(list, placing),
         }
     }
 
@@ -282,9 +282,29 @@ fn discoverer(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError>
     placing.add(name, site.ok_or_else(|| misfit(item))?, Termini::Distinct)
 }
 
+/// A variable mass comes on top of its site's fixed one, and the two are one modification, or none.
+fn comet(list: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
+    let mut sites = Vec::<(Site, Vec<&str>)>::new();
+    for item in list.split(',') {
+        let (site, mass) = comet_item(item.trim(), placing.residues)?;
+        match sites.iter_mut().find(|it| it.0 == site) {
+            Some((_, masses)) => masses.push(mass),
+            None => sites.push((site, vec![mass])),
+        }
+    }
+    for (site, masses) in sites {
+        match (&masses[..], masses.iter().map(|it| it.parse::<f64>()).sum::<Result<f64, _>>()) {
+            ([only], _) => shift_at(only, site, placing)?,
+            (_, Ok(sum)) if sum.abs() < 0.001 => {}
+            (_, Ok(sum)) => shift_at(&shift(sum, 4), site, placing)?,
+            (_, Err(_)) => return Err(misfit(list)),
+        }
+    }
+    Ok(())
+}
+
 /// A last letter puts it on a terminus: a small one the peptide's, a capital the protein's.
-fn comet(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
-    let residues = placing.residues;
+fn comet_item<'a>(item: &'a str, residues: &[u8]) -> Result<(Site, &'a str), PeptideError> {
     let (site, mass) = match item.split('_').collect::<Vec<_>>()[..] {
         [_, _, mass, "n" | "N"] => (Some(Site::NTerminus), mass),
         [_, _, mass, "c" | "C"] => (Some(Site::CTerminus), mass),
@@ -293,7 +313,7 @@ fn comet(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
         }
         _ => return Err(misfit(item)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, placing)
+    Ok((site.ok_or_else(|| misfit(item))?, mass))
 }
 
 /// In these lists a mass without a sign is a shift too.

@@ -34,7 +34,8 @@ fn read(
         record.add_peptide(&notation, peptide(&notation));
     }
     if !tables.is_empty() {
-        record.add_proteins(proteins(database, &text(row, 1)?, readers)?);
+        let verdict = proteins(database, &text(row, 1)?, readers, &mut record.unclear_mark)?;
+        record.add_proteins(verdict);
     }
     Ok(record)
 }
@@ -64,7 +65,12 @@ fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
 }
 
 /// Predictors leave `isDecoy` false for every protein, so the accession counts too.
-fn proteins(database: &Connection, sequence: &str, readers: Readers) -> rusqlite::Result<Proteins> {
+fn proteins(
+    database: &Connection,
+    sequence: &str,
+    readers: Readers,
+    unclear_mark: &mut Option<Fault>,
+) -> rusqlite::Result<Proteins> {
     let mut listed = database.prepare_cached(
         "SELECT * FROM peptidetoprotein INDEXED BY by_spectrum_peptidetoprotein
          WHERE PeptideSeq = ?1 LIMIT 1024",
@@ -73,8 +79,10 @@ fn proteins(database: &Connection, sequence: &str, readers: Readers) -> rusqlite
     let accession =
         listed.column_index("ProteinAccession").ok().filter(|_| readers == Readers::Current);
     let verdicts = listed.query_map([sequence], |row| {
+        let is_marked = fields::marks_a_decoy(text(row, mark)?.as_bytes(), readers);
+        let is_marked = is_marked.map_err(|fault| *unclear_mark = Some(fault));
         Ok(match accession {
-            _ if fields::is_yes(text(row, mark)?.as_bytes()) => Proteins::Decoy,
+            _ if is_marked == Ok(true) => Proteins::Decoy,
             Some(column) => Proteins::in_library(text(row, column)?.as_bytes(), readers),
             None => Proteins::Target,
         })

@@ -7,7 +7,7 @@ mod blib;
 mod dlib;
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use rusqlite::config::DbConfig;
@@ -95,7 +95,7 @@ impl Library {
             FileError::Disk { file: file.to_owned(), reason }
         };
         let (copy, mut database, location) = empty_database(scratch).map_err(no_room)?;
-        copy_whole(input, &copy).map_err(|fault| FileError::unreadable(file, fault))?;
+        copy_whole(input, &copy, readers).map_err(|fault| FileError::unreadable(file, fault))?;
 
         let unreadable = |error| FileError::unreadable(file, damaged(error));
         distrust(&mut database).map_err(unreadable)?;
@@ -196,8 +196,9 @@ fn damaged(error: rusqlite::Error) -> Fault {
     }
 }
 
-/// The header gives the size of a page and the number of pages, so any cut is caught.
-fn copy_whole(mut input: Input<'_>, mut copy: &File) -> Result<(), Fault> {
+/// The header gives the size of a page and the number of pages, so any cut is caught, and so is a
+/// file that was joined to this one.
+fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result<(), Fault> {
     let mut header = [0; 100];
     input.read_exact(&mut header).map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => Fault::CutOff,
@@ -214,6 +215,13 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File) -> Result<(), Fault> {
         Err(Fault::Excess(format!("the library has over {} GiB", MAX_FILE_BYTES >> 30)))
     } else if length % page != 0 || (count_is_current && length < page * field(&header[28..32])) {
         Err(Fault::CutOff)
+    } else if count_is_current && field(&header[28..32]) > 0 && readers == Readers::Current {
+        let of_copy = |error| Fault::Disk(format!("its temporary copy cannot be used: {error}"));
+        copy.seek(SeekFrom::Start(page * field(&header[28..32]))).map_err(of_copy)?;
+        // SQLite may reserve room, which is blank.
+        let surplus = BufReader::new(copy).bytes().find(|byte| !matches!(byte, Ok(0)));
+        let joined = "more data follows the SQLite database; give joined libraries one by one";
+        surplus.transpose().map_err(of_copy)?.map_or(Ok(()), |_| Err(Fault::Io(joined.into())))
     } else {
         Ok(())
     }

@@ -177,6 +177,44 @@ fn no_mark_of_a_decoy_is_passed_over() {
 }
 
 #[test]
+fn a_proteins_name_is_no_mark() {
+    for name in ["REV_ARATH", "Rev_HXB2", "Decoy TRAIL receptor", "Reverse_transcriptase"] {
+        assert_eq!(read(mzspeclib(&format!("MS:1000886|protein name={name}"))), ["PEPK"]);
+        assert_eq!(
+            read(table("ModifiedPeptide,ProteinName", &[&format!("PEPK,{name}")])),
+            ["PEPK"]
+        );
+    }
+    for name in ["REV_P02769", "REV_ALBU_BOVIN", "DECOY_Albumin", "Reverse_sp|P1|A_B"] {
+        assert_eq!(read(mzspeclib(&format!("MS:1000886|protein name={name}"))), ["decoy"]);
+    }
+}
+
+#[test]
+fn a_decoy_mark_is_understood_or_a_fault() {
+    for (mark, wanted) in [("1.0", "decoy"), ("T", "decoy"), ("0.0", "PEPK"), ("WAHR", "WAHR")] {
+        for file in [
+            format!("BEGIN IONS\nPEPMASS=500\nCHARGE=2\nSEQ=PEPK\nDECOY={mark}\n200 5\nEND IONS\n"),
+            format!("Name: PEPK/2\nComment: Parent=500 Decoy={mark}\nNum peaks: 1\n200 5\n"),
+            mzspeclib(&format!("[1]MS:1003275|name=Decoy\n[1]MS:1003276|value={mark}")),
+        ] {
+            let found = &read(&file)[0];
+            assert!(found == wanted || mark == wanted && found.contains(mark), "{found}");
+            assert_eq!(read_by(Readers::Of030, &file), ["PEPK"]);
+        }
+    }
+}
+
+#[test]
+fn joined_databases_are_refused_but_blank_room_is_not() {
+    let (one, joined) = (blib(""), blib("").repeat(2));
+    let error = spectramesh_formats::read_library(&joined[..], "file").err().unwrap();
+    assert!(error.to_string().contains("one by one"));
+    assert_eq!(read_by(Readers::Of030, joined), read(&one));
+    assert_eq!(read([&one[..], &[0; 4096]].concat()), read(&one));
+}
+
+#[test]
 fn xml_does_not_pass_for_the_last_peaks_annotation() {
     for first in [
         mzspeclib("").trim_end(),
