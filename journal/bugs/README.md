@@ -552,6 +552,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | L25 | [From an open search's pepXML, a shifted peptide was saved as the plain one](L25-pepxml-loses-an-open-searchs-shift.md) |
 | L26 | [Joined mzIdentML files lost targets, and joined blibs their second part](L26-joined-files-lose-their-second-part.md) |
 | J17 | [An mzSpecLib's targets were dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
+| L13 | [A file that was uploaded as a form was saved anew at every repeat](L13-form-upload-doubles-a-file.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

@@ -109,6 +109,7 @@ pub async fn deposit(
 ) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
     upload::check_length(body.size_hint().lower())?;
     let curator = api.authorize(&headers)?;
+    upload::refuse_form(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
     let context = given.context(&api)?;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use api::Problem;
 use axum::body::{Body, BodyDataStream};
-use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use futures::StreamExt;
 use futures::stream::Fuse;
 use library::{Digest, TempFile};
@@ -23,6 +24,17 @@ const MAX_WRITE_BYTES: u64 = 2 << 20;
 pub struct Upload {
     pub digest: Digest,
     pub file: TempFile,
+}
+
+/// A form has a random boundary, so the file in it would get another digest at every repeat.
+pub fn refuse_form(headers: &HeaderMap) -> Result<(), Problem> {
+    let kind = headers.get(CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+    if kind.is_some_and(|it| it.starts_with(b"multipart/")) {
+        let detail =
+            "send the file itself as the body, and not a form: with curl, use --data-binary @FILE";
+        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail));
+    }
+    Ok(())
 }
 
 pub fn check_length(bytes: u64) -> Result<(), Problem> {
