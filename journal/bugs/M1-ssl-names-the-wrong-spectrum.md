@@ -1,18 +1,23 @@
-# M1, R6: `results.ssl` names the wrong spectrum, or none
+# M1, R6: `results.ssl` named the wrong spectrum, or none
 
-Found by independent testers of outside formats (M1) and of files (R6). It is open.
+Found by independent testers of outside formats (M1) and of files (R6).
 
-## How it shows
+## How it showed
 
-- An mzML has ids `index=N` with gaps, as msconvert leaves when it filters a run that came from an MGF. Of 150 rows, 136 name another peptide's spectrum, and 14 name none. Skyline would build a library with wrong peaks.
-- Waters' `function=2 process=0 scan=7` is written as `7`, which every function has. None of 150 rows is found, and our own reader refuses the file. `ScanNr` in `psms.pin` repeats in the same way.
-
-Neither Skyline nor BiblioSpec was run. The probe has BiblioSpec's rules, as read in its source: `index=N` is a place in the file, and a bare number is made into an id.
+For a filtered mzML with ids `index=N`, 136 of 150 rows named another peptide's spectrum. Waters' `function=2 process=0 scan=7` was written as `7`, which every function has.
 
 ## Cause
 
-By reading, `client/src/identification/ssl.rs` copies an id `index=N`, and cuts any id with `scan=` to that number. Writing `index=` with the spectrum's place should be right for all these files.
+The writer copied an id `index=N`, which BiblioSpec takes for a place, and cut any id with `scan=` to that number.
+
+## Fix
+
+`index=` is followed by the spectrum's place. A bare number is written only if the id says nothing else, and any other id is written whole. Neither Skyline nor BiblioSpec was run: the probe has the rules of BiblioSpec's source.
 
 ## Tests
 
-`ssl_names_the_wrong_spectrum.py`, and the case `ssl-of-a-waters-run`. [`run_cases.py`](../../checks/probes/readers/run_cases.py) runs the cases, and `testdata/file-cases/open.txt` lists them as expected to fail.
+The probe `ssl_names_the_wrong_spectrum` fails without the fix. The crate's test is `a_spectrum_is_named_as_bibliospec_finds_it`.
+
+## Cost
+
+Our own reader takes `index=N` for an id first, so a filtered run does not fit its `results.ssl` in `deposit`. Give it `psms.tsv`.

@@ -73,7 +73,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
-| M1, R6 | [`results.ssl` names the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
 | K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
 | R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
@@ -553,6 +552,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | L26 | [Joined mzIdentML files lost targets, and joined blibs their second part](L26-joined-files-lose-their-second-part.md) |
 | J17 | [An mzSpecLib's targets were dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
 | L13 | [A file that was uploaded as a form was saved anew at every repeat](L13-form-upload-doubles-a-file.md) |
+| M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

@@ -15,12 +15,20 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         let Some(sequence) = with_masses(&target.peptide) else { continue };
         let (scan, q_value) = (&spectrum.scan, spectrum.q_values.q_value);
         let file = printable(&files[scan.file].to_string_lossy()).into_owned();
-        // A scan that only a title gives may be none to Skyline.
-        let number = scan.number.filter(|_| scan.native_id.contains("scan="));
-        let scan = number.map_or_else(|| printable(&scan.native_id).into(), |it| it.to_string());
+        let scan = name_of(&scan.native_id, scan.position);
         writeln!(out, "{file}\t{scan}\t{}\t{sequence}\tGENERIC Q-VALUE\t{q_value}", target.charge)?;
     }
     Ok(())
+}
+
+/// BiblioSpec takes `index=N` for a place in the file, whatever the ids are. It makes a number into
+/// an id, which finds the spectrum only if the id has nothing else to tell.
+fn name_of(native_id: &str, position: u64) -> String {
+    match native_id.trim_start_matches("controllerType=0 controllerNumber=1 ").split_once('=') {
+        Some(("index", _)) => format!("index={position}"),
+        Some(("scan", number)) if number.parse::<u64>().is_ok() => number.to_owned(),
+        _ => printable(native_id).into(),
+    }
 }
 
 /// Such as `M[+58.005480]EK`, in which the first residue has the terminus's mass too. `None` if
@@ -36,4 +44,18 @@ fn with_masses(peptide: &str) -> Option<String> {
         added.map_or(letter.into(), |mass| format!("{letter}[{mass:+.6}]"))
     };
     Some(sequence.chars().zip(added).map(spell).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_spectrum_is_named_as_bibliospec_finds_it() {
+        for (id, wanted) in [
+            ("index=9", "index=4"),
+            ("controllerType=0 controllerNumber=1 scan=7", "7"),
+            ("function=2 process=0 scan=7", "function=2 process=0 scan=7"),
+        ] {
+            assert_eq!(super::name_of(id, 4), wanted);
+        }
+    }
 }
