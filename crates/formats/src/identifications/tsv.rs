@@ -269,7 +269,13 @@ impl Cells<'_> {
         // Spreadsheets and R write a whole number as `17.0` or `1e+05`.
         let whole = spectrum.replace(',', ".").parse().ok().filter(|it: &f64| it.fract() == 0.0);
         let whole = whole.filter(|_| numbers == Numbers::Scans).map(|scan| scan.to_string());
-        let (spectrum, references) = self.references(whole.unwrap_or_else(|| spectrum.to_owned()));
+        let (spectrum, mut references) =
+            self.references(whole.unwrap_or_else(|| spectrum.to_owned()));
+        // As in its pepXML, spectra without scans, such as a timsTOF's, are numbered by their places.
+        if self.columns.notation == Notation::FragPipe {
+            let number = references.iter().find_map(Reference::scan);
+            references.extend(number.map(Reference::Ordinal));
+        }
         let run = run.map_or_else(|| metadata.only_run.clone(), |run| run_path(&run));
         Match { run, spectrum, references, ..Match::default() }
     }
