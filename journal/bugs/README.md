@@ -553,6 +553,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J17 | [An mzSpecLib's targets were dropped for their protein name](J17-mzspeclib-protein-name-drops-targets.md) |
 | L13 | [A file that was uploaded as a form was saved anew at every repeat](L13-form-upload-doubles-a-file.md) |
 | M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
+| L20 | [A look-up refused a filter whose value has a semicolon](L20-lookup-refuses-a-semicolon.md) |
 | L5 | [Decoys of a blib and of an mzSpecLib were saved as targets](L5-decoys-of-mzspeclib-are-saved.md) |
 | K24 | [An XML file on one line that was joined to an MGF was passed over](K24-xml-on-one-line-is-passed-over.md) |
 | R5 | [A joined FASTA file merged two proteins](R5-joined-fasta-merges-two-proteins.md) |

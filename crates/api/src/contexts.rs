@@ -36,6 +36,16 @@ pub fn parse_filter<'a>(
     Ok(filter)
 }
 
+/// The conditions of a query parameter. A semicolon parts two, and a doubled one is a value's own.
+pub(crate) fn conditions_in(text: &str) -> Vec<String> {
+    let mut conditions = Vec::<String>::new();
+    for stretch in text.split(";;") {
+        let mut begun = conditions.pop().map_or_else(String::new, |it| it + ";");
+        conditions.extend(stretch.split(';').map(|piece| std::mem::take(&mut begun) + piece));
+    }
+    conditions
+}
+
 /// Adds the `others` that `contexts` lacks.
 pub fn add_contexts(contexts: &mut DepositContexts, others: DepositContexts) {
     for (lab, mut deposits) in others {

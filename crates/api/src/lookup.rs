@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::contexts::conditions_in;
 use crate::{Coverage, DepositContexts, Problem, SearchRequest, Status, parse_filter};
 
 pub const MAX_LOOKUP_SEQUENCES: usize = 2000;
@@ -34,7 +35,11 @@ pub struct LookupRequest {
 impl LookupRequest {
     /// Checks the options, and gives them as those of a search without spectra.
     pub fn options(&self) -> Result<SearchRequest, Problem> {
-        let filter = self.filter.as_ref().map(|text| parse_filter(text.split(';'))).transpose()?;
+        let filter = self
+            .filter
+            .as_ref()
+            .map(|text| parse_filter(conditions_in(text).iter().map(String::as_str)))
+            .transpose()?;
         let LookupRequest { deadline_ms, context, .. } = *self;
         let search = SearchRequest { deadline_ms, filter, context, ..SearchRequest::default() };
         search.options().map(|_| search)

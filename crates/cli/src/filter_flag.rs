@@ -29,6 +29,7 @@ impl FilterFlag {
 
     /// The same, for a look-up's query parameter.
     pub fn text(&self) -> Option<String> {
-        (!self.conditions.is_empty()).then(|| self.conditions.join(";"))
+        let escaped = Vec::from_iter(self.conditions.iter().map(|it| it.replace(';', ";;")));
+        (!escaped.is_empty()).then(|| escaped.join(";"))
     }
 }

@@ -45,7 +45,7 @@ def text_of(where: Where) -> str:
     lists = lists_of(where) or {}
     if not all(lists.values()):
         raise ValueError("where lists no value for a field; list one, or leave the field out")
-    return ";".join(f"{field}={value}" for field, values in lists.items() for value in values)
+    return ";".join(f"{field}={value}".replace(";", ";;") for field, values in lists.items() for value in values)
 
 
 def counts_of(labs: Sequence[Mapping[str, Any]], answer: Mapping[str, Any]) -> dict[str, list[ContextCount]]:
