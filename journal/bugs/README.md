@@ -9,6 +9,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
+| P42 | [`lab doctor` calls an unreadable file lost](P42-unreadable-backup-is-called-lost.md) |
+| P41 | [After a change of host, `admin found` does not say to revoke the old key](P41-found-is-silent-about-a-replaced-replica.md) |
+| P37 | [On an old folder, `join` ignores its flags](P37-join-ignores-its-flags-on-an-old-folder.md) |
+| P34 | [A lab whose disk refuses every write passes for well](P34-status-calls-a-lab-with-a-dead-disk-well.md) |
+| P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
+| P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -459,6 +465,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | M10 | [The guide's `/mnt/index` was read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | H10 | [A look-up with contexts covered a lab without a deposit that had a receipt](H10-look-up-lacks-a-saved-deposit.md) |
 | H13 | [After a restore, `/v1/peaks` gave another file's peaks](H13-peaks-of-an-abandoned-number.md) |
+| P31 | [Repeating a `join` that had failed overwrote another node's live key](P31-repeated-join-overwrites-a-live-key.md) |
+| P32 | [`admin log` hid the digest of `admin retire`](P32-admin-log-hides-a-digest.md) |
+| P38 | [`admin invite` overwrote another lab's invitation](P38-invite-overwrites-another-labs-invitation.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -18,6 +18,7 @@ use crate::files::other_owner_of;
 const FILE: &str = "acts.jsonl";
 /// A token has 64 hexadecimal digits. One that lost a few when it was copied is still easy to guess.
 const FEWEST_SECRET_DIGITS: usize = 33;
+const DIGEST_DIGITS: usize = 24;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Act {
@@ -42,6 +43,7 @@ impl Act {
     /// Takes out all that may be a token, and returns that. No command asks for a token, but one
     /// can be typed in place of any argument, and an error then repeats it.
     pub fn hide_tokens(&mut self) -> Vec<String> {
+        self.shorten_digests();
         let mut hidden = Vec::new();
         for text in self.command.iter_mut().chain(&mut self.outcome).chain(&mut self.subjects) {
             let may_be_secret = |digits: &&str| digits.len() >= FEWEST_SECRET_DIGITS;
@@ -53,6 +55,18 @@ impl Act {
             }
         }
         hidden
+    }
+
+    /// A digest looks like a token. Its start is enough to repeat the command, and opens nothing.
+    fn shorten_digests(&mut self) {
+        let mut follows_flag = false;
+        for word in &mut self.command {
+            let digits = word.strip_prefix("--digest=").or(follows_flag.then_some(word));
+            if let Some(digits) = digits.filter(|it| it.bytes().all(|b| b.is_ascii_hexdigit())) {
+                word.truncate(word.len() - digits.len() + DIGEST_DIGITS);
+            }
+            follows_flag = word == "--digest";
+        }
     }
 }
 

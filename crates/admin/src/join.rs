@@ -148,19 +148,20 @@ async fn join_again(
     config: &Path,
 ) -> anyhow::Result<JoinOutcome> {
     let NodeConfig { net: files, role, .. } = NodeConfig::load(config)?;
-    // A try that was cut short has passed this check, and may have left half a pair of files.
-    if !is_present(&application.key)? {
-        let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
-        let Identity { lab, name: node, serial, .. } = Endpoint::new(&files)?.identity().clone();
-        let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
-        ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
-        ensure!(
-            node == guest.identity().name,
-            "{} belongs to the node {node}, but this invitation is for {}; ask for one with \
+    // A try that was cut short may have left half a pair of files, so only the certificate is read.
+    let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
+    let Identity { lab, name: node, serial, .. } =
+        Identity::from_pem(&read_text(&files.certificate)?)?;
+    let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
+    ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
+    ensure!(
+        node == guest.identity().name,
+        "{} belongs to the node {node}, but this invitation is for {}; ask for one with \
              `--node {node} --replace`. Nothing was sent to the registrar.",
-            config.display(),
-            guest.identity().name
-        );
+        config.display(),
+        guest.identity().name
+    );
+    if !is_present(&application.key)? {
         if is_present(&application.request)? {
             return Ok(JoinOutcome::Repeated);
         }

@@ -218,7 +218,9 @@ impl Evidence<'_> {
         if !are_all_gone {
             let node = &seen.node.name;
             finding.advice += &format!(
-                " If the node is gone for good, run `spectramesh admin revoke-certificate {node}`."
+                " If the node is gone for good, run `spectramesh admin revoke-certificate {node}`. \
+                 The lab must then take it out of its other nodes' `peers`, or they would wait for it \
+                 after a power cut."
             );
         }
         finding

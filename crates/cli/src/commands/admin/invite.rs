@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use admin::{AdminFolder, InvitationTerms, Invited, Purpose};
+use admin::{AdminFolder, Invitation, InvitationTerms, Invited, Purpose};
+use anyhow::bail;
 
 #[derive(clap::Args)]
 pub struct Invite {
@@ -49,7 +50,7 @@ impl Invite {
         let Invite { lab, node, contact, region, leaf, host, registrar, days, out, .. } = self;
         let is_node_named = node.is_some();
         let node = node.unwrap_or_else(|| lab.clone());
-        let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
+        let out = out.map_or_else(|| usual_file(folder, &lab, &node), Ok)?;
         let terms =
             InvitationTerms { lab, node: node.clone(), is_node_named, contact, hosts: host, days };
         let invited = folder.invite(terms, said, registrar, leaf, region).await?;
@@ -61,6 +62,20 @@ impl Invite {
         );
         println!("  spectramesh join {} --dir DIR", out.file_name().unwrap_or_default().display());
         Ok(())
+    }
+}
+
+/// Nodes of different labs may bear one name, and another lab's file may not have been sent yet.
+fn usual_file(folder: &AdminFolder, lab: &str, node: &str) -> anyhow::Result<PathBuf> {
+    let path = PathBuf::from(format!("{node}.invitation"));
+    match Invitation::load(&path) {
+        Ok(other) if other.lab != lab && !folder.has_admitted(&other.lab, node)? => bail!(
+            "{} is an unused invitation for {}, so nobody was invited; name another file with --out, or \
+             delete that one if it has been sent",
+            path.display(),
+            other.lab
+        ),
+        _ => Ok(path),
     }
 }
 
