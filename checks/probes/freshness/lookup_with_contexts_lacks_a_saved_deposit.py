@@ -29,13 +29,13 @@ with staged("--labs", 1, "--network-faults") as mesh:
 
     for old in (1, 3, 5):  # The gateway's own question to the labs can come first, and hide the bug.
         need("a deposit", mesh.deposit(0, library([old]).encode()) == 201)
-        until("it is found", lambda: all(look_up(each, old)[1] for each in mesh.layout["gateways"]))
+        until("it is found", lambda old=old: all(look_up(each, old)[1] for each in mesh.layout["gateways"]))
         cut_off(mesh, gateways, replicas + mesh.nodes("aggregator"))
         need("the next deposit", mesh.deposit(0, library([old + 1]).encode()) == 201)
         time.sleep(11)
         need("the withdrawal of the first", mesh.at_lab(0, f"/v1/deposits/{old}", method="DELETE")[0] == 200)
         cut_off(mesh, gateways, replicas)
-        answers = list(ThreadPoolExecutor().map(lambda each: look_up(each, old + 1), mesh.layout["gateways"]))
+        answers = list(ThreadPoolExecutor().map(lambda each, old=old: look_up(each, old + 1), mesh.layout["gateways"]))
         print(f"over 11 s after the receipt of deposit {old + 1}, each gateway's count of the lab, and the holders of its peptide: {answers}")
         if any(count <= old or not holders for count, holders in answers):
             sys.exit(1)
