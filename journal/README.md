@@ -41,6 +41,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
 | [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
+| [keepers.md](keepers.md) | Whom a restored directory waits for |
 | [labs-that-go-back.md](labs-that-go-back.md) | Whom a lab waits for after a restore, and who keeps what it has lost |
 | [two-histories.md](two-histories.md) | Whose record keeps a number that was given twice, and when an operator must say |
 | [one-reading-for-a-number.md](one-reading-for-a-number.md) | How nodes tell two readings of a run apart, although these have one digest |

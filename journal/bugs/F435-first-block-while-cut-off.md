@@ -15,7 +15,10 @@ Leaves and gateways rule a lab out by its bins or ceilings if its latest word wa
 
 ## Fix
 
-There is none yet. To a gateway, a silent lab that has just blocked someone looks exactly like one that has not. So either no silent lab is ever ruled out, or the block cannot count during the cut.
+There is none while a silent lab may be ruled out by its bins. Take two runs in which a lab that blocks nobody is cut off from every other node. In the second, its curator then blocks a researcher.
+No other node gets a different message, so a gateway answers that researcher alike in both. In the first run it covers the lab for a precursor that the lab lacks, and cannot for one that it has. So it tells them apart in the second run too.
+
+The cure of [F395](F395-retirement-misses-a-cut-off-lab.md) does not carry over. An administrator has a key of the mesh, and a curator has only a token for the lab's own node.
 
 | Idea | Why not |
 |---|---|

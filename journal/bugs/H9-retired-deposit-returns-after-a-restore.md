@@ -1,21 +1,24 @@
 # H9: A retired deposit is searched again after a restore
 
-It was found by an independent tester of the core. It is open.
+It was found by an independent tester of the core.
 
 ## How it shows
 
 A lab is cut off, and `admin retire` exits with 0. The directory is restored from a backup that is older than the deposit, and a gateway restarts. The lab reaches its leaves again, but not yet the directory. That gateway's answers are `complete`, and have the retired deposit's hit, until the lab reaches the directory.
 
-## Suspected cause
+## Cause
 
-The retirement is given back by its digest alone, which has no number in the restored directory. So the lab does not count as unplaced (`directory/change_feed.rs`), and the new era's notice lists nothing (`directory/state/notices.rs`). The lab vouches for its deposits, and is believed.
+The retirement was given back by its digest alone, which had no number in the restored directory. So gateways took it for placed, and the new era's notice listed nothing. The lab vouched for its deposits, and was believed.
 
-## Leads
+The probe had passed since the fix of [K3](K3-forgetful-lab-is-covered.md), with the lab as `behind`. The cause was still there, as the test below shows.
 
-The tester restarted the gateway on its own disk. Since the fix of [K3](K3-forgetful-lab-is-covered.md), such a gateway remembers the lab, and lists it as `behind`. The cause remains, so the probe now empties that disk. This is not [F395](F395-retirement-misses-a-cut-off-lab.md), since the gateway reads the directory all along.
+## Fix
+
+At level 16, the directory records that a retirement of this lab came back without its deposit. Gateways then list the lab as `unproven` while it has not confirmed its records, since confirming brings the number back.
+
+The record is never taken back, because a later restore could lose the number again. So after each later restart of the directory, that lab is missing until it has confirmed, and cannot vouch instead.
 
 ## Tests
 
-`checks/probes/removals/retired_deposit_returns_after_a_restore.py` is expected to fail, and its control to pass.
-
-It failed on 0.3.0, and has passed in three runs since the fix of [K3](K3-forgetful-lab-is-covered.md), with the lab as `behind`. Nobody has traced whether that mends the cause or only hides it, so the bug stays open.
+- `a_lab_whose_retirement_has_no_number_is_withheld_until_it_confirms`, in `crates/directory/src/tests/keepers.rs`
+- `checks/probes/removals/retired_deposit_returns_after_a_restore.py`

@@ -12,7 +12,11 @@ The key is made once, and never changed.
 
 ## Leads
 
-With a new key, a backup could not take back any later revocation, unless the old key vouches for the new one.
+A new key alone is no cure. A backup from before the revocation has only the old key, and must take back later records. If the old key vouches for the new one, the thief can have it vouch for one of their own.
+That backup has no secret that the thief lacks, so no seal can tell the two apart.
+
+That does not show that there is no cure. [Keepers](../keepers.md) give the backup a second source: it could take a new key only from half of them, and the old key could count only for records from before the change.
+A directory that has not been restored could refuse the old key at once. But the new key would have to reach the backup without keepers or the thief reading it, so seals would have to become signatures. Nobody has built this.
 
 ## Tests
 

@@ -18,20 +18,15 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
-| K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
-| H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
-| G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
-| O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
 | K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
-| K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
@@ -57,7 +52,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
-| T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
@@ -105,7 +99,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
-| F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
 
 ## Fixed
 
@@ -128,6 +121,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | I1, I2 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
 | I3, I5, I6 | [Wild types and known peptides were confident variants](I3-known-peptides-are-confident-variants.md) |
 | I4, I7, I8, I10, K27 | [Proteins were claimed without evidence of their own](I4-proteins-are-claimed-without-evidence.md) |
+| K14, K15 | [After a restore, a receipt is given for a deposit that is then removed](K14-receipt-before-a-removal-returns.md) |
+| H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
+| G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
+| O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
+| K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
+| T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
+| F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
 | Y1, Y7 | [True variants were refuted by their own isotope peaks, and a held peptide still passed for a variant](Y1-isotope-peaks-refute-true-variants.md) |
 | Y2, Y4, Y6 | [`follow` printed a withdrawn match, lost contexts at a stop, and withheld a match](Y2-follow-prints-from-a-stale-round.md) |
 | Y3, Y5 | [The rule for short peptides lost true proteins, and gave a host's peptide to a pathogen](Y3-short-pieces-lose-true-proteins.md) |

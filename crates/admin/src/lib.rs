@@ -24,8 +24,8 @@ mod purpose;
 mod registrar;
 mod releases;
 mod researchers;
-mod retiring;
 mod revoking;
+mod spreading;
 mod tree;
 
 pub use acts::{Act, ActLog};

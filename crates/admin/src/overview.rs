@@ -138,7 +138,7 @@ fn replica_line(
         Ok(status) => {
             let waiting = Some(format!("waiting for {}", status.waiting_for));
             match status.phase {
-                Phase::Leading => ("leading", None),
+                Phase::Leading => ("leading", waiting.filter(|_| status.awaits_keepers())),
                 Phase::Following => ("following", None),
                 Phase::Joining => ("joining", waiting),
                 Phase::Leaderless => ("leaderless", waiting),

@@ -60,7 +60,8 @@ impl AdminFolder {
     /// It also learns where the replicas are, and asks again if one has moved.
     pub(crate) async fn hear_through(&self, hearing: &Hearing, endpoint: &Endpoint) {
         hearing.ask().await;
-        if hearing.chart().await.is_some_and(|chart| self.follow_replicas(&chart)) {
+        let chart = hearing.chart().await.inspect(|chart| self.note_aggregators(chart));
+        if chart.is_some_and(|chart| self.follow_replicas(&chart)) {
             hearing.ask().await;
         }
         self.remember(endpoint.revoked());

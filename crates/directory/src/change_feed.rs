@@ -31,6 +31,7 @@ pub struct ChangeFeed {
     labs: BTreeSet<LabId>,
     listed: BTreeSet<Revocation>,
     unplaced: Vec<SealedRevocation>,
+    unconfirmed: BTreeSet<LabId>,
     /// Ends once the directory has taken all the unplaced.
     giving_back: JoinSet<()>,
     /// Ends with all changes, if the pages so far may have lacked one.
@@ -41,7 +42,7 @@ pub struct ChangeFeed {
 impl ChangeFeed {
     pub fn new(directory: DirectoryClient, held: Arc<HeldRevocations>) -> ChangeFeed {
         let (cursor, labs, listed, unplaced, giving_back) = Default::default();
-        let (rereading, reread) = Default::default();
+        let (unconfirmed, rereading, reread) = Default::default();
         ChangeFeed {
             directory,
             held,
@@ -49,6 +50,7 @@ impl ChangeFeed {
             labs,
             listed,
             unplaced,
+            unconfirmed,
             giving_back,
             rereading,
             reread,
@@ -138,13 +140,26 @@ impl ChangeFeed {
         self.cursor = page.cursor;
         self.held.end_foreign_exclusions(page.cursor.era, &page.revocations);
         self.labs.extend(page.labs.iter().map(|lab| lab.id));
-        let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
+        for lab in &page.labs {
+            match lab.is_confirmed {
+                true => self.unconfirmed.remove(&lab.id),
+                false => self.unconfirmed.insert(lab.id),
+            };
+        }
+        let retirements = page.revocations.iter().filter(|one| {
+            retired_at(one).is_some() || matches!(one.revocation, Revocation::Unplaced(_))
+        });
         self.listed.extend(retirements.map(|one| one.revocation.clone()));
     }
 
     /// The labs that must not be searched, as of the last page.
     pub fn unplaced_labs(&self) -> BTreeSet<LabId> {
-        self.unplaced.iter().filter_map(retired_at).collect()
+        let unnumbered = self
+            .unconfirmed
+            .iter()
+            .copied()
+            .filter(|lab| self.listed.contains(&Revocation::Unplaced(*lab)));
+        self.unplaced.iter().filter_map(retired_at).chain(unnumbered).collect()
     }
 
     /// Begins that, and says whether anything is missing.
@@ -169,8 +184,5 @@ impl ChangeFeed {
 }
 
 fn retired_at(sealed: &SealedRevocation) -> Option<LabId> {
-    match sealed.revocation {
-        Revocation::Retirement(lab, _) => Some(lab),
-        _ => None,
-    }
+    sealed.revocation.retired_at()
 }

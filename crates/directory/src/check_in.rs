@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use net::{Endpoint, Role};
 use tokio::time::Instant;
 
-use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
+use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus, Revocation, keepers};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
 /// stalled replica can go unnoticed. Giving one up takes 2 s more, and a node must get past two of
@@ -52,6 +52,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     let (mut cursor, mut has_failed) = (None::<Cursor>, false);
     // Where the last page ended if it was full, and what it and those before it have listed.
     let (mut resumes_at, mut listed) = (None::<Cursor>, Vec::new());
+    let (is_keeper, mut is_open) = (keepers::is_keeper(endpoint.identity().role), false);
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let mut report = NodeStatus { build: endpoint.build(), ..report() };
@@ -77,22 +78,44 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                     tracing::error!("{}", crate::WENT_BACK);
                     let _ = directory.report_loss().await;
                 }
-                held.save().await;
-                if from.era != heard.cursor.era {
-                    listed.clear();
+                let (era, is_first_page) = (heard.cursor.era, resumes_at.is_none());
+                let brings = |record| heard.revocations.iter().any(|one| one.revocation == record);
+                if from.era != era {
+                    (listed, is_open) = (Vec::new(), false);
+                    held.note_handover(era, None);
+                } else if is_keeper && is_first_page {
+                    // Below that level, an aggregator was told of only some records.
+                    if brings(Revocation::Level(keepers::LEVEL)) || held.take_strays() {
+                        cursor = None;
+                        continue;
+                    }
                 }
+                is_open |= brings(Revocation::Opened(era));
+                let is_same_era = cursor.is_some_and(|seen| seen.era == era);
+                if is_open && is_same_era && !heard.revocations.is_empty() {
+                    held.note_whole(heard.cursor);
+                }
+                held.save().await;
                 resumes_at = heard.is_full().then_some(heard.cursor);
                 listed.extend(heard.revocations);
                 if resumes_at.is_some() {
                     continue;
                 }
                 let listed = std::mem::take(&mut listed);
-                let is_same_era = cursor.is_some_and(|seen| seen.era == heard.cursor.era);
-                if is_same_era || directory.give_back(&held.missing_from(&listed)).await.is_ok() {
-                    cursor = Some(heard.cursor);
-                } else {
-                    tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await;
+                if !is_same_era {
+                    let missing = held.missing_from(&listed);
+                    held.note_handover(era, Some(&missing));
+                    if directory.give_back(&missing).await.is_err() {
+                        tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await;
+                        continue;
+                    }
+                    held.note_handover(era, Some(&[]));
+                    if is_open {
+                        held.note_whole(heard.cursor);
+                        held.save().await;
+                    }
                 }
+                cursor = Some(heard.cursor);
             }
             Err(_) => tokio::time::sleep_until(began + jitter(PAUSE_AFTER_FAILURE)).await,
         }

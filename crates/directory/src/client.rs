@@ -4,6 +4,7 @@ pub mod absentees;
 mod administering;
 mod bars;
 mod glancing;
+mod keepers;
 mod losses;
 mod own_lab;
 mod registering;

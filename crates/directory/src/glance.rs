@@ -90,6 +90,9 @@ impl Revocation {
             }
             // It is recorded before its token, so a gateway that lacks it lacks the token too.
             Revocation::Expiry(..) => Some(Vec::new()),
+            Revocation::Panels(..) | Revocation::Opened(_) => Some(Vec::new()),
+            // The labs are counted.
+            Revocation::Member(..) => Some(Vec::new()),
             _ => None,
         }
     }

@@ -4,15 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use net::{Endpoint, Revoked};
 use spectra::LabId;
+use tokio::sync::watch;
 
+use crate::keepers::Word;
 use crate::revocation::{Seal, expiry_of, in_force, level_of};
 use crate::storage::file;
-use crate::{Era, Exclusion, Hearing, Loss, Losses, Replicas, Revocation, SealedRevocation};
+use crate::{
+    Cursor, Era, Exclusion, Hearing, Loss, Losses, Replicas, Revocation, SealedRevocation,
+};
 
 /// A slower write goes on by itself, so that the node still hears of the next revocation in time.
 const WAIT_FOR_THE_DISK: Duration = Duration::from_secs(1);
@@ -22,13 +26,22 @@ pub struct HeldRevocations {
     endpoint: Endpoint,
     path: PathBuf,
     contents: Mutex<KnownSeals>,
+    /// What the node can say as a keeper.
+    pub(crate) word: watch::Sender<Word>,
+    enforcer: OnceLock<Enforcer>,
 }
+
+type Enforcer = Box<dyn Fn(&HeldRevocations, &[&Revocation]) + Send + Sync>;
 
 #[derive(Default)]
 struct KnownSeals {
     seals: BTreeMap<Revocation, Seal>,
     /// Whom the node turned away after its last hearing. It has no seals, and is never given back.
     heard: Revoked,
+    /// See [`Word::saved`], which this becomes once it is on the disk.
+    whole_up_to: Option<Cursor>,
+    /// A neighbour has passed on a record of another era, which the directory may lack.
+    has_strays: bool,
     is_unsaved: bool,
     is_saving: bool,
 }
@@ -46,17 +59,24 @@ impl HeldRevocations {
         let mut records = file::body(&bytes)?.1;
         let seals = file::take_record(&mut records);
         let heard = file::take_record(&mut records).unwrap_or_default();
+        let whole_up_to = file::take_record(&mut records).unwrap_or_default();
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
-        let contents =
-            KnownSeals { seals: seals.unwrap_or_default(), heard, ..KnownSeals::default() };
+        let contents = KnownSeals {
+            seals: seals.unwrap_or_default(),
+            heard,
+            whole_up_to,
+            ..KnownSeals::default()
+        };
         endpoint.shut_out(contents.shut_out());
         endpoint.level().hear(level_of(&contents.seals));
         endpoint.suspect(contents.heard.clone());
         let hearing = Hearing::new(endpoint, replicas);
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
-        let held = Arc::new(HeldRevocations { endpoint, path, contents });
+        let word = watch::Sender::new(Word { saved: whole_up_to, ..Word::default() });
+        let held =
+            Arc::new(HeldRevocations { endpoint, path, contents, word, enforcer: OnceLock::new() });
         let saver = held.clone();
         hearing.before_serving(move || saver.clone().save_what_was_heard());
         Ok(held)
@@ -83,16 +103,55 @@ impl HeldRevocations {
         self.save().await;
     }
 
-    /// Takes in what the directory says. It reaches the disk at the node's next check-in.
-    pub fn merge(&self, heard: &[SealedRevocation]) {
+    /// `enforce` is given all new records before anybody is told that the node has them.
+    pub fn enforce_with(
+        &self,
+        enforce: impl Fn(&HeldRevocations, &[&Revocation]) + Send + Sync + 'static,
+    ) {
+        assert!(self.enforcer.set(Box::new(enforce)).is_ok(), "a node has one enforcer");
+    }
+
+    /// Takes in what the directory says, and tells whether any of it was new. It reaches the disk at
+    /// the node's next check-in.
+    pub fn merge(&self, heard: &[SealedRevocation]) -> bool {
         let mut contents = self.contents();
-        let new = heard.iter().filter(|sealed| contents.insert(sealed)).count();
-        if new > 0 {
-            tracing::info!(new, "heard of revocations");
-            contents.is_unsaved = true;
-            self.endpoint.shut_out(contents.shut_out());
-            self.endpoint.level().hear(level_of(&contents.seals));
+        let new = heard.iter().filter(|sealed| contents.insert(sealed));
+        let new = Vec::from_iter(new.map(|sealed| &sealed.revocation));
+        if new.is_empty() {
+            return false;
         }
+        tracing::info!(new = new.len(), "heard of revocations");
+        contents.is_unsaved = true;
+        self.endpoint.shut_out(contents.shut_out());
+        self.endpoint.level().hear(level_of(&contents.seals));
+        drop(contents);
+        self.enforcer.get().inspect(|enforce| enforce(self, &new));
+        true
+    }
+
+    pub(crate) fn has_opened(&self, era: Era) -> bool {
+        self.contents().seals.contains_key(&Revocation::Opened(era))
+    }
+
+    /// A keeper has merged every record up to the cursor. Before its era has opened, that proves nothing.
+    pub(crate) fn note_whole(&self, cursor: Cursor) {
+        let mut contents = self.contents();
+        (contents.whole_up_to, contents.is_unsaved) = (Some(cursor), true);
+    }
+
+    /// `left` is what the node has still to hand over in the era, once it knows that.
+    pub(crate) fn note_handover(&self, era: Era, left: Option<&[SealedRevocation]>) {
+        let owes =
+            left.and_then(|left| left.iter().map(|one| one.revocation.retired_at()).collect());
+        self.word.send_modify(|word| (word.era, word.owes) = (era, owes));
+    }
+
+    pub(crate) fn note_strays(&self) {
+        self.contents().has_strays = true;
+    }
+
+    pub(crate) fn take_strays(&self) -> bool {
+        std::mem::take(&mut self.contents().has_strays)
     }
 
     /// A directory cannot name the exclusions that were sealed with another key, as before it began
@@ -177,6 +236,10 @@ impl HeldRevocations {
             let mut bytes = file::header();
             file::push_record(&mut bytes, &contents.seals);
             file::push_record(&mut bytes, &contents.heard);
+            let saved = contents.whole_up_to;
+            if saved.is_some() {
+                file::push_record(&mut bytes, &saved);
+            }
             drop(contents);
             let written = file::replace(&self.path, &bytes);
             contents = self.contents();
@@ -185,6 +248,7 @@ impl HeldRevocations {
                 contents.is_unsaved = true;
                 break;
             }
+            self.word.send_if_modified(|word| std::mem::replace(&mut word.saved, saved) != saved);
         }
         contents.is_saving = false;
     }

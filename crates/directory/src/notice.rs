@@ -1,13 +1,127 @@
-//! A *notice* tells a lab that is cut off from the directory of the administrator's retirements.
+//! A *notice* tells a node that is cut off from the directory of the administrator's removals.
 //!
 //! A replica signs it with the key of its certificate. So any node can pass it on, and none can make
-//! one up. A replayed one can only name files that the directory has once retired.
+//! one up. A replayed one can only name what the directory has once removed.
 
-use net::{Endpoint, Signed};
+use net::{Endpoint, Identity, Role, Signed};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::{DirectoryError, Era, extend_running_hash};
+use crate::keepers::{Word, is_keeper};
+use crate::{DirectoryError, Era, SealedRevocation, extend_running_hash};
+
+/// Level 15 knows only retirements, which have no tag. No lab's id begins with these bytes, so its
+/// nodes ignore what does.
+const TAGGED: [u8; 5] = [0xff; 5];
+
+/// What nodes pass on to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    Retirements(RetirementNotice),
+    /// The keys, tokens and rights that were taken away in one stretch of revisions, up to this one.
+    Removals {
+        era: Era,
+        revision: u64,
+        records: Vec<SealedRevocation>,
+    },
+    /// This era waits for its keepers.
+    Closed(Era),
+    /// The keeper of this name answers that, and signs it itself.
+    Word(String, Word),
+}
+
+/// Within an era, a later notice on a topic takes the place of an earlier one.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Retirements(LabId),
+    Removals { stretch: u64 },
+    Closed,
+    Word(String),
+}
+
+impl Topic {
+    pub fn is_removals(&self) -> bool {
+        matches!(self, Topic::Removals { .. })
+    }
+}
+
+impl Notice {
+    /// So many of the longest records fit in a notice.
+    pub(crate) const STRETCH: u64 = 16;
+    /// Only so many notices of removals are passed on, since each new link is sent them all.
+    pub(crate) const MAX_STRETCHES: usize = 64;
+
+    /// Labs are many, and some have thin lines.
+    pub(crate) fn max_stretches_at(role: Role) -> usize {
+        if role == Role::Lab { 8 } else { Notice::MAX_STRETCHES }
+    }
+
+    /// The retirements that it brings this lab, if any.
+    pub fn for_lab(&self, lab: LabId) -> Option<&RetirementNotice> {
+        match self {
+            Notice::Retirements(notice) if notice.lab == lab => Some(notice),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn era(&self) -> Era {
+        match self {
+            Notice::Retirements(RetirementNotice { era, .. })
+            | Notice::Removals { era, .. }
+            | Notice::Closed(era)
+            | Notice::Word(_, Word { era, .. }) => *era,
+        }
+    }
+
+    pub(crate) fn topic(&self) -> Topic {
+        match self {
+            Notice::Retirements(notice) => Topic::Retirements(notice.lab),
+            Notice::Removals { revision, .. } => {
+                Topic::Removals { stretch: revision / Notice::STRETCH }
+            }
+            Notice::Closed(_) => Topic::Closed,
+            Notice::Word(keeper, _) => Topic::Word(keeper.clone()),
+        }
+    }
+
+    pub(crate) fn revision(&self) -> u64 {
+        match self {
+            Notice::Retirements(RetirementNotice { revision, .. })
+            | Notice::Removals { revision, .. } => *revision,
+            Notice::Closed(_) | Notice::Word(..) => 0,
+        }
+    }
+
+    pub(crate) fn may_come_from(&self, signer: &Identity) -> bool {
+        match self {
+            Notice::Word(keeper, _) => is_keeper(signer.role) && *keeper == signer.name,
+            _ => signer.role == Role::Directory,
+        }
+    }
+
+    /// The bytes that nodes pass on.
+    pub(crate) fn sign(&self, own: &Endpoint) -> Result<Vec<u8>, DirectoryError> {
+        let content = match self {
+            Notice::Retirements(notice) => postcard::to_stdvec(notice),
+            _ => postcard::to_extend(self, TAGGED.to_vec()),
+        };
+        let signed = own.sign(content.expect("a notice is plain data"))?;
+        Ok(postcard::to_stdvec(&signed).expect("so is a signature"))
+    }
+
+    /// What such bytes claim. The signature is not checked here.
+    pub(crate) fn read(bytes: &[u8]) -> Option<(Notice, Signed)> {
+        let signed: Signed = postcard::from_bytes(bytes).ok()?;
+        Some((Notice::in_content(&signed.content)?, signed))
+    }
+
+    pub(crate) fn in_content(content: &[u8]) -> Option<Notice> {
+        match content.strip_prefix(&TAGGED) {
+            Some(tagged) => postcard::from_bytes(tagged).ok(),
+            None => postcard::from_bytes(content).ok().map(Notice::Retirements),
+        }
+    }
+}
 
 /// The end of a lab's list of retired deposits, with its own withdrawals, since pins depend on the order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,16 +147,6 @@ impl RetirementNotice {
 
     /// The bytes that nodes pass on.
     pub fn sign(&self, replica: &Endpoint) -> Result<Vec<u8>, DirectoryError> {
-        let content = postcard::to_stdvec(self).expect("a notice is plain data");
-        let signed = replica
-            .sign(content)
-            .map_err(|error| DirectoryError::Unavailable(error.to_string()))?;
-        Ok(postcard::to_stdvec(&signed).expect("so is a signature"))
-    }
-
-    /// What such bytes claim. The signature is not checked here.
-    pub(crate) fn read(bytes: &[u8]) -> Option<(RetirementNotice, Signed)> {
-        let signed: Signed = postcard::from_bytes(bytes).ok()?;
-        Some((postcard::from_bytes(&signed.content).ok()?, signed))
+        Notice::Retirements(self.clone()).sign(replica)
     }
 }

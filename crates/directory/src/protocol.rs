@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{History, LabId};
 
 use crate::glance::{Agreement, Census, Glance};
+use crate::keepers::{Awaited, KeeperCall};
 use crate::state::{Amendment, Command, LabChange};
 use crate::tree::{Chart, DrainState, Orders, Registration};
 use crate::{
@@ -63,6 +64,8 @@ pub enum Request {
     Vouch { since: Era, era: Era, labs: Vec<LabId> },
     NumbersInDoubt,
     Bars { after: Option<[u8; 32]> },
+    Keepers(KeeperCall),
+    Notices,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,6 +91,20 @@ pub enum Reply {
     OwnLab(Box<OwnLab>),
     NumbersInDoubt(Option<Range<u32>>),
     Bars(Era, Vec<[u8; 32]>),
+    Awaited(Awaited),
+    Notices(Vec<Vec<u8>>),
+}
+
+impl Reply {
+    /// Leaves out the records that the caller cannot read. One that is too old must still hear of the level.
+    pub fn in_version(mut self, version: u16) -> Reply {
+        if let Reply::News(News { revocations, .. }) | Reply::Delta(Delta { revocations, .. }) =
+            &mut self
+        {
+            revocations.retain(|one| one.revocation.level() <= version);
+        }
+        self
+    }
 }
 
 pub type Response = Result<Reply, DirectoryError>;

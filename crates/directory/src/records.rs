@@ -323,10 +323,19 @@ pub struct ReplicaStatus {
     pub last_log_index: u64,
     pub applied_index: u64,
     pub revision: u64,
-    /// What it waits for, in words, unless it is leading or following.
+    /// What it waits for, in words. One that is leading or following can wait only for keepers.
     pub waiting_for: String,
     pub build: Build,
     pub vitals: Vitals,
+}
+
+impl ReplicaStatus {
+    /// Whether it is well, and its era is still closed. An older replica may have a stale note.
+    pub fn awaits_keepers(&self) -> bool {
+        self.phase.is_serving()
+            && !self.waiting_for.is_empty()
+            && self.build.supports(crate::keepers::LEVEL)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,12 +3,13 @@
 //! The directory seals each record that it hands out. So any node can give one back after a
 //! restore, and none can make one up. `docs/design/removals.md` has the rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use net::{Level, Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
+use crate::keepers::{self, Panel, Panels};
 use crate::{Era, Stamp};
 
 /// Snapshots of every release hold this type: add variants at the end, and change no field.
@@ -44,6 +45,15 @@ pub enum Revocation {
     /// The mesh has reached this [level](net::Level), so its nodes can no longer go back to a release
     /// that lacks it.
     Level(u16),
+    /// A lab of this name has joined, so no answer is complete without it.
+    Member(LabId, String),
+    /// These panels of [keepers](crate::keepers) take the place of all that have a lower number.
+    Panels(u64, BTreeSet<Panel>),
+    /// Enough keepers have handed over their records in this era.
+    Opened(Era),
+    /// A retirement of this lab came back without its deposit. No gateway can tell which number that
+    /// had, so the lab is searched only while it has confirmed its records.
+    Unplaced(LabId),
 }
 
 /// A removal that the administrator can undo.
@@ -58,12 +68,22 @@ pub enum Exclusion {
     Dismissal(String),
 }
 
+impl From<Panels> for Revocation {
+    fn from(Panels { number, all }: Panels) -> Revocation {
+        Revocation::Panels(number, all)
+    }
+}
+
 impl Revocation {
     /// The level that brought it.
     pub(crate) fn level(&self) -> u16 {
         match self {
             Revocation::Excluded(Exclusion::Dismissal(_), _)
             | Revocation::Lifted(Exclusion::Dismissal(_), _) => Level::SECOND,
+            Revocation::Member(..)
+            | Revocation::Panels(..)
+            | Revocation::Opened(_)
+            | Revocation::Unplaced(_) => keepers::LEVEL,
             _ => Level::FIRST,
         }
     }
@@ -91,6 +111,14 @@ impl Revocation {
             Revocation::Name(name, below) => revoked.add_name(name.clone(), *below),
             Revocation::Lab(id) => revoked.labs.extend([id]),
             _ => {}
+        }
+    }
+
+    /// The lab of which it retires a deposit.
+    pub(crate) fn retired_at(&self) -> Option<LabId> {
+        match self {
+            Revocation::Retirement(lab, _) => Some(*lab),
+            _ => None,
         }
     }
 

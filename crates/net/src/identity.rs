@@ -181,7 +181,7 @@ fn checked_name(name: &str) -> Result<&str> {
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Service {
-    /// A gateway, an aggregator or a lab dials an aggregator.
+    /// A gateway, an aggregator or a lab dials an aggregator. So does an administrator, with notices.
     Search,
     /// Any member dials a directory replica.
     Directory,
@@ -199,7 +199,10 @@ impl Service {
         let allowed = match self {
             Self::Search => {
                 acceptor.role == Role::Aggregator
-                    && matches!(dialer.role, Role::Gateway | Role::Aggregator | Role::Lab)
+                    && matches!(
+                        dialer.role,
+                        Role::Gateway | Role::Aggregator | Role::Lab | Role::Admin
+                    )
             }
             Self::Directory => acceptor.role == Role::Directory && dialer.role != Role::Guest,
             Self::Enrolment => acceptor.role == Role::Admin,

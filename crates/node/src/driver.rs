@@ -71,7 +71,7 @@ impl Downlink {
 
     /// A lab is sent only its own.
     fn pass_on(&mut self, posted: &PostedNotice) {
-        if [ChildKind::Aggregator, ChildKind::Lab(posted.notice.lab)].contains(&self.kind) {
+        if !matches!(self.kind, ChildKind::Lab(lab) if posted.notice.for_lab(lab).is_none()) {
             send_notice(&mut self.sender, posted);
         }
     }

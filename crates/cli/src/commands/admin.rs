@@ -7,6 +7,7 @@ mod invite;
 mod log;
 mod metrics;
 mod raise_level;
+mod removal;
 mod researchers;
 mod retire;
 
@@ -98,6 +99,8 @@ enum Task {
     /// Put researchers in a group, which labs can then allow, trust or block as a whole.
     AddToGroup(Members),
     /// Take researchers out of a group.
+    ///
+    /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     RemoveFromGroup(Members),
     /// List the groups and their researchers.
     Groups {
@@ -106,16 +109,24 @@ enum Task {
         json: bool,
     },
     /// Revoke a researcher's token, and take them out of all groups.
+    ///
+    /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     RevokeResearcher { name: String },
     /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
+    ///
+    /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     SuspendLab(LabToRemove),
     /// End a lab's suspension.
     ReinstateLab { name: String },
     /// Do what `lab settle --accept-loss` does, for a lab whose release lacks that.
     AcceptLoss { name: String },
     /// Remove a lab from the mesh permanently, with all its nodes.
+    ///
+    /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     RevokeLab(LabToRemove),
     /// Shut one node out permanently, and cancel any invitation in its name.
+    ///
+    /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     RevokeCertificate {
         /// The node's name, which covers all its keys so far, or one certificate's file or serial
         /// number, or an unused invitation's file.
@@ -123,7 +134,8 @@ enum Task {
     },
     /// Give up a deposit that cannot be restored. Answers then list it as retired.
     ///
-    /// Exits with 3 if the retirement is recorded, but nodes that have not heard could still give hits.
+    /// Exits with 3 if the retirement is recorded, but nodes that have not heard could still give hits,
+    /// or too few nodes have saved it.
     Retire(retire::Retirement),
     /// Move all labs or leaves off an aggregator or a region, so that stopping it costs nothing.
     ///
@@ -141,11 +153,18 @@ enum Task {
     /// try to bring the slots back: one on an empty disk will do. This command goes on without
     /// them. Afterwards, empty a lost slot's disk before it starts again, and repeat the latest
     /// `admin` commands. The labs record their deposits again by themselves.
+    ///
+    /// The directory then waits until half of the gateways and aggregators have handed over the
+    /// removals that they have saved. `spectramesh status` names those that it waits for.
     Recover {
         /// A slot to continue without. Repeat the flag for several, or leave it out to accept a
         /// majority of empty disks, or a backup whose log is of no use.
         #[arg(long, value_name = "SLOT")]
         without: Vec<usize>,
+        /// Stop waiting for the gateways and aggregators that are silent, and count on the others
+        /// from now on. A revoked key or token that only they know of works again.
+        #[arg(long, conflicts_with = "without")]
+        without_keepers: bool,
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
@@ -219,6 +238,16 @@ async fn carry_out(
 ) -> anyhow::Result<ExitCode> {
     let folder = || AdminFolder::open(path);
     let directory = async || folder()?.directory().await;
+    let removes = match &task {
+        Task::RemoveFromGroup(_)
+        | Task::RevokeResearcher { .. }
+        | Task::RevokeCertificate { .. } => true,
+        Task::SuspendLab(_) | Task::RevokeLab(_) => true,
+        Task::AddResearcher(newcomer) => newcomer.replace,
+        Task::AddResearchers(newcomers) => newcomers.replace,
+        _ => false,
+    };
+    let era_of_removal = if removes { Some(folder()?.era().await?) } else { None };
     match task {
         Task::Found(found) => *subjects = found.run(path).await?,
         Task::Init { directory, registrar } => {
@@ -307,6 +336,13 @@ async fn carry_out(
         Task::Retire(retirement) => return retirement.run(&folder()?).await,
         Task::Drain(drain) => return drain.run(&folder()?).await,
         Task::RaiseLevel(raise) => raise.run(&folder()?).await?,
+        Task::Recover { without_keepers: true, .. } => {
+            directory().await?.give_up_silent_keepers().await?;
+            println!(
+                "The directory goes on without the silent gateways and aggregators. If it was \
+                 restored, repeat every removal that was made since the backup."
+            );
+        }
         Task::Recover { without, .. } => {
             directory().await?.force_recovery(without).await?;
             println!(
@@ -315,7 +351,10 @@ async fn carry_out(
             );
         }
     }
-    Ok(ExitCode::SUCCESS)
+    match era_of_removal {
+        Some(era) => removal::finish(&folder()?, era).await,
+        None => Ok(ExitCode::SUCCESS),
+    }
 }
 
 fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {

@@ -1,7 +1,7 @@
 //! What was revoked or has left stays so, though the directory is restored or cannot be reached.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use directory::{Admission, NewResearcher, token_hash};
 use net::wan::{Cut, Faults};
@@ -12,17 +12,33 @@ use crate::lab::*;
 
 const TOKEN: &str = "ada's token";
 
+fn run_admin(lab: &Lab, line: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+    command.arg("admin").args(line.split(' ')).arg("--mesh").arg(lab.root()).output().unwrap()
+}
+
 /// Returns what it printed.
 async fn admin(lab: &Lab, line: &str) -> String {
     let run = async || {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
-        let output = command.arg("admin").args(line.split(' ')).arg("--mesh").arg(lab.root());
-        let output = output.output().unwrap();
+        let output = run_admin(lab, line);
         let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
         let printed = String::from_utf8_lossy(&output.stdout).trim().to_owned();
         if output.status.success() { Ok(printed) } else { Err(complaint) }
     };
     eventually(run).await
+}
+
+/// From every other node but the `spared` one.
+fn cut_off_the_directory(lab: &Lab, spared: Option<&str>) {
+    let others = lab.mesh.plan.nodes.iter().map(|node| node.name.clone());
+    let others: Vec<_> =
+        others.filter(|name| Some(&**name) != spared && !DIRECTORY.contains(&&**name)).collect();
+    let directory = Vec::from(DIRECTORY.map(String::from));
+    let cuts = vec![
+        Cut { from: others.clone(), to: directory.clone() },
+        Cut { from: directory, to: others },
+    ];
+    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
 }
 
 async fn await_status(lab: &Lab, token: &str, wanted: u16) {
@@ -251,15 +267,7 @@ async fn no_node_of_a_lab_that_has_left_answers_a_gateway_that_does_not_know() {
     let lab = Lab::with(options).await;
     lab.curator(LAB).deposit(1).await;
     lab.await_covered(&[1]).await;
-    let others = lab.mesh.plan.nodes.iter().map(|node| node.name.clone());
-    let others: Vec<_> =
-        others.filter(|name| name != LAB && !DIRECTORY.contains(&&**name)).collect();
-    let directory = Vec::from(DIRECTORY.map(String::from));
-    let cuts = vec![
-        Cut { from: others.clone(), to: directory.clone() },
-        Cut { from: directory, to: others },
-    ];
-    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    cut_off_the_directory(&lab, Some(LAB));
     lab.await_answer(&[1], |coverage| coverage.stale_members && !coverage.covered.is_empty()).await;
 
     assert_eq!(lab.curator(LAB).delete("membership").await, 200);
@@ -299,4 +307,17 @@ async fn a_gateway_gives_a_retirement_back() {
     lab.restore_directory(backup);
     lab.mesh.restart(LAB).unwrap();
     await_roster(&lab, |roster| roster.labs[0].is_confirmed && roster.labs[0].retired == 1).await;
+}
+
+#[tokio::test]
+async fn a_removal_reaches_gateways_through_the_administrator_alone() {
+    let lab = Lab::with(MeshOptions { network_faults: true, ..MeshOptions::default() }).await;
+    add_ada(&lab).await;
+    await_status(&lab, TOKEN, 200).await;
+    cut_off_the_directory(&lab, None);
+    lab.await_answer(&[1], |coverage| coverage.stale_members).await;
+    let output = run_admin(&lab, "revoke-researcher ada");
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(GATEWAY));
+    await_status(&lab, TOKEN, 401).await;
 }

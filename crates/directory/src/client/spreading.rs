@@ -8,43 +8,68 @@ use net::{Identity, Role};
 use tokio::time::{Instant, sleep};
 
 use super::{DirectoryClient, out_of_turn};
+use crate::keepers::{self, Awaited, has_restarted};
 use crate::protocol::{Reply, Request};
-use crate::{Cursor, DirectoryError, LastCheckIn};
+use crate::{Cursor, DirectoryError, Era, LastCheckIn};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A keeper that still checks in is only busy, as with the records of a large sheet.
+const MORE_FOR_A_SLOW_DISK: u32 = 6;
 
-/// The nodes that are not known to have heard of a lab's retirements, by name.
+/// The nodes that are not known to have heard of a removal, by name.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Unheard {
-    /// A hit needs a gateway and a node of the lab that both lack the retirement, and there is no
-    /// such pair.
+    /// Every gateway has it. For a retirement, it is also enough that every node of the lab does.
     pub have_hits_stopped: bool,
     pub gateways: BTreeSet<String>,
     pub lab_nodes: BTreeSet<String>,
+    /// Those that have not saved it, unless enough have.
+    pub keepers: Awaited,
+}
+
+impl Unheard {
+    /// Whether the removal is in force everywhere, and outlasts a restore.
+    pub fn is_settled(&self) -> bool {
+        self.have_hits_stopped && self.keepers.is_empty()
+    }
 }
 
 impl DirectoryClient {
-    /// Returns once the notice of the lab's retirements so far is with every node of the lab or every
-    /// gateway, or after `patience` if the directory still answers. The replicas forget a silent
-    /// node, so all that were `certified` count too, unless they are revoked.
+    /// Returns once all removals so far [are settled](Unheard::is_settled), or after `patience` if the
+    /// directory still answers. The replicas forget a silent node, so all that were `certified` count
+    /// too, unless they are revoked.
+    ///
+    /// It fails unless `era`, which was read before the removal was made, has lasted. Otherwise the
+    /// nodes might confirm a history that lacks the removal.
     pub async fn wait_until_heard(
         &self,
-        lab: &str,
+        era: Era,
+        retired_at: Option<&str>,
         certified: &[Identity],
         patience: Duration,
     ) -> Result<Unheard, DirectoryError> {
-        let (latest, revoked) = (self.cursor().await?, self.roster().await?.revoked());
-        let give_up = Instant::now() + patience;
+        let in_era = async || match self.cursor().await? {
+            cursor if cursor.era == era => Ok(cursor),
+            _ => Err(has_restarted()),
+        };
+        let (latest, roster) = tokio::try_join!(in_era(), self.roster())?;
+        let (revoked, began) = (roster.revoked(), Instant::now());
         loop {
             let mut check_ins = self.last_check_ins().await;
             check_ins.retain(|seen| !revoked.covers(&seen.node));
             let certified = Vec::from_iter(certified.iter().filter(|node| !revoked.covers(node)));
-            let unheard = unheard_among(&certified, &check_ins, lab, latest);
-            if unheard.have_hits_stopped {
+            let mut unheard = unheard_among(&certified, &check_ins, retired_at, latest);
+            if roster.level >= keepers::LEVEL {
+                unheard.keepers = self.awaited_to_save(latest).await?;
+            }
+            if unheard.is_settled() {
                 return Ok(unheard);
             }
-            if Instant::now() >= give_up {
-                return self.cursor().await.map(|_| unheard);
+            let is_at_work = check_ins.iter().any(|LastCheckIn { node, age, .. }| {
+                *age < began.elapsed().min(patience) && unheard.keepers.contains(&node.name)
+            });
+            if began.elapsed() >= patience * if is_at_work { MORE_FOR_A_SLOW_DISK } else { 1 } {
+                return in_era().await.map(|_| unheard);
             }
             sleep(LOOK_EVERY).await;
         }
@@ -68,6 +93,11 @@ impl DirectoryClient {
         all.iter().any(is_gateway).then(|| unaware.chain(forgotten.cloned()).collect())
     }
 
+    /// The present one. For administrators.
+    pub async fn era(&self) -> Result<Era, DirectoryError> {
+        Ok(self.cursor().await?.era)
+    }
+
     /// How far the directory has got. For administrators.
     pub async fn cursor(&self) -> Result<Cursor, DirectoryError> {
         match self.call(Request::Cursor).await? {
@@ -80,7 +110,7 @@ impl DirectoryClient {
 fn unheard_among(
     certified: &[&Identity],
     check_ins: &[LastCheckIn],
-    lab: &str,
+    lab: Option<&str>,
     latest: Cursor,
 ) -> Unheard {
     let has_heard = |seen: &&LastCheckIn| {
@@ -98,7 +128,9 @@ fn unheard_among(
     };
     let (all_gateways, gateways) = unheard(&|node| node.role == Role::Gateway);
     let (all_lab_nodes, lab_nodes) = unheard(&|node| {
-        node.role == Role::Lab && node.lab.as_ref().is_some_and(|(_, name)| name == lab)
+        node.role == Role::Lab
+            && node.lab.as_ref().is_some_and(|(_, name)| Some(name.as_str()) == lab)
     });
-    Unheard { have_hits_stopped: all_gateways || all_lab_nodes, gateways, lab_nodes }
+    let have_hits_stopped = all_gateways || all_lab_nodes || lab.is_none() && gateways.is_empty();
+    Unheard { have_hits_stopped, gateways, lab_nodes, keepers: Awaited::new() }
 }

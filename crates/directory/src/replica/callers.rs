@@ -57,7 +57,9 @@ impl Core {
             | Request::Drain { .. }
             | Request::Goodbye => Ok(()),
             // After a restore these race against revoked keys, and no revision matters to them.
-            Request::GiveBack(_) | Request::ReportLoss => self.require_no_doubt(),
+            Request::GiveBack(_) | Request::ReportLoss | Request::Keepers(_) => {
+                self.require_no_doubt()
+            }
             // It first leaves its report, and then looks for itself.
             Request::CheckIn { .. } => Ok(()),
             _ => self.require_sound().await,

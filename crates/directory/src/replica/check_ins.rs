@@ -14,8 +14,8 @@ use super::Core;
 use super::signed_notices::SignedNotices;
 use crate::check_in::certificate_problem;
 use crate::{
-    Cursor, DirectoryError, Ending, LastCheckIn, News, NodeStatus, OwnLab, RollCall, Vitals,
-    unix_time,
+    Cursor, DirectoryError, Ending, LastCheckIn, News, NodeStatus, Notice, OwnLab, RollCall,
+    Vitals, unix_time,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -212,7 +212,8 @@ impl Core {
         self.require_no_doubt()?;
         self.require_current().await?;
         self.ensure_seal_key().await?;
-        let mut news = self.check_ins.news_for(node.role).subscribe();
+        let told_as = self.machine.read().state.told_as(node.role);
+        let mut news = self.check_ins.news_for(told_as).subscribe();
         let mut roll_call = self.check_ins.roll_call.subscribe();
         tokio::select! {
             _ = news.wait_for(|last| {
@@ -226,20 +227,26 @@ impl Core {
         // A node of another era gets all revocations, however they are numbered, and must not be held up.
         let is_same_era = self.machine.read().state.cursor().era == cursor.era;
         if is_same_era { self.require_sound().await } else { self.require_no_doubt() }?;
-        let (mut news, notices) = {
+        let (mut news, mut notices) = {
             let machine = self.machine.read();
-            (machine.news_since(cursor, node), machine.state.notices_since(cursor, node.role))
+            (machine.news_since(cursor, node), machine.state.all_notices_since(cursor, node.role))
         };
         news.roll_call = *roll_call.borrow();
         let child = (node.lab_id(), node.name.clone());
         news.tree = self.registry().news(&child, &query, Instant::now().into());
-        for notice in notices {
-            news.notices.push(self.check_ins.notices.get(notice, &self.endpoint)?);
+        if news.is_full() {
+            // The latest come with the last page.
+            notices.retain(|notice| !notice.topic().is_removals());
         }
+        news.notices = self.sign_notices(notices)?;
         if news.has_gone_back {
             self.probation.note_loss(Instant::now().into());
         }
         Ok(news)
+    }
+
+    pub fn sign_notices(&self, all: Vec<Notice>) -> Result<Vec<Vec<u8>>, DirectoryError> {
+        all.into_iter().map(|notice| self.check_ins.notices.get(notice, &self.endpoint)).collect()
     }
 
     /// Never returns.

@@ -36,11 +36,8 @@ impl Core {
         let unapplied = Vec::from_iter(self.log.commands_from(applied));
         let now = self.machine.read();
         let except = holds_except(&now.state, unapplied)?;
-        (is_admitted && !now.has_lost(known.cursor)).then(|| Agreement {
-            slot: self.slot,
-            slots: self.peers.slots(),
-            except,
-        })
+        (is_admitted && !now.state.awaits_keepers() && !now.has_lost(known.cursor))
+            .then(|| Agreement { slot: self.slot, slots: self.peers.slots(), except })
     }
 
     pub async fn glance(&self, cursor: Cursor) -> Glance {

@@ -55,7 +55,7 @@ impl Core {
     }
 
     /// Asks whoever leads, and again when that changes, for as long as this replica is in touch.
-    async fn ask_leader(self: &Arc<Core>, lane: Lane, request: PeerRequest) -> PeerResponse {
+    pub async fn ask_leader(self: &Arc<Core>, lane: Lane, request: PeerRequest) -> PeerResponse {
         loop {
             self.require_ready()?;
             if let Some(leader) = self.leader() {

@@ -80,7 +80,10 @@ impl Core {
                     return (Err(refusal), None);
                 }
                 match allowance.charge(&request).await {
-                    Ok(charge) => (core.answer(&caller, request).await, Some(charge)),
+                    Ok(charge) => {
+                        let response = core.answer(&caller, request).await;
+                        (response.map(|reply| reply.in_version(version)), Some(charge))
+                    }
                     Err(refusal) => (Err(refusal), None),
                 }
             }

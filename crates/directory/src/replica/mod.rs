@@ -11,6 +11,7 @@ mod findings;
 mod glances;
 mod history;
 mod installing;
+mod keepers;
 mod keeping_up;
 mod leader;
 mod levels;
@@ -76,6 +77,8 @@ pub struct ReplicaConfig {
     pub listen: String,
     /// Entries between two snapshots. Large entries bring the next one sooner.
     pub snapshot_every: u64,
+    /// How long nodes have to give revocations back after a restart, however few are needed.
+    pub head_start: Duration,
 }
 
 impl ReplicaConfig {
@@ -90,6 +93,7 @@ impl ReplicaConfig {
             address,
             listen,
             snapshot_every: 20_000,
+            head_start: probation::HEAD_START,
         }
     }
 }
@@ -158,7 +162,8 @@ impl Replica {
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
             registry: Mutex::default(),
-            probation: Default::default(),
+            probation: probation::Probation::new(config.head_start),
+            keepers: Default::default(),
             current_as_of: Mutex::new(Instant::now().into()),
             folder: data_dir.to_owned(),
             disk: Default::default(),
@@ -294,6 +299,7 @@ struct Core {
     check_ins: CheckIns,
     registry: Mutex<Registry>,
     probation: probation::Probation,
+    keepers: keepers::Keepers,
     current_as_of: Mutex<tokio::time::Instant>,
     folder: PathBuf,
     disk: disk_watch::DiskWatch,
@@ -429,7 +435,8 @@ impl Core {
         let is_behind = || (!self.is_current()).then(|| "a majority to bring it up to date".into());
         let waiting_for =
             self.disk.waiting_for().or(noted).or_else(|| self.doubt()).or_else(is_behind);
-        let waiting_for = waiting_for.or_else(|| self.volumes.waiting_for()).unwrap_or_default();
+        let waiting_for = waiting_for.or_else(|| self.volumes.waiting_for());
+        let waiting_for = if phase.is_serving() { self.awaited_keepers() } else { waiting_for };
         let applied = self.machine.read();
         ReplicaStatus {
             slot: self.slot,
@@ -438,7 +445,7 @@ impl Core {
             last_log_index: index(self.log.last_log_id()),
             applied_index: index(applied.meta.last_log_id),
             revision: applied.state.revision(),
-            waiting_for,
+            waiting_for: waiting_for.unwrap_or_default(),
             vitals: crate::Vitals::default().of(&self.endpoint),
             build: self.endpoint.build(),
         }

@@ -28,6 +28,7 @@ impl Core {
                 Ok(PeerReply::Done)
             }
             PeerRequest::FarewellOf(slot) => Ok(PeerReply::Farewell(self.give_farewell_back(slot))),
+            PeerRequest::Keepers(call) => self.hear_of_keepers(call).await.map(PeerReply::Awaited),
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }

@@ -12,6 +12,7 @@ use openraft::raft::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::history::{History, Settled};
+use crate::keepers::{Awaited, KeeperCall};
 use crate::raft::{Incarnation, LogId, SnapshotMeta, Types, Vote};
 use crate::state::{Command, VolumeId};
 use crate::storage::Checkpoints;
@@ -46,6 +47,8 @@ pub enum PeerRequest {
     Farewell(Farewell),
     /// By slot.
     FarewellOf(usize),
+    /// To the leader.
+    Keepers(KeeperCall),
 }
 
 /// Where a replica is, and where those are that answer its calls now. It passes on nothing older, so
@@ -91,6 +94,7 @@ pub enum PeerReply {
     StillFetching,
     Whereabouts(Whereabouts),
     Farewell(Option<Farewell>),
+    Awaited(Awaited),
 }
 
 /// What a replica tells the others about itself.

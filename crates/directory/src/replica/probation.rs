@@ -2,7 +2,10 @@
 //! Other nodes give those back as soon as they reach it. They get a head start over the keys that
 //! could do harm meanwhile, those of labs, gateways and administrators.
 //!
-//! Half of that time is for a node to try again. So it can overlap with the election, in which a
+//! Below level 16 that is all. From then on, what was confirmed rests on the [keepers](crate::keepers)
+//! alone, and the head start only helps a removal that too few of them have saved.
+//!
+//! Half of the time is for a node to try again. So it can overlap with the election, in which a
 //! replica holds check-ins instead of turning them away. Their nodes then need no further try.
 
 use std::sync::{Mutex, MutexGuard};
@@ -12,18 +15,21 @@ use net::{Identity, Role};
 use tokio::time::{sleep, timeout_at};
 
 use super::{Core, IN_TOUCH};
+use crate::keepers::KeeperCall;
 use crate::protocol::Request;
 use crate::{DirectoryError, Era, Phase};
 
 /// A node that finds no directory tries again within this time.
 const TIME_TO_RETRY: Duration = Duration::from_secs(1);
 /// The rest is for its calls.
-const HEAD_START: Duration = Duration::from_secs(2);
+pub const HEAD_START: Duration = Duration::from_secs(2);
 const LOOK_AGAIN: Duration = Duration::from_millis(25);
 
 /// That of the latest era that this replica has seen.
-#[derive(Default)]
-pub struct Probation(Mutex<Times>);
+pub struct Probation {
+    head_start: Duration,
+    times: Mutex<Times>,
+}
 
 #[derive(Default)]
 struct Times {
@@ -49,6 +55,10 @@ struct Period {
 }
 
 impl Probation {
+    pub fn new(head_start: Duration) -> Probation {
+        Probation { head_start, times: Mutex::default() }
+    }
+
     pub fn note_pledge(&self, era: Era, now: Instant) {
         let holds_until = now + IN_TOUCH;
         self.times().pledge = Some(Pledge { era, holds_until, first_check_in: None });
@@ -82,8 +92,8 @@ impl Probation {
         let period = period.get_or_insert_with(|| {
             let unbroken = pledge.filter(|pledge| pledge.era == era && now < pledge.holds_until);
             let held_since = unbroken.and_then(|pledge| pledge.first_check_in).unwrap_or(now);
-            let overlap = now.duration_since(held_since).min(TIME_TO_RETRY);
-            Period { era, ends: now + HEAD_START, overlap, is_over: false }
+            let overlap = now.duration_since(held_since).min(TIME_TO_RETRY).min(self.head_start);
+            Period { era, ends: now + self.head_start, overlap, is_over: false }
         });
         period.is_over |= now.checked_duration_since(period.ends - period.overlap) >= Some(silence);
         !period.is_over
@@ -95,7 +105,7 @@ impl Probation {
     }
 
     fn times(&self) -> MutexGuard<'_, Times> {
-        self.0.lock().expect("comparing does not panic")
+        self.times.lock().expect("comparing does not panic")
     }
 }
 
@@ -105,6 +115,7 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
         request,
         Request::CheckIn { .. }
             | Request::GiveBack(_)
+            | Request::Keepers(KeeperCall::Word(_) | KeeperCall::GoOnWithoutTheRest)
             | Request::Goodbye
             | Request::ReportLoss
             | Request::Status
@@ -150,6 +161,26 @@ impl Core {
 
     /// Every call looks, so that the time runs from the first one of any node.
     pub(super) fn check_probation(&self, applies: bool) -> Result<(), DirectoryError> {
+        let is_on_probation = self.is_on_probation();
+        if !applies {
+            return Ok(());
+        }
+        self.require_open()?;
+        if is_on_probation {
+            return Err(DirectoryError::unavailable(
+                "the directory has just restarted, and first hears which keys were revoked",
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_open(&self) -> Result<(), DirectoryError> {
+        let refusal =
+            |whom| DirectoryError::Unavailable(format!("it has restarted, and waits for {whom}"));
+        self.awaited_keepers().map(refusal).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn is_on_probation(&self) -> bool {
         // A new leader takes calls before it has applied its admission, and so its era.
         let is_admitted = self.is_admitted();
         let (era, has_gone_back) = {
@@ -163,12 +194,7 @@ impl Core {
             }
             self.probation.lasts(era, now, self.contact().1)
         });
-        if applies && (lasts || !is_admitted) {
-            return Err(DirectoryError::unavailable(
-                "the directory has just restarted, and first hears which keys were revoked",
-            ));
-        }
-        Ok(())
+        lasts || !is_admitted
     }
 }
 
@@ -178,7 +204,8 @@ mod tests {
 
     #[test]
     fn time_without_a_majority_does_not_count() {
-        let (probation, start, ms) = (Probation::default(), Instant::now(), Duration::from_millis);
+        let (probation, start, ms) =
+            (Probation::new(HEAD_START), Instant::now(), Duration::from_millis);
         let lasts =
             |at, heard_at| probation.lasts(Era::numbered(1), start + ms(at), ms(at - heard_at));
         assert!(lasts(0, 0));
@@ -191,7 +218,8 @@ mod tests {
 
     /// When a probation ends, if these things happen at these times. All are in ms from the pledge.
     fn end_of(check_in: Option<u64>, admission: u64, loss: Option<u64>) -> u64 {
-        let (probation, start, era) = (Probation::default(), Instant::now(), Era::numbered(1));
+        let (probation, start, era) =
+            (Probation::new(HEAD_START), Instant::now(), Era::numbered(1));
         let at = |ms| start + Duration::from_millis(ms);
         probation.note_pledge(era, start);
         check_in.inspect(|&ms| probation.note_check_in(at(ms)));

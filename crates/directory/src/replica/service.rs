@@ -167,6 +167,14 @@ impl Core {
                 Err(DirectoryError::unavailable("the replica has not caught up yet"))
             }
             Request::Status => Ok(Reply::Status(self.status())),
+            Request::Keepers(call) => self.pass_to_leader(caller, call).await.map(Reply::Awaited),
+            Request::Notices => {
+                require_admin(caller, "administer the mesh")?;
+                self.catch_up().await?;
+                let all =
+                    self.machine.read().state.all_notices_since(Cursor::default(), Role::Gateway);
+                self.sign_notices(all).map(Reply::Notices)
+            }
             Request::Revoked => Ok(self.list_revoked()),
             Request::ForceRecovery { lost_slots } => {
                 require_admin(caller, "force a recovery")?;

@@ -86,9 +86,10 @@ impl State {
     pub fn news_since(&self, cursor: Cursor, has_gone_back: bool, node: &Identity) -> News {
         let seen = if has_gone_back { 0 } else { cursor.revision };
         let after = if cursor.era == self.eras.current { seen } else { 0 };
+        let role = self.told_as(node.role);
         let lab = node.lab_id().and_then(|id| self.labs.get(&id));
         let is_wanted = |one: &Revocation| {
-            one.concerns(node.role)
+            one.concerns(role)
                 || Loss::read(one).is_some_and(|(loss, _)| Some(loss.lab) == node.lab_id())
         };
         let (later, mut spent) = (self.revocations.made_in((Excluded(after), Unbounded)), 0);

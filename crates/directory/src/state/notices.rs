@@ -1,24 +1,64 @@
-//! Which [notices](RetirementNotice) a node is given when it checks in.
+//! Which [notices](Notice) a node is given when it checks in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use net::Role;
 use spectra::LabId;
 
 use super::State;
-use crate::{Cursor, RetirementNotice, Revocation};
+use crate::keepers::is_keeper;
+use crate::{Cursor, Notice, RetirementNotice, Revocation};
 
 impl State {
-    /// One for each lab at which the administrator has retired a deposit since the cursor. In a new
-    /// era, gateways and aggregators get all again. Labs do not, since thousands check in at once then.
-    pub fn notices_since(&self, cursor: Cursor, role: Role) -> Vec<RetirementNotice> {
-        let after = match role {
+    pub(crate) fn all_notices_since(&self, cursor: Cursor, role: Role) -> Vec<Notice> {
+        let mut all =
+            Vec::from_iter(self.notices_since(cursor, role).into_iter().map(Notice::Retirements));
+        if self.has_keepers() {
+            all.extend(self.removals_after(self.noticed_by(cursor, role), role));
+            let is_awaited = is_keeper(role) && self.awaits_keepers();
+            all.extend(is_awaited.then_some(Notice::Closed(self.eras.current)));
+        }
+        all
+    }
+
+    /// In a new era, gateways and aggregators get all again. Labs do not, since thousands check in at
+    /// once then.
+    fn noticed_by(&self, cursor: Cursor, role: Role) -> u64 {
+        match role {
             _ if cursor.era == self.eras.current => cursor.revision,
             Role::Lab if cursor == Cursor::default() => self.eras.began_after(),
             Role::Lab => cursor.revision.min(self.eras.began_after()),
             _ => 0,
+        }
+    }
+
+    /// One for each of the latest stretches that have such a removal, oldest first.
+    fn removals_after(&self, after: u64, role: Role) -> impl Iterator<Item = Notice> {
+        let takes_away = |record: &Revocation| match record {
+            Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Token(_) => true,
+            Revocation::Excluded(subject, name) => {
+                self.revocations.in_force(subject).contains(name)
+            }
+            _ => record.former_lab().is_some(),
         };
+        let (made, mut ends) =
+            (self.revocations.made_in((Excluded(after), Unbounded)), BTreeMap::new());
+        for (revision, _) in made.rev().filter(|(_, record)| takes_away(record)) {
+            ends.entry(revision / Notice::STRETCH).or_insert(revision);
+            if ends.len() == Notice::max_stretches_at(role) {
+                break;
+            }
+        }
+        ends.into_iter().map(move |(stretch, revision)| {
+            let records = self.sealed_in(stretch * Notice::STRETCH..=revision, takes_away);
+            Notice::Removals { era: self.eras.current, revision, records }
+        })
+    }
+
+    /// One for each lab at which the administrator has retired a deposit since the cursor.
+    pub fn notices_since(&self, cursor: Cursor, role: Role) -> Vec<RetirementNotice> {
+        let after = self.noticed_by(cursor, role);
         let (made, mut labs) =
             (self.revocations.made_in((Excluded(after), Unbounded)), BTreeSet::new());
         let notices = made.rev().filter_map(|(revision, revocation)| match revocation {

@@ -6,6 +6,7 @@ use std::ops::RangeBounds;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
+use crate::keepers::Panels;
 use crate::revocation::{expiry_of, in_force, level_of};
 use crate::{Exclusion, Loss, LossMark, Revocation, Stamp};
 
@@ -59,6 +60,22 @@ impl RevocationList {
 
     pub fn level(&self) -> u16 {
         level_of(&self.revisions)
+    }
+
+    /// Two histories may each have given the highest number to other panels. Then all of them count.
+    pub fn panels(&self) -> Panels {
+        let numbered = |number| Revocation::from(Panels { number, ..Panels::default() });
+        let mut latest = Panels::default();
+        for (record, _) in self.revisions.range(numbered(0)..numbered(u64::MAX)).rev() {
+            match record {
+                Revocation::Panels(number, all) if *number >= latest.number => {
+                    latest.number = *number;
+                    latest.all.extend(all.iter().cloned());
+                }
+                _ => break,
+            }
+        }
+        latest
     }
 
     pub fn losses_of(&self, lab: LabId) -> Vec<(Loss, LossMark)> {

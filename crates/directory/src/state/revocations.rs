@@ -62,9 +62,13 @@ impl State {
 
     /// Whether [`State::shut_out`] covers it.
     pub fn has_revoked(&self, node: &Identity) -> bool {
-        self.holds(&Revocation::Certificate(node.serial))
-            || node.generation < self.revocations.generation_for(&node.name)
+        self.has_revoked_key(&node.name, node.serial, node.generation)
             || node.lab_id().is_some_and(|id| self.holds(&Revocation::Lab(id)))
+    }
+
+    pub(super) fn has_revoked_key(&self, name: &str, serial: u64, generation: u32) -> bool {
+        self.holds(&Revocation::Certificate(serial))
+            || generation < self.revocations.generation_for(name)
     }
 
     pub(super) fn used_invitations(&self) -> Vec<(u64, [u8; 32])> {
@@ -115,6 +119,7 @@ impl State {
                 self.set_excluded(Exclusion::Suspension(id), true);
             }
         }
+        self.note_members();
     }
 
     pub(super) fn holds(&self, revocation: &Revocation) -> bool {
@@ -156,7 +161,10 @@ impl State {
         }
         match revocation {
             Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Invitation(..) => {}
-            Revocation::Renumbered(_) | Revocation::Level(_) => {}
+            Revocation::Renumbered(_) | Revocation::Unplaced(_) => {}
+            Revocation::Panels(..) | Revocation::Opened(_) => {}
+            Revocation::Level(_) => self.note_members(),
+            Revocation::Member(id, name) => self.recall_member(id, name),
             Revocation::TakenName(_) | Revocation::Expiry(..) | Revocation::Replaced(_) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {
@@ -172,6 +180,8 @@ impl State {
             Revocation::Retirement(id, digest) => {
                 if let Some(number) = self.labs.get(&id).and_then(|lab| lab.number_of(&digest)) {
                     self.retire_deposit(id, number).expect("the deposit is recorded");
+                } else if self.has_keepers() {
+                    self.note(Revocation::Unplaced(id));
                 }
             }
         }

@@ -61,6 +61,8 @@ pub struct Cluster {
     cuts: watch::Sender<Vec<Route>>,
     processes: Vec<Option<Process>>,
     snapshot_every: u64,
+    /// From each replica's next boot.
+    pub head_start: Duration,
     /// The highest level that each slot supports, from its next boot.
     pub newest: Vec<u16>,
 }
@@ -95,6 +97,7 @@ impl Cluster {
             processes: (0..slots).map(|_| None).collect(),
             snapshot_every,
             newest,
+            head_start: ReplicaConfig::new(0, Vec::new()).head_start,
         };
         for slot in 0..slots {
             cluster.boot(slot).await;
@@ -118,6 +121,7 @@ impl Cluster {
             address: None,
             listen: self.addresses[slot].clone(),
             snapshot_every: self.snapshot_every,
+            head_start: self.head_start,
             ..ReplicaConfig::new(slot, self.routes[slot].clone())
         };
         let endpoint = self.endpoint(&Identity::node(Role::Directory, format!("directory-{slot}")));

@@ -11,6 +11,7 @@ mod eras;
 mod erasing;
 mod false_revocations;
 mod glances;
+mod keepers;
 mod levels;
 mod limits;
 mod losses;

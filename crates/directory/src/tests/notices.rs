@@ -12,7 +12,7 @@ use super::cluster::*;
 use crate::*;
 
 fn on(board: &NoticeBoard) -> Vec<Vec<u32>> {
-    board.all().iter().map(|posted| posted.notice.retired.clone()).collect()
+    board.all().iter().map(|posted| retirements(posted).retired).collect()
 }
 
 fn notice(era: u64, revision: u64, retired: &[u32]) -> RetirementNotice {
@@ -34,7 +34,7 @@ async fn every_node_hears_once_of_the_administrators_retirement_and_all_but_labs
     let heard_in = |news: &News| {
         let board = NoticeBoard::new(listener.clone());
         news.notices.iter().for_each(|signed| board.post(signed));
-        Vec::from_iter(board.all().iter().map(|posted| posted.notice.clone()))
+        Vec::from_iter(board.all().iter().map(|posted| retirements(posted)))
     };
     // Both of the retired are then in a volume.
     for seed in 1..=VOLUME + 1 {
@@ -127,8 +127,13 @@ async fn the_administrator_waits_until_every_gateway_or_the_lab_has_the_notice()
         persist(|| admin.retire_deposit("lab-0", number)).await;
         // A node has not heard what is only on its way to it.
         let cursor = check_in(&lab, Cursor::default()).await;
-        let mut wait =
-            pin!(persist(|| admin.wait_until_heard("lab-0", &[], Duration::from_secs(600))));
+        let era = cursor.era;
+        let mut wait = pin!(persist(|| admin.wait_until_heard(
+            era,
+            Some("lab-0"),
+            &[],
+            Duration::from_secs(600)
+        )));
         for node in &hearers {
             check_in(node, Cursor::default()).await;
         }
@@ -152,15 +157,22 @@ async fn a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_othe
         check_in(persist(|| check_in(Cursor::default())).await.cursor).await.unwrap();
     }
     let silent = [Identity::node(Role::Gateway, "far"), Identity::lab("twin", LabId(0), "lab-0")];
-    let unheard =
-        async |silent| admin.wait_until_heard("lab-0", silent, Duration::ZERO).await.unwrap();
+    let era = persist(|| admin.era()).await;
+    let unheard = async |silent| {
+        admin.wait_until_heard(era, Some("lab-0"), silent, Duration::ZERO).await.unwrap()
+    };
     let (gateways, lab_nodes) = (["far".to_owned()].into(), ["twin".to_owned()].into());
     assert_eq!(
         unheard(&silent).await,
-        crate::Unheard { have_hits_stopped: false, gateways, lab_nodes }
+        crate::Unheard { have_hits_stopped: false, gateways, lab_nodes, keepers: [].into() }
     );
     assert!(
         unheard(&silent[..1]).await.have_hits_stopped
             && unheard(&silent[1..]).await.have_hits_stopped
     );
+}
+
+fn retirements(posted: &PostedNotice) -> RetirementNotice {
+    let Notice::Retirements(notice) = &posted.notice else { panic!("{:?}", posted.notice) };
+    notice.clone()
 }

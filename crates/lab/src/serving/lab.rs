@@ -72,8 +72,8 @@ impl Lab {
         let mut seen = 0;
         loop {
             let posted = self.notices.next(&mut seen).await;
-            if posted.notice.lab == self.id {
-                self.driver.send(Event::Notice(posted.notice.clone()));
+            if let Some(notice) = posted.notice.for_lab(self.id) {
+                self.driver.send(Event::Notice(notice.clone()));
             }
         }
     }

@@ -45,6 +45,12 @@ pub async fn run(
         driver.clone(),
         labs.clone(),
     ));
+    tokio::spawn(directory::keep_forever(
+        endpoint.clone(),
+        directory.clone(),
+        revocations.clone(),
+        notices.clone(),
+    ));
     let asking = tree.clone();
     let report = move || NodeStatus {
         problem: own.problem(),
@@ -86,7 +92,8 @@ pub async fn run(
     Ok(())
 }
 
-/// Gateways are parents, and dial in striped links. Everyone else who dials is a child.
+/// Gateways are parents, and dial in striped links. An administrator only brings notices.
+/// Everyone else who dials is a child.
 async fn welcome(
     connection: Connection,
     driver: Arc<Driver<Aggregator>>,
@@ -100,6 +107,12 @@ async fn welcome(
             Ok(None) => return,
             Err(error) => Err(error),
         }
+    } else if peer.role == Role::Admin {
+        let post = |notices: Vec<Vec<u8>>| {
+            notices.iter().for_each(|signed| driver.notices.post(signed));
+            async {}
+        };
+        net::rpc::serve(connection, MAX_FRAME_BYTES, post).await.map_err(Into::into)
     } else if let Some(lab) = peer.lab_id() {
         labs.serve(lab, connection).await
     } else {

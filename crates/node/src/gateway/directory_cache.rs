@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use compact_str::CompactString;
 use directory::{
     Census, ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations,
-    Withheld,
+    Revocation, Withheld,
 };
 use net::{DualClockInstant, Endpoint};
 use search::{EraId, Freshness, Member, POLL, Page, Reason, Retirements, View};
@@ -51,6 +51,25 @@ impl DirectoryCache {
 
     pub fn groups_of(&self, researcher: &str) -> Vec<CompactString> {
         self.groups_by_name.get(researcher).cloned().unwrap_or_default()
+    }
+
+    /// Takes rights away, whatever way the records came by. Only a page of the directory gives any back.
+    pub fn enforce(&mut self, new: &[&Revocation], held: &HeldRevocations) {
+        for record in new {
+            match record {
+                Revocation::Token(hash) => _ = self.names_by_token.remove(hash),
+                Revocation::Excluded(subject, _) if !held.excludes(subject) => {}
+                Revocation::Excluded(Exclusion::Suspension(lab), _) => {
+                    self.view.set_suspended(*lab, true)
+                }
+                Revocation::Excluded(Exclusion::FromGroup { researcher, group }, _) => {
+                    if let Some(groups) = self.groups_by_name.get_mut(researcher.as_str()) {
+                        groups.retain(|name| name != group);
+                    }
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Takes in at once what need not settle, and returns the rest. What is `held` overrules a

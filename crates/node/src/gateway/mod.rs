@@ -109,6 +109,8 @@ pub async fn run(
         batches: Arc::default(),
         lease_refreshes: AtomicU64::new(0),
     });
+    let own = gateway.clone();
+    revocations.enforce_with(move |held, new| own.directory_cache.write().enforce(new, held));
     tokio::spawn(renumbering::follow(
         gateway.clone(),
         DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
@@ -130,6 +132,12 @@ pub async fn run(
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     tokio::spawn(roll_call::hold_when_asked(gateway.clone()));
     let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
+    tokio::spawn(directory::keep_forever(
+        endpoint.clone(),
+        directory.clone(),
+        revocations.clone(),
+        notices.clone(),
+    ));
     tokio::spawn(gateway.clone().report_forever(
         endpoint.clone(),
         directory,

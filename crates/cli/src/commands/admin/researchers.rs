@@ -19,7 +19,7 @@ pub struct Newcomer {
     /// It is the same person who has or had this name. Their earlier token stops working, and labs
     /// treat them as before.
     #[arg(long)]
-    replace: bool,
+    pub replace: bool,
     /// The token stops working after so many days. Without this, it works until it is revoked.
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..=36500))]
     expires: Option<u16>,
@@ -62,7 +62,7 @@ pub struct Newcomers {
     /// Those who have these names are the same people. They get new tokens, and their earlier ones
     /// stop working.
     #[arg(long)]
-    replace: bool,
+    pub replace: bool,
 }
 
 impl Newcomers {

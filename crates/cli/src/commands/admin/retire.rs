@@ -1,16 +1,12 @@
 //! `admin retire`, which says who has not heard of it.
 
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use admin::AdminFolder;
-use anyhow::Context;
 use directory::Unheard;
 
+use super::removal::{self, listed};
 use crate::confirmation::Confirmation;
-
-/// The exit status when the retirement is recorded, and its hits may go on somewhere.
-const NOT_EVERYWHERE: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Retirement {
@@ -34,15 +30,13 @@ impl Retirement {
             confirmation.ask(&question_before_retiring(folder, &lab, deposit).await?)?;
         }
         let directory = folder.directory().await?;
+        let era = directory.era().await?;
         match digest {
             Some(digits) => directory.retire_by_digest(&lab, deposit, &digits).await?,
             None => directory.retire_deposit(&lab, deposit).await?,
         }
-        let Unheard { have_hits_stopped, gateways, lab_nodes } =
-            folder.await_retirements(&lab).await.context(
-                "the retirement is recorded, but other nodes may not have heard of it, and could \
-             still give its hits; repeat this command when the directory answers again",
-            )?;
+        let unheard = removal::await_it(folder, era, Some(&lab)).await?;
+        let Unheard { have_hits_stopped, gateways, lab_nodes, .. } = &unheard;
         if json {
             let outcome = serde_json::json!({"lab": lab, "deposit": deposit, "hits_stopped": have_hits_stopped,
                 "unheard_gateways": gateways, "unheard_lab_nodes": lab_nodes});
@@ -50,25 +44,21 @@ impl Retirement {
         } else {
             println!("Retired deposit {deposit} of {lab}.");
         }
-        let listed = |names: BTreeSet<String>| match names.is_empty() {
-            true => "none".to_owned(),
-            false => Vec::from_iter(names).join(", "),
-        };
-        let unheard = format!(
+        let names = format!(
             "Gateways that have not confirmed it: {}. Nodes of {lab} that have not: {}.",
             listed(gateways),
             listed(lab_nodes)
         );
-        if have_hits_stopped {
-            eprintln!("Enough nodes have heard to stop its hits everywhere. {unheard}");
-            return Ok(ExitCode::SUCCESS);
-        }
-        eprintln!(
-            "warning: the retirement is recorded, but its hits may go on. {unheard} Each hears by \
+        if *have_hits_stopped {
+            eprintln!("Enough nodes have heard to stop its hits everywhere. {names}");
+        } else {
+            eprintln!(
+                "warning: the retirement is recorded, but its hits may go on. {names} Each hears by \
              itself once it is connected again. Stop those gateways or those nodes if you cannot wait, \
              or repeat this command to check."
-        );
-        Ok(ExitCode::from(NOT_EVERYWHERE))
+            );
+        }
+        Ok(removal::exit_code(&unheard))
     }
 }
 

@@ -1,0 +1,44 @@
+//! The calls that concern [keepers](crate::keepers).
+
+use super::{DirectoryClient, out_of_turn};
+use crate::keepers::{self, Awaited, KeeperCall};
+use crate::protocol::{Reply, Request};
+use crate::{Cursor, DirectoryError, Notice};
+
+impl DirectoryClient {
+    /// Opens the era, and makes a panel of the keepers that are present. **A removal that only the
+    /// others have saved is undone until one of them returns.**
+    pub async fn give_up_silent_keepers(&self) -> Result<(), DirectoryError> {
+        if self.status().await.iter().flatten().any(|it| !it.build.supports(keepers::LEVEL)) {
+            let reason =
+                format!("below level {}, the directory waits for no keepers", keepers::LEVEL);
+            return Err(DirectoryError::Invalid(reason));
+        }
+        self.ask_of_keepers(KeeperCall::GoOnWithoutTheRest).await.map(drop)
+    }
+
+    /// The latest signed notices of removals, for an administrator to hand on. It needs level 16.
+    pub async fn notices(&self) -> Result<Vec<Vec<u8>>, DirectoryError> {
+        match self.call(Request::Notices).await? {
+            Reply::Notices(all) => Ok(all),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    pub(crate) async fn bring_word(&self, word: &[u8]) -> Result<(), DirectoryError> {
+        let (_, signed) = Notice::read(word).ok_or_else(out_of_turn)?;
+        self.ask_of_keepers(KeeperCall::Word(signed)).await.map(drop)
+    }
+
+    /// It fails if the era is no longer the cursor's.
+    pub(crate) async fn awaited_to_save(&self, cursor: Cursor) -> Result<Awaited, DirectoryError> {
+        self.ask_of_keepers(KeeperCall::WhoHasSaved(cursor)).await
+    }
+
+    async fn ask_of_keepers(&self, call: KeeperCall) -> Result<Awaited, DirectoryError> {
+        match self.call(Request::Keepers(call)).await? {
+            Reply::Awaited(names) => Ok(names),
+            _ => Err(out_of_turn()),
+        }
+    }
+}

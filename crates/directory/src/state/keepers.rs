@@ -1,0 +1,58 @@
+//! The records that exist for the sake of [keepers](crate::keepers).
+
+use net::Role;
+use spectra::LabId;
+
+use super::State;
+use crate::keepers::{self, Keeper, Panels};
+use crate::{NewLab, Revocation};
+
+impl State {
+    pub(crate) fn has_keepers(&self) -> bool {
+        self.level() >= keepers::LEVEL
+    }
+
+    /// A keeper is told of every record, as gateways always are.
+    pub(crate) fn told_as(&self, role: Role) -> Role {
+        if self.has_keepers() && keepers::is_keeper(role) { Role::Gateway } else { role }
+    }
+
+    pub(crate) fn panels(&self) -> Panels {
+        self.revocations.panels()
+    }
+
+    pub(crate) fn has_opened(&self) -> bool {
+        self.holds(&Revocation::Opened(self.eras.current))
+    }
+
+    /// Whether it may lack a removal that was confirmed.
+    pub(crate) fn awaits_keepers(&self) -> bool {
+        !self.has_opened() && self.panels().all.iter().any(|panel| !panel.is_empty())
+    }
+
+    pub(crate) fn has_revoked_keeper(&self, keeper: &Keeper) -> bool {
+        self.has_revoked_key(&keeper.name, keeper.serial, keeper.generation)
+    }
+
+    /// The revision of the last sealed record up to that one.
+    pub(crate) fn last_record_by(&self, revision: u64) -> u64 {
+        self.revocations.made_in(..=revision).next_back().map_or(0, |(made, _)| made)
+    }
+
+    pub(super) fn note_members(&mut self) {
+        Vec::from_iter(self.labs.keys().copied()).into_iter().for_each(|id| self.note_member(id));
+    }
+
+    pub(super) fn note_member(&mut self, id: LabId) {
+        if self.has_keepers() {
+            self.note(Revocation::Member(id, self.labs[&id].name.clone()));
+        }
+    }
+
+    /// A lab that has since got the id or the name keeps it.
+    pub(super) fn recall_member(&mut self, id: LabId, name: String) {
+        if !self.labs.contains_key(&id) {
+            let _ = self.add_lab(NewLab { id, name, contact: String::new() });
+        }
+    }
+}

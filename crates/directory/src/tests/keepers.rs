@@ -1,0 +1,274 @@
+//! Restores among keepers that are down, cut off or on empty disks. No head start helps them here.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use net::{Endpoint, Identity, Role};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::abandoned_disks::restart_all;
+use super::cluster::*;
+use super::random_faults::seeds;
+use crate::*;
+
+/// Ample for a directory that is open.
+const A_LOOK: Duration = Duration::from_millis(400);
+const FOR_EVER: Duration = Duration::from_secs(100);
+
+struct Keeper {
+    endpoint: Endpoint,
+    disk: TempDir,
+    board: Arc<NoticeBoard>,
+    held: Option<Arc<HeldRevocations>>,
+    tasks: JoinSet<()>,
+}
+
+impl Keeper {
+    fn start(&mut self, replicas: &[String]) {
+        let (endpoint, board) = (self.endpoint.clone(), NoticeBoard::new(self.endpoint.clone()));
+        let held = HeldRevocations::open(self.disk.path(), &endpoint, replicas).unwrap();
+        let directory = DirectoryClient::new(endpoint.clone(), replicas);
+        (self.board, self.held) = (board.clone(), Some(held.clone()));
+        self.tasks.spawn(keep_forever(
+            endpoint.clone(),
+            directory.clone(),
+            held.clone(),
+            board.clone(),
+        ));
+        self.tasks.spawn(check_in::forever(endpoint, directory, held, board, NodeStatus::default));
+    }
+
+    /// A write that is under way cannot be stopped, so the next life gets a copy of the disk.
+    async fn stop(&mut self) {
+        self.tasks.shutdown().await;
+        let old = std::mem::replace(&mut self.disk, TempDir::new().unwrap());
+        std::fs::copy(old.path().join("revocations"), self.disk.path().join("revocations"))
+            .unwrap();
+    }
+}
+
+struct Mesh {
+    cluster: Cluster,
+    admin: DirectoryClient,
+    keepers: Vec<Keeper>,
+}
+
+impl Mesh {
+    async fn start(keepers: usize, head_start: Duration) -> Mesh {
+        let mut cluster = Cluster::start(3, 30).await;
+        cluster.head_start = head_start;
+        let admin = cluster.admin();
+        let mut mesh = Mesh { keepers: Vec::new(), admin, cluster };
+        mesh.add_keepers(keepers).await;
+        mesh
+    }
+
+    async fn add_keepers(&mut self, count: usize) {
+        for nth in (self.keepers.len()..).take(count) {
+            let role = [Role::Gateway, Role::Aggregator][nth % 2];
+            let endpoint = self.cluster.endpoint(&Identity::node(role, format!("keeper-{nth}")));
+            let (disk, board) = (TempDir::new().unwrap(), NoticeBoard::new(endpoint.clone()));
+            self.keepers.push(Keeper { endpoint, disk, board, held: None, tasks: JoinSet::new() });
+        }
+        self.heal().await;
+    }
+
+    /// Starts those that are down, and waits until all are the panel and have saved everything.
+    async fn heal(&mut self) {
+        (0..self.keepers.len()).for_each(|nth| self.start_keeper(nth));
+        eventually_ok(async || {
+            let all = persist(|| self.admin.changes_since(Cursor::default())).await;
+            let panels = all.revocations.iter().filter_map(|one| match &one.revocation {
+                Revocation::Panels(number, panels) => {
+                    Some((number, Vec::from_iter(panels.iter().map(BTreeSet::len))))
+                }
+                _ => None,
+            });
+            let has_saved = |keeper: &Keeper| {
+                let saved = keeper.held.as_ref().unwrap().word.borrow().saved;
+                saved.is_some_and(|saved| saved.stamp() == all.cursor.stamp())
+            };
+            panels.max().is_some_and(|it| it.1 == [self.keepers.len()])
+                && self.keepers.iter().all(has_saved)
+        })
+        .await;
+    }
+
+    fn start_keeper(&mut self, nth: usize) {
+        if self.keepers[nth].tasks.is_empty() {
+            self.keepers[nth].start(&self.cluster.addresses);
+        }
+    }
+
+    async fn stop_keepers(&mut self, from: usize) {
+        for keeper in &mut self.keepers[from..] {
+            keeper.stop().await;
+        }
+    }
+
+    async fn back_up(&self) -> Disk {
+        self.cluster.copy_disk(self.cluster.healed().await)
+    }
+
+    /// Returns the keepers that a majority still waits for.
+    async fn revoke(&self, serial: u64, patience: Duration) -> BTreeSet<String> {
+        let era = persist(|| self.admin.era()).await;
+        persist(|| self.admin.revoke_certificate(serial)).await;
+        let cursor = persist(|| self.admin.changes_since(Cursor::default())).await.cursor;
+        let is_safe =
+            async || self.admin.awaited_to_save(cursor).await.is_ok_and(|it| it.is_empty());
+        let _ = timeout(patience, eventually_ok(is_safe)).await;
+        persist(|| self.admin.wait_until_heard(era, None, &[], Duration::ZERO)).await.keepers
+    }
+
+    async fn roster_if_open(&self) -> Option<Roster> {
+        timeout(A_LOOK, self.admin.roster()).await.ok()?.ok()
+    }
+}
+
+async fn eventually_ok(holds: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(FOR_EVER, waiting).await.expect("it never held");
+}
+
+async fn random_trial(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let head_start = Duration::from_millis(seed % 2 * random.random_range(0..300));
+    let mut mesh = Mesh::start(random.random_range(1..=3), head_start).await;
+    let (mut backups, mut confirmed) = (Vec::new(), Vec::new());
+    for round in 1..=3 {
+        backups.push(mesh.back_up().await);
+        mesh.add_keepers(1).await;
+        let count = mesh.keepers.len();
+        let running = random.random_range(count / 2..=count);
+        mesh.keepers.shuffle(&mut random);
+        mesh.stop_keepers(running).await;
+        persist(|| mesh.admin.add_labs(vec![new_lab(round)])).await;
+        let is_majority = 2 * running > count;
+        let awaited = mesh.revoke(round.into(), if is_majority { FOR_EVER } else { A_LOOK }).await;
+        assert_eq!(awaited.len(), if is_majority { 0 } else { count - running }, "seed {seed}");
+        confirmed.extend(is_majority.then_some(round));
+
+        mesh.stop_keepers(0).await;
+        if random.random() {
+            mesh.keepers[0].disk = TempDir::new().unwrap();
+        }
+        restart_all(&mut mesh.cluster, backups.choose(&mut random)).await;
+        // Those that know least come first.
+        for nth in std::iter::once(0).chain((1..count).rev()) {
+            mesh.start_keeper(nth);
+            let roster = match nth {
+                1 => Some(persist(|| mesh.admin.roster()).await),
+                _ => mesh.roster_if_open().await,
+            };
+            for (roster, round) in
+                roster.iter().flat_map(|it| confirmed.iter().map(move |round| (it, *round)))
+            {
+                assert!(
+                    roster.revoked_certificates.contains(&round.into()),
+                    "seed {seed}: key {round}"
+                );
+                assert!(
+                    roster.labs.iter().any(|lab| lab.id.0 == round),
+                    "seed {seed}: lab {round}"
+                );
+            }
+        }
+        mesh.heal().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_restore_undoes_a_removal_or_a_membership_that_most_keepers_have_saved() {
+    for some in seeds().chunks(12) {
+        futures::future::join_all(some.iter().copied().map(random_trial)).await;
+    }
+}
+
+#[tokio::test]
+async fn half_of_the_keepers_open_an_era_and_with_fewer_it_takes_the_administrator() {
+    let mut mesh = Mesh::start(4, Duration::ZERO).await;
+    mesh.stop_keepers(2).await;
+    restart_all(&mut mesh.cluster, None).await;
+    persist(|| mesh.admin.roster()).await;
+
+    mesh.stop_keepers(1).await;
+    restart_all(&mut mesh.cluster, None).await;
+    let waiting_for = async || mesh.cluster.status(mesh.cluster.healed().await).waiting_for;
+    eventually_ok(async || waiting_for().await.contains("of keeper-1, keeper-2, keeper-3,")).await;
+    assert_eq!(mesh.roster_if_open().await, None);
+    persist(|| mesh.admin.give_up_silent_keepers()).await;
+    assert!(mesh.revoke(7, FOR_EVER).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_removal_is_not_confirmed_by_a_later_era() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    let (backup, era) = (mesh.back_up().await, persist(|| mesh.admin.era()).await);
+    mesh.stop_keepers(0).await;
+    persist(|| mesh.admin.revoke_certificate(7)).await;
+    restart_all(&mut mesh.cluster, Some(&backup)).await;
+    mesh.heal().await;
+    let outcome = settled(|| mesh.admin.wait_until_heard(era, None, &[], FOR_EVER)).await;
+    assert_eq!(outcome, Err(keepers::has_restarted()));
+}
+
+#[tokio::test]
+async fn a_keeper_that_is_cut_off_hears_and_counts_through_a_neighbour_unless_it_knows_more() {
+    for is_restored in [false, true] {
+        let mut mesh = Mesh::start(3, Duration::ZERO).await;
+        let backup = mesh.back_up().await;
+        mesh.revoke(7, FOR_EVER).await;
+        mesh.heal().await;
+        mesh.stop_keepers(1).await;
+        mesh.keepers[1].start(&[]);
+        let mut links = JoinSet::new();
+        for way in [[0, 1], [1, 0]] {
+            let ([from, to], mut seen) = (way.map(|nth| mesh.keepers[nth].board.clone()), 0);
+            links.spawn(async move {
+                loop {
+                    to.post(&from.next(&mut seen).await.signed);
+                }
+            });
+        }
+        restart_all(&mut mesh.cluster, is_restored.then_some(&backup)).await;
+        if is_restored {
+            let is_word = |posted: &Arc<PostedNotice>| matches!(posted.notice, Notice::Word(..));
+            eventually_ok(async || mesh.keepers[0].board.all().iter().any(is_word)).await;
+            sleep(A_LOOK).await;
+            assert_eq!(mesh.roster_if_open().await, None);
+        } else {
+            persist(|| mesh.admin.revoke_replaced_tokens(vec![[9; 32]])).await;
+            eventually_ok(async || mesh.keepers[1].held.as_ref().unwrap().has_token([9; 32])).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lab_whose_retirement_has_no_number_is_withheld_until_it_confirms() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    let (backup, lab) = (mesh.back_up().await, mesh.cluster.lab(0));
+    record(&lab, 1).await;
+    persist(|| mesh.admin.retire_deposit("lab-0", 1)).await;
+    mesh.heal().await;
+    restart_all(&mut mesh.cluster, Some(&backup)).await;
+    let mut feed = ChangeFeed::new(mesh.admin.clone(), mesh.keepers[0].held.clone().unwrap());
+    while feed.next_page().await.is_err() {}
+    assert_eq!(feed.unplaced_labs(), [new_lab(0).id].into());
+
+    let mut all = Restoration { first: 1, confirms: true, ..Restoration::default() };
+    all.push(deposit(1));
+    persist(|| lab.restore(all.clone(), 1)).await;
+    assert_eq!(feed.next_page().await.unwrap().labs[0].retired, [1]);
+    assert!(feed.unplaced_labs().is_empty());
+}
