@@ -67,6 +67,12 @@ def command(mesh: Scene, *arguments: object, **options: Any) -> Process:
     return mesh.spawn([BINARY, *arguments, "--mesh", mesh.folder], **{"text": True, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, **options})
 
 
+def is_recorded(mesh: Scene, *removal: object) -> bool:
+    """Returns as soon as the command says so. It then goes on waiting for the gateways, which must not lengthen a probe's fault."""
+    said = command(mesh, "admin", *removal, stderr=subprocess.DEVNULL).stdout
+    return bool(said and said.readline())
+
+
 def start_watch(mesh: Scene, folder: Path | str, log: Path | str, *flags: object, lab: int = 0, **options: Any) -> Process:
     with open(log, "a") as output:
         return command(mesh, "lab", "watch", folder, "--lab", f"lab-{lab:04}", *flags, stdout=output, **options)
