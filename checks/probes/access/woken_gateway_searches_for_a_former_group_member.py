@@ -9,7 +9,7 @@ from checks.harness.client import call
 from checks.harness.nodes import paused
 from checks.harness.scene import staged
 from checks.harness.spectra import queries
-from checks.harness.users import fill
+from checks.harness.users import fill, is_recorded
 from checks.harness.verdict import need
 
 BODY = json.dumps({"spectra": queries(1), "k": 100, "deadline_ms": int(sys.argv[1]) if sys.argv[1:] else 1000}).encode()
@@ -38,8 +38,8 @@ with staged("--labs", 8, "--wan", "global") as mesh, ThreadPoolExecutor(200) as 
         time.sleep(3)
         need("both labs give hits", len(burst()) == 2)
         with paused(*mesh.nodes("gateway")):
-            run("admin", "suspend-lab", SUSPENDED)
-            run("admin", "remove-from-group", "friends", name)
+            need("the lab is suspended", is_recorded(mesh, "suspend-lab", SUSPENDED))
+            need("the researcher is removed", is_recorded(mesh, "remove-from-group", "friends", name))
             time.sleep(11)
         wrong += (found := burst())
         print(f"of 96 answers, {found[SUSPENDED]} have hits of the suspended lab, and {found[CLOSED]} of the lab that answers only the group")
