@@ -1,6 +1,6 @@
 """FRE-2, REM-2 and REM-9: an answer without `stale_members` has every suspension and retirement that is over 10 s old.
 
-A gateway, the aggregators and the labs are cut off from the directory, while one lab is suspended and another's deposit is retired.
+A gateway, the aggregators and the labs are cut off from the directory and the administrator, while one lab is suspended and another's deposit is retired.
 Then the gateway's cut heals. The replicas say that no lab has joined before the gateway has read what else has changed."""
 import json, sys, time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,9 +15,9 @@ from checks.harness.verdict import need
 with staged("--labs", 3, "--network-faults", "--wan", "global") as mesh:
     fill(mesh)
     below = mesh.nodes("aggregator") + mesh.nodes("lab")
-    set_faults(mesh, cuts(mesh.nodes("directory"), mesh.nodes("gateway") + below))
+    set_faults(mesh, cuts(mesh.nodes("directory"), mesh.nodes("gateway") + below) + cuts(["admin"], below))
     time.sleep(3)
-    need("a lab is suspended", mesh.run("admin", "suspend-lab", "lab-0000").returncode == 0)
+    need("a lab is suspended", mesh.run("admin", "suspend-lab", "lab-0000").returncode == 3)
     need("a deposit is retired", mesh.run("admin", "retire", "lab-0001", 1, "--yes").returncode == 3)
     time.sleep(12)
     body, end = json.dumps({"spectra": queries(1), "deadline_ms": 3000}).encode(), time.monotonic() + 10
