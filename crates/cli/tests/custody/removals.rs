@@ -11,6 +11,7 @@ use testbed::mesh::MeshOptions;
 use crate::lab::*;
 
 const TOKEN: &str = "ada's token";
+const GO_ON: &str = "recover --without-keepers --accept-data-loss";
 
 fn run_admin(lab: &Lab, line: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
@@ -81,6 +82,25 @@ async fn await_roster(lab: &Lab, is_wanted: impl Fn(&directory::Roster) -> bool)
     .await;
 }
 
+/// Waits until the directory has heard this keeper, and refuses for want of others.
+async fn await_refusal(lab: &Lab, heard: &str) {
+    let directory = lab.mesh.directory().unwrap();
+    eventually(async || {
+        let all = directory.status().await;
+        let has_heard =
+            all.iter().flatten().any(|it| it.awaits_keepers() && !it.waiting_for.contains(heard));
+        has_heard.then_some(()).ok_or_else(|| format!("{all:?}"))
+    })
+    .await;
+    assert!(directory.roster().await.is_err());
+}
+
+/// A copy from the first moments of a mesh would know no keepers. A removal waits for them.
+async fn back_up_with_keepers(lab: &Lab) -> tempfile::TempDir {
+    admin(lab, "revoke-certificate 1").await;
+    lab.back_up_directory()
+}
+
 fn kill_all(lab: &mut Lab) {
     let names: Vec<_> = lab.mesh.plan.nodes.iter().map(|node| node.name.clone()).collect();
     names.iter().for_each(|name| lab.mesh.kill(name));
@@ -96,7 +116,7 @@ async fn the_disk_of_one_gateway_gives_every_revocation_back() {
     let mut lab = Lab::of_nodes(1).await;
     add_ada(&lab).await;
     admin(&lab, "add-to-group core ada").await;
-    let backup = lab.back_up_directory();
+    let backup = back_up_with_keepers(&lab).await;
     admin(&lab, "revoke-researcher ada").await;
     admin(&lab, "revoke-certificate 77").await;
     admin(&lab, "suspend-lab lab-0000").await;
@@ -106,10 +126,11 @@ async fn the_disk_of_one_gateway_gives_every_revocation_back() {
 
     kill_all(&mut lab);
     lab.restore_directory(backup);
-    await_roster(&lab, |roster| roster.revoked_researchers == 0).await;
     lab.mesh.restart(GATEWAY).unwrap();
+    await_refusal(&lab, GATEWAY).await;
+    admin(&lab, GO_ON).await;
     await_roster(&lab, |roster| {
-        (roster.revoked_researchers, &roster.revoked_certificates[..]) == (1, &[77])
+        (roster.revoked_researchers, &roster.revoked_certificates[..]) == (1, &[1, 77])
             && roster.labs[0].suspended
             && roster.groups.is_empty()
     })
@@ -194,23 +215,23 @@ async fn a_token_ends_at_its_time_even_without_a_directory() {
 async fn the_disk_of_one_aggregator_gives_a_revoked_lab_back() {
     let mut lab = Lab::of_nodes(1).await;
     let leaf = lab.mesh.plan.nodes[lab.mesh.plan.nodes_of(0)[0].leaves[0]].name.clone();
-    let backup = lab.back_up_directory();
+    let backup = back_up_with_keepers(&lab).await;
     admin(&lab, "revoke-lab lab-0000").await;
     await_saved(&lab, &leaf, "").await;
     kill_all(&mut lab);
     lab.restore_directory(backup);
     lab.mesh.restart(&leaf).unwrap();
+    await_refusal(&lab, &leaf).await;
+    admin(&lab, GO_ON).await;
     await_roster(&lab, |roster| roster.labs[0].revoked).await;
 }
 
-/// An open bug, T12. A node that starts is told of revocations without their seals.
+/// A node that starts is told of revocations without their seals.
 #[tokio::test]
-#[should_panic(expected = "the revocation is lost")]
-async fn a_revocation_that_an_aggregator_saved_at_its_start_is_given_back() {
+async fn a_revocation_that_an_aggregator_saved_at_its_start_is_not_lost() {
     let mut lab = Lab::of_nodes(1).await;
     let leaf = lab.mesh.plan.nodes[lab.mesh.plan.nodes_of(0)[0].leaves[0]].name.clone();
-    let backup = lab.back_up_directory();
-    // The return of this one will show that the leaf has given back all that it can.
+    let backup = back_up_with_keepers(&lab).await;
     admin(&lab, &format!("revoke-certificate {GATEWAY}")).await;
     await_saved(&lab, &leaf, GATEWAY).await;
     lab.mesh.kill(&leaf);
@@ -234,7 +255,8 @@ async fn a_revocation_that_an_aggregator_saved_at_its_start_is_given_back() {
     lab.mesh.kill(&leaf);
     lab.restore_directory(backup);
     lab.mesh.restart(&leaf).unwrap();
-    await_roster(&lab, |roster| !roster.revoked_certificates.is_empty()).await;
+    await_refusal(&lab, &leaf).await;
+    ["regional-0-0", "regional-0-1"].iter().for_each(|node| lab.mesh.restart(node).unwrap());
     let roster = eventually(async || directory.roster().await.map_err(|it| it.to_string())).await;
     assert!(roster.labs[0].revoked, "the revocation is lost");
 }
@@ -244,7 +266,8 @@ async fn a_lab_that_everyone_has_forgotten_can_be_revoked() {
     let mut lab = Lab::of_nodes(1).await;
     kill_all(&mut lab);
     empty_directory(&mut lab);
-    admin(&lab, "revoke-lab lab-0000").await;
+    await_roster(&lab, |_| true).await;
+    assert_eq!(run_admin(&lab, "revoke-lab lab-0000").status.code(), Some(3), "no gateway is up");
     await_roster(&lab, |roster| roster.labs[0].revoked).await;
 }
 
