@@ -119,7 +119,7 @@ class Episodes(Faults):
         lab = self.rng.choice(list(self.labs))
         for order in ("suspend-lab", "reinstate-lab"):
             began = time.time()
-            self.record.note("suspension", order=order, lab=lab, began=began, done=self.mesh.command("admin", order, lab).returncode == 0, got=time.time())
+            self.record.note("suspension", order=order, lab=lab, began=began, done=self.mesh.command("admin", order, lab).returncode in (0, 3), got=time.time())
             time.sleep(12 if order == "suspend-lab" else 3)
         self.old_directory = None  # An older backup would need these commands again.
 

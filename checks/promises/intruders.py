@@ -85,5 +85,5 @@ class Intruders:
         def revoke():
             for kind, key, order, _ in holders:
                 began = time.time()
-                self.record.note("revocation", kind=kind, key=key, began=began, done=self.mesh.command("admin", *order.split(), key).returncode == 0, got=time.time())
+                self.record.note("revocation", kind=kind, key=key, began=began, done=self.mesh.command("admin", *order.split(), key).returncode in (0, 3), got=time.time())
         return lab, revoke

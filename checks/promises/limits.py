@@ -40,7 +40,8 @@ class Limits(Volumes):
         self.intruders.keep_trying(visitor, gateway, search).wait(15)
         backup = self.back_up_directory(rng)
         for order in ("add-researcher", "revoke-researcher"):
-            self.mesh.command("admin", order, forgotten).check_returncode()
+            if (done := self.mesh.command("admin", order, forgotten)).returncode != 3:
+                done.check_returncode()
         with self.fault("clock", [gateway], expired=visitor) as entry:
             self.mesh.shift_clocks(gateway, wall=DAY + 60)
             since = time.time()

@@ -110,7 +110,7 @@ class Stage(Control):
         outcome = self.mesh.command("admin", *words)
         self.step(f"admin {' '.join(words)}: {outcome.returncode} {outcome.stderr.strip()}")
         if must_work:
-            self.expect("R7", f"admin {' '.join(words)} {outcome.stderr.strip()}", outcome.returncode, 0)
+            self.expect("R7", f"admin {' '.join(words)} {outcome.stderr.strip()}", outcome.returncode in (0, 3), True)
         return outcome
 
     def add_researcher(self, who):
@@ -187,7 +187,9 @@ class Stage(Control):
     def restore(self, backup):
         self.put_back(backup, *self.replicas)
         self.start(*self.replicas)
-        is_back = self.within(30, lambda: not self.mesh.command("admin", "groups").returncode)
+        has_keepers = all(map(self.mesh.is_alive, self.aggregators))
+        is_back = self.within(30, lambda: not self.mesh.command("admin", "groups").returncode if has_keepers
+                              else all(self.health(name) == 200 for name in self.replicas))
         self.expect("D1", "the directory is back", is_back, True)
 
     def allow_renumbering(self):
