@@ -1,7 +1,7 @@
 """"Every removal outlasts any restore that leaves one record of it", and design/removals.md counts the lab's ledger as such a record.
 
-Deposit 2 is retired. The directory and the lab go back to backups, and the gateways start on empty disks. A new file gets number 2. Then the lab's
-later disk turns up, whose ledger has the retirement. The retired file must give no hit. With `control`, the gateways keep their disks."""
+Deposit 2 is retired. The directory and the lab go back to backups, and gateways and aggregators start on empty disks. A new file gets number 2. Then the lab's
+later disk turns up, whose ledger has the retirement. The retired file must give no hit. With `control`, they keep their disks."""
 import shutil
 import sys
 
@@ -22,13 +22,14 @@ with founded(OperatedMesh) as mesh:
     until("the lab has heard", lambda: (reply := mesh.at_lab("hill", "/v1/deposits"))[0] == 200 and reply[1]["deposits"][1]["retired"])
     until("its ledger has it", lambda: "retired" in (data / "ledger").read_text())
 
-    mesh.stop("hill", "gateway-0", "gateway-1")
+    keepers = [f"{role}-{nth}" for role in ("regional", "leaf", "gateway") for nth in (0, 1)]
+    mesh.stop("hill", *keepers)
     shutil.move(data, mesh.folder / "later")
     shutil.move(mesh.folder / "earlier", data)
-    for gateway in () if "control" in sys.argv[1:] else ("gateway-0", "gateway-1"):
-        shutil.rmtree(mesh.folder / gateway / "data")
+    for keeper in () if "control" in sys.argv[1:] else keepers:
+        shutil.rmtree(mesh.folder / keeper / "data")
     mesh.restore_directory()
-    mesh.start("hill", "gateway-0", "gateway-1")
+    mesh.start("hill", *keepers)
     need("another file gets the number", mesh.deposit("hill", 3)["deposit"] == 2)
 
     mesh.stop("hill")
