@@ -24,7 +24,7 @@ IS_CONTROL, TRIES, LAB, NEW = "control" in sys.argv, 6, "lab-0000", peptide_numb
 def play(scratch):
     """Whether the bug shows, or None if the restore took so long that the gateways' views expired."""
     (profile := scratch / "wan.toml").write_text("within_region_ms = [30, 30]\n")
-    with staged("--labs", 1, "--wan", profile, "--gateways-per-region", 6) as mesh:
+    with staged("--labs", 1, "--wan", profile, "--gateways-per-region", 6, "--regionals-per-region", 4) as mesh:
         keep_accepting_losses(mesh)
         restored, lines = [*mesh.nodes("directory"), *mesh.nodes("lab")], [connection_to(url, 30) for url in mesh.layout["gateways"]]
 
