@@ -33,6 +33,18 @@ Saving takes more than half and opening takes half, because a removal that misse
 
 ## What it costs
 
+These are from a mesh of three replicas, six keepers and one lab, in debug builds that ran side by side on a busy machine. Recoveries were timed three times up to the first receipt, and the command five times.
+
+| | Before | After |
+|---|---|---|
+| The replicas restart | 2.19 to 2.45 s | 2.21 to 2.47 s |
+| All nodes restart | 2.17 to 2.42 s | 2.33 to 2.50 s |
+| The replicas are restored | 2.29 to 2.30 s | 2.20 to 2.30 s |
+| `revoke-certificate` | 0.03 to 0.06 s | 0.14 to 0.35 s |
+
+A removal takes 5 s while a gateway is down. With that as its only limit, `old_tokens_keep_gateways_out.py` once got a 3 from a mesh that was only busy saving a large sheet.
+So the command waits up to 30 s for keepers that still check in.
+
 Aggregators now hold every record, at about 75 bytes on disk for each revoked token. With more than half of the keepers down, a restarted directory takes no deposit.
 
 ## What is left

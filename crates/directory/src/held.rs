@@ -188,11 +188,11 @@ impl HeldRevocations {
         expiry_of(&self.contents().seals, hash)
     }
 
-    /// Whether the lab has been revoked or has left.
     pub fn is_renumbered(&self, id: LabId) -> bool {
         self.contents().seals.contains_key(&Revocation::Renumbered(id))
     }
 
+    /// Whether the lab has been revoked or has left.
     pub fn has_lab(&self, id: LabId) -> bool {
         let ends = [Revocation::Lab(id), Revocation::Departure(id)];
         ends.iter().any(|end| self.contents().seals.contains_key(end))
