@@ -26,6 +26,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
 | K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
+| K35 | [A revoked person comes back](K35-revoked-person-comes-back.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
@@ -125,6 +126,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
+| K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
