@@ -1,6 +1,6 @@
 // The page's controls: getting spectra in, starting and stopping their search, and saving it.
 
-import { filterNote, learnTerms, whereOf } from "./context.js";
+import { checkedFilter, filterNote, learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
@@ -125,6 +125,7 @@ function start(source, signal) {
 }
 
 function checkSettings() {
+  checkedFilter(chosenOptions().where);
   const wrong = byId("options").querySelector("input:invalid");
   if (wrong) {
     byId("settings").open = true;
@@ -256,7 +257,7 @@ function searchAgain() {
   attend((signal) => start(run.source, signal));
 }
 
-const closeLookup = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: chosenOptions().where }));
+const closeLookup = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: checkedFilter(chosenOptions().where) }));
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
 if (unfinishedRun()) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);

@@ -29,6 +29,16 @@ export function whereOf(typed) {
 /** @param {Where | undefined} where */
 export const conditionsOf = (where) => Object.entries(where ?? {}).flatMap(([field, values]) => values.map((value) => `${field}=${value}`));
 
+/**
+ * Fails for two conditions with nothing but a blank between them, which a gateway would take for one value.
+ * @param {Where | undefined} where
+ */
+export function checkedFilter(where) {
+  const joined = conditionsOf(where).find((condition) => /=.*=/.test(condition));
+  if (joined) throw new Error(`Correct the filter “${joined}”. Put a semicolon between two conditions, as in organism=human; origin=clinical.`);
+  return where;
+}
+
 /** @param {Where | undefined} where */
 export const filterNote = (where) => (where ? `Only the deposits with ${conditionsOf(where).join("; ")} were used.` : "");
 

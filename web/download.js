@@ -6,7 +6,7 @@ import { html, svg } from "./dom.js";
 const PAINTS = ["fill", "stroke", "stroke-width", "paint-order", "font-size", "font-weight", "font-family"];
 const CAPTION_HEIGHT = 24;
 
-/** A spreadsheet would run a lab's text as a formula if it began like one. */
+/** A spreadsheet would run a text as a formula if it began like one. */
 export const inert = (text) => text?.replace(/\p{Cc}/gu, " ").replace(/(^|[,;])(?=[\s"]*[=+\-@])/g, "$1'");
 
 export function cellOf(value) {

@@ -80,6 +80,12 @@ export function lookUp(token, peptide, deadline_ms, where) {
   return call(`v1/peptides?${new URLSearchParams({ peptide, deadline_ms, ...chosen })}`, token, deadline_ms);
 }
 
+/** What the mesh holds. It costs no budget, because no lab is asked about a spectrum without peaks. */
+export async function currentCoverage(token, deadline_ms, signal) {
+  const request = { spectra: [{ precursor_mz: 500, mz: [], intensity: [] }], deadline_ms };
+  return (await patiently(() => inTime("v1/search", token, request, signal), signal)).coverage;
+}
+
 /** For the winners of a whole file, in their order. */
 export async function qValuesOf(token, winners, signal) {
   const request = { method: "POST", body: JSON.stringify({ winners }), signal };

@@ -28,12 +28,13 @@ export function describe(answer, where) {
   const { status, coverage, labs, other_forms = [], contacts = {}, warnings = [] } = answer;
   const covered = Object.keys(coverage.covered).length;
   if (covered === 0) return [html("p", { class: "warning" }, `No lab answered. ${whyUnanswered(answer)}`)];
-  if (labs.length === 0 && warnings.length > 0) return [html("p", { class: "warning" }, `The peptide may be misspelt. ${warnings.join(" ")}`)];
+  if (labs.length === 0 && warnings.length > 0 && status === "complete") return [html("p", { class: "warning" }, `The peptide may be misspelt. ${warnings.join(" ")}`)];
   const summary = [
     `${status === "complete" ? "Complete" : "Partial"}: it is at ${grouped(labs.length)} of the ${counted(covered, "lab")} covered.`,
     other_forms.length > 0 ? `Other forms of its sequence are at ${grouped(other_forms.length)}.` : "",
     gapsOf(Object.entries(coverage.missing), coverage.stale_members),
     filterNote(where),
+    ...warnings,
   ];
   const labOf = (count) => labWith(count.lab, countsInWords(countsOf(count, answer)));
   const rows = [...labs].sort((a, b) => b.spectra - a.spectra).map((count) => [labOf(count), grouped(count.spectra), contacts[count.lab] ?? ""]);

@@ -1,6 +1,6 @@
 // What holds for a whole run, whose batches may each have covered other labs.
 
-/** @import { Covering, Declined } from "./types.js" */
+/** @import { Coverage, Covering, Declined } from "./types.js" */
 
 export class RunCoverage {
   spectra = 0;
@@ -58,6 +58,20 @@ export class RunCoverage {
     this.unanswered += Object.keys(covered).length === 0 ? spectra : 0;
     this.spectra += spectra;
   }
+}
+
+/**
+ * Whether a deposit or a lab that an answer searched `then` may have been taken away by `now`.
+ * @param {Coverage} then
+ * @param {Coverage} now
+ */
+export function isOutdated(then, now) {
+  return then.era !== now.era || Object.entries(then.covered).some(([lab, count]) => {
+    if (!Object.hasOwn(now.covered, lab)) return Object.hasOwn(now.missing, lab) ? now.missing[lab] === "suspended" : !now.stale_members;
+    /** @type {(coverage: Coverage) => number} A lab's list only grows, so its length tells it from another. */
+    const retired = (coverage) => coverage.retired_omitted?.[lab]?.count ?? (coverage.retired?.[lab] ?? []).filter((deposit) => deposit <= count).length;
+    return now.covered[lab] < count || retired(now) > retired(then);
+  });
 }
 
 /** @type {Record<string, string>} */

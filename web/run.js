@@ -1,8 +1,8 @@
 // The search of a whole file, in batches. It can stop at any batch, and go on from there.
 // All of its answers belong to one token and one set of settings.
 
-import { qValuesOf } from "./gateway.js";
-import { RunCoverage, whyUnanswered } from "./run-coverage.js";
+import { currentCoverage, qValuesOf } from "./gateway.js";
+import { isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { forgetSavedRun, SavedRun } from "./saved-run.js";
 import { batchesOf, searchBatches } from "./searching.js";
 
@@ -54,7 +54,11 @@ export class Run {
     const [how, wasFinished] = [{ options, token, signal, onProgress }, this.isFinished];
     this.isFinished = false;
     for (const result of this.results) result.qValues = undefined;
-    await (wasFinished ? this.#askAgain(how) : this.#searchRest(how));
+    const saved = wasFinished ? null : await this.#restore(how);
+    await this.#renew(how);
+    // A batch keeps its earlier answer if that covered more labs.
+    if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), labsOf, how);
+    else await this.#searchRest(saved, how);
     const competed = this.results.filter((result) => result.assessment?.winner);
     if (competed.length > 0) {
       const qValues = await qValuesOf(token, competed.map((result) => result.assessment?.winner), signal);
@@ -66,16 +70,37 @@ export class Run {
   }
 
   /** @param {How} how */
-  async #searchRest(how) {
-    const { name, spectra } = this.source;
-    const saved = new SavedRun(name, identityOf(this));
+  async #restore(how) {
+    const saved = new SavedRun(this.source.name, identityOf(this));
     for (;;) {
       const answer = await saved.answerFrom(this.results.length);
       how.signal.throwIfAborted();
-      if (!answer) break;
+      if (!answer) return saved;
       this.#append(answer, how);
       this.restored += answer.results.length;
     }
+  }
+
+  /**
+   * Searches again the batches from before a stop that rest on something which has been taken away since,
+   * or that have hits of a lab which is missing now, and may have withdrawn them.
+   * @param {How} how
+   */
+  async #renew(how) {
+    if (this.batches.length === 0) return;
+    const now = await currentCoverage(how.token, how.options.deadline_ms, how.signal);
+    const outdated = this.batches.filter(({ answer }) =>
+      isOutdated(answer.coverage, now) || answer.results.some(({ hits }) => hits.some(({ lab }) => !Object.hasOwn(now.covered, lab))));
+    this.restored = Math.min(this.restored, outdated[0]?.first ?? Infinity);
+    await this.#askAgain(outdated, () => 0, how);
+  }
+
+  /**
+   * @param {SavedRun} saved
+   * @param {How} how
+   */
+  async #searchRest(saved, how) {
+    const { spectra } = this.source;
     await searchBatches(batchesOf(spectra.slice(this.results.length)), how, (answer) => {
       saved.keep(this.results.length, answer);
       this.#append(answer, how);
@@ -85,25 +110,25 @@ export class Run {
   }
 
   /**
-   * A batch keeps its earlier answer if that covered more labs.
+   * @param {Batch[]} batches It is used up.
+   * @param {(earlier: Answer) => number} leastLabs How many labs a new answer must cover to replace that one.
    * @param {How} how
    */
-  async #askAgain(how) {
-    const partial = this.batches.filter(({ answer }) => answer.status !== "complete");
-    /** @type {Batch[]} The new answers for the first of `partial`. */
+  async #askAgain(batches, leastLabs, how) {
+    /** @type {Batch[]} The new answers for the first of `batches`. */
     let parts = [];
-    await searchBatches(partial.map((batch) => this.source.spectra.slice(batch.first, endOf(batch))), how, (answer) => {
-      const [earlier, last] = [partial[0], parts.at(-1)];
+    await searchBatches(batches.map((batch) => this.source.spectra.slice(batch.first, endOf(batch))), how, (answer) => {
+      const [earlier, last] = [batches[0], parts.at(-1)];
       const part = { first: last ? endOf(last) : earlier.first, answer };
       parts.push(part);
       if (endOf(part) < endOf(earlier)) return;
-      if (parts.every((each) => labsOf(each.answer) >= labsOf(earlier.answer))) {
+      if (parts.every((each) => labsOf(each.answer) >= leastLabs(earlier.answer))) {
         this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
         for (const each of parts) this.#keep(each);
         this.coverage = new RunCoverage();
         for (const each of this.batches) this.coverage.add(each.answer, each.answer.results.length);
       }
-      partial.shift();
+      batches.shift();
       parts = [];
       how.onProgress();
     });

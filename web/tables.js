@@ -100,7 +100,7 @@ export function commandOf({ source, options }, command) {
  * @param {Run} run
  * @param {Result["spectrum"]} spectrum
  */
-const queryOf = (run, { id, precursor_mz, charge }) => ({ file: run.source.name, id, query_mz: precursor_mz, query_charge: charge });
+const queryOf = (run, { id, precursor_mz, charge }) => ({ file: inert(run.source.name), id: inert(id), query_mz: precursor_mz, query_charge: charge });
 
 /**
  * The text that a lab chose.

@@ -3,8 +3,9 @@
 import { counted, grouped, html } from "./dom.js";
 import { saveTable } from "./download.js";
 import { unzipped } from "./files.js";
+import { currentCoverage } from "./gateway.js";
 import { gapsOf, tableOf } from "./lookup.js";
-import { RunCoverage, whyUnanswered } from "./run-coverage.js";
+import { isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { batchesOf, withRunClients } from "./searching.js";
 import { fileNameOf } from "./tables.js";
 import { isConfident } from "./verdict.js";
@@ -54,9 +55,11 @@ async function search(run, fasta, how, progress) {
   /** @type {Found} */
   const found = { variants: [], table: new ArrayBuffer(0), tried: spectra.length, coverage: new RunCoverage() };
   let whyNone = "";
+  const searched = run.batches.map((batch) => batch.answer.coverage);
   /** @type {(answer: Answer) => void} */
   const answer = (each) => {
     found.coverage.add(each, each.results.length);
+    searched.push(each.coverage);
     whyNone = found.coverage.unanswered === found.coverage.spectra ? whyUnanswered(each) : "";
   };
   /** @type {(variants: Variant[], table: ArrayBuffer) => void} */
@@ -69,6 +72,8 @@ async function search(run, fasta, how, progress) {
   };
   await withRunClients(how, [{ listeners: { answer, variants }, work }]);
   if (whyNone) throw new Error(`No lab answered. ${whyNone}`);
+  const now = await currentCoverage(how.token, how.options.deadline_ms, how.signal);
+  if (searched.some((then) => isOutdated(then, now))) throw new Error("A deposit or a lab may have been taken away since this run began. Search again first.");
   return found;
 }
 

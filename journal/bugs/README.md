@@ -24,7 +24,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
-| L12 | [`--after` a gateway's own filtered answer skips deposits](L12-after-a-gateways-filtered-answer-skips.md) |
 | K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
@@ -76,16 +75,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
 | R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
 | I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
-| U4, W6, L3 | [A run keeps the matches of a deposit that was withdrawn or corrected meanwhile](U4-run-keeps-stale-matches.md) |
-| U6 | [`--after` skips a lab that the search for variants lacked](U6-after-skips-a-lab-that-the-variants-lacked.md) |
-| U8, U18 | [`follow` prints a match that is ruled out, or succeeds when it is stopped](U8-follow-misleads.md) |
-| U9 | [`as_of` gives other hits with no warning](U9-as-of-gives-other-hits.md) |
-| W4, U16, U19 | [A look-up says that nobody holds a protein, hides a missing lab, or ignores its background](W4-look-up-misleads.md) |
-| W3, M8 | [A title or a lab's label becomes a formula in a spreadsheet](W3-text-becomes-a-formula.md) |
+| L3 | [A resumed run with a filter ignores a corrected context](L3-resumed-run-ignores-a-correction.md) |
 | U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
 | U3, U12, U14 | [Clients stay at a gateway that is cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
-| U11, U13, U20 | [Python hangs after a fork or in a pool, or ends a run for one charge](U11-python-hangs-or-ends-a-run.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
@@ -620,6 +613,16 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | L2 | [`identify`, repeated as it advised, lost the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
 | L4, U5, U17 | [`--after` skipped deposits that were never searched, and `--as-of` overlooked another filter](L4-after-skips-deposits.md) |
+| L24 | [The page took two conditions for one value, and found nothing](L24-page-takes-two-conditions-for-one.md) |
+| L22 | [`--after` a printed summary skipped what its filter had left out](L22-after-a-printed-summary-skips.md) |
+| U11, U13, U20 | [Python hung after a fork or in a pool, or ended a run for one charge](U11-python-hangs-or-ends-a-run.md) |
+| W3, M8 | [A title or a lab's label became a formula in a spreadsheet](W3-text-becomes-a-formula.md) |
+| W4, U16, U19 | [A look-up said that nobody holds a protein, hid a missing lab, or ignored its background](W4-look-up-misleads.md) |
+| L12 | [`--after` a gateway's own filtered answer skipped deposits](L12-after-a-gateways-filtered-answer-skips.md) |
+| U9 | [`as_of` gave other hits with no warning](U9-as-of-gives-other-hits.md) |
+| U8, U18 | [`follow` printed a match that was ruled out, or succeeded when it was stopped](U8-follow-misleads.md) |
+| U6 | [`--after` skipped a lab that the search for variants lacked](U6-after-skips-a-lab-that-the-variants-lacked.md) |
+| U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
 | L6 | [`deposit` of a library ignored `--max-q` and `--column`](L6-library-ignores-flags.md) |
 | H6 | [`deposit --replace --disease ""` published the disease again](H6-replacement-inherits-an-emptied-field.md) |
 | H5 | [`remove-from-group` said "Removed" for a group that did not exist](H5-misspelt-group-is-called-removed.md) |

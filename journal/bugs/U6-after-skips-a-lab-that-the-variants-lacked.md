@@ -1,6 +1,6 @@
-# U6: `--after` skips a lab that the search for variants lacked
+# U6: `--after` skipped a lab that the search for variants lacked
 
-Found by an independent tester of clients. It is open.
+Found by an independent tester of clients.
 
 ## How it shows
 
@@ -8,8 +8,13 @@ A budget ends between the two searches, so a lab declines all of the second. The
 
 ## Cause
 
-By reading, `cli/src/earlier_search.rs` reads `coverage`, and not `variants.coverage`.
+`cli/src/earlier_search.rs` reads `coverage`, and not `variants.coverage`.
+
+## Fix
+
+`--after` joins the two coverages by the code that joins the batches of a run, so it gets the lower count of each lab and the eras of both. `--as-of` warns if they differ.
+The first search is then repeated at that lab too, which costs budget.
 
 ## Tests
 
-`after_skips_a_lab_that_the_variants_lacked.py`.
+`after_skips_a_lab_that_the_variants_lacked.py`, and `a_search_goes_on_from_what_the_variants_covered_too` in `earlier_search.rs`.

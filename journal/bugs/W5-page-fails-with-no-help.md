@@ -6,7 +6,7 @@ Found by an independent tester of the page, in Chromium. They are open. The caus
 |---|---|---|
 | W5 | A FASTA file that is dropped on the look-up's own field wipes the finished search. The field stays empty | The window's handler takes every dropped file |
 | W7 | With *Hits* at 0 and the settings closed, Enter in the filter does nothing, and the unfiltered result stays | The browser cannot show its objection to a hidden field |
-| W7 | `organism=human, mouse`, `organism="human"`, `organism=human tissue=kidney` and a misspelt value give no hit, and the advice to widen the tolerance. `human` alone is not shown the form `organism=human` | `whereOf` in `context.js` takes each as one value, and `result.js` has one advice |
+| W7 | `organism=human, mouse`, `organism="human"` and a misspelt value give no hit, and the advice to widen the tolerance. `human` alone is not shown the form `organism=human` | `whereOf` in `context.js` takes each as one value, and `result.js` has one advice |
 | W8 | At 390 by 720 with *Paste peaks* open, the result and the error for a wrong token are below the screen | Only other errors are scrolled to |
 | W9 | *Search again* searches the previous peaks after new ones are pasted, under the same title. Before the first search it does nothing | It repeats the last run's source |
 | W9 | An error in the first pasted line says "line 5". Peaks on one line give "No hit" with no warning, and peaks with commas are told to use decimal points | `files.js` wraps them in an MGF entry as they are |

@@ -5,6 +5,7 @@
 mod errors;
 mod gateways;
 mod reader;
+mod repetition;
 mod run;
 mod variants;
 mod waiting;
@@ -16,7 +17,10 @@ use serde::de::DeserializeOwned;
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{gateways::Gateways, q_values, reader::Reader, run::Run, variants::Shifts};
+    use super::{
+        gateways::Gateways, q_values, reader::Reader, repetition::differences, run::Run,
+        variants::Shifts,
+    };
 }
 
 /// The `results` of `POST /v1/q-values`, counted here.

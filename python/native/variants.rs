@@ -1,14 +1,18 @@
 //! Guessing the shifts of spectra, and judging the hits of the guesses.
 
+use std::sync::Arc;
+
 use api::{QuerySpectrum, SearchRequest, SpectrumResult};
 use identify::{Parents, ShiftTrial};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde_json::json;
 use spectra::SearchOptions;
 
 use crate::errors::rejected;
+use crate::waiting::PerProcess;
 use crate::{from_json, to_json};
 
 /// The fields of the package's `Spectrum`.
@@ -35,17 +39,21 @@ impl Shifts {
     }
 
     /// The spectra to search.
-    fn guess(&mut self, py: Python, spectra: Vec<Fields>) -> Vec<Fields> {
+    fn guess(&mut self, py: Python, spectra: Vec<Fields>) -> PyResult<Vec<Fields>> {
+        static THREADS: PerProcess<Arc<ThreadPool>> = PerProcess::new();
+        let threads = THREADS.get(|| {
+            Ok(Arc::new(ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?))
+        })?;
         let guess = |(precursor_mz, mz, intensity, charge, id): Fields| {
             let query = QuerySpectrum { id, precursor_mz, charge, mz, intensity };
             let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;
             Some(((query.id, trial), spectra))
         };
         let (trials, spectra): (Vec<_>, Vec<Vec<_>>) =
-            py.detach(|| spectra.into_par_iter().filter_map(guess).unzip());
+            py.detach(|| threads.install(|| spectra.into_par_iter().filter_map(guess).unzip()));
         self.trials.extend(trials);
         let fields = |it: QuerySpectrum| (it.precursor_mz, it.mz, it.intensity, it.charge, it.id);
-        spectra.into_iter().flatten().map(fields).collect()
+        Ok(spectra.into_iter().flatten().map(fields).collect())
     }
 
     /// `results` are those of all the guesses, in their order. Gives the fields of each `Variant`.

@@ -48,10 +48,12 @@ def saved(page):
 
 
 def after_batches(page, count, handle):
-    """Hands every later search to `handle`."""
+    """Hands every later batch to `handle`. The question of what the mesh holds has no peaks, and is no batch."""
     seen = []
 
     def route(request):
+        if request.request.post_data_buffer.startswith(b'{"spectra":[{"precursor_mz":500,"mz":[],"intensity":[]}]'):
+            return request.continue_()
         seen.append(request)
         return request.continue_() if len(seen) <= count else handle(request)
 

@@ -7,8 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Coverage, SearchRequest};
-use client::{Credentials, Gateways};
-use context::ContextFilter;
+use client::{Credentials, Gateways, RepeatedSearch, RunSummary};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -24,6 +23,14 @@ pub struct EarlierSearch {
     /// Files written before `uneven_coverage` existed show it only here.
     #[serde(default)]
     batches: Vec<EarlierBatch>,
+    variants: Option<EarlierVariants>,
+}
+
+/// The second search of `identify --variants`.
+#[derive(Deserialize)]
+struct EarlierVariants {
+    coverage: Coverage,
+    spectra: usize,
 }
 
 #[derive(Deserialize)]
@@ -52,7 +59,7 @@ impl TryFrom<Map<String, Value>> for SavedOptions {
 }
 
 impl EarlierSearch {
-    pub fn read(path: &Path) -> anyhow::Result<EarlierSearch> {
+    fn read(path: &Path) -> anyhow::Result<EarlierSearch> {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         serde_json::from_reader(BufReader::new(file)).with_context(|| {
             format!("{} is not a search's JSON; `search -o FILE.json` writes one", path.display())
@@ -64,6 +71,22 @@ impl EarlierSearch {
         let covered = &earlier.coverage.covered;
         ensure!(!covered.is_empty(), "the search in {} covered no lab", path.display());
         Ok(earlier)
+    }
+
+    pub fn read_to_go_on_from(path: &Path) -> anyhow::Result<EarlierSearch> {
+        EarlierSearch::read(path).map(EarlierSearch::with_variants_as_a_batch)
+    }
+
+    /// Its coverage is then what both searches covered.
+    fn with_variants_as_a_batch(mut self) -> EarlierSearch {
+        if let Some(variants) = self.coverage_of_variants() {
+            self.coverage = RunSummary::common_coverage([&self.coverage, variants]);
+        }
+        self
+    }
+
+    fn coverage_of_variants(&self) -> Option<&Coverage> {
+        self.variants.as_ref().filter(|it| it.spectra > 0).map(|it| &it.coverage)
     }
 
     /// The false discovery rate, if it was an identification.
@@ -114,10 +137,16 @@ impl EarlierSearch {
     ) -> anyhow::Result<()> {
         if !self.has_searched_all_that_matches(request) {
             request.after = None;
-            eprintln!(
-                "warning: in spite of --after, all deposits are searched, because the earlier \
-                 search's --where may have left out some that are wanted now"
-            );
+            let cause = match self.options {
+                Some(_) => {
+                    "the earlier search's --where may have left out some that are wanted now"
+                }
+                None => {
+                    "the earlier search's file does not say whether it had a --where; \
+                     `search -o FILE.json` writes one that does"
+                }
+            };
+            eprintln!("warning: in spite of --after, all deposits are searched, because {cause}");
             return Ok(());
         }
         let now = ask(credentials, async |it| it.current_coverage(request.deadline_ms).await)?;
@@ -133,8 +162,8 @@ impl EarlierSearch {
 
     /// Two spellings of one term count as different, which costs only a wider search.
     fn has_searched_all_that_matches(&self, request: &SearchRequest) -> bool {
-        let saved = self.options.as_ref().and_then(|saved| saved.request.filter.as_ref());
-        saved.into_iter().flatten().all(|(field, allowed)| {
+        let Some(saved) = &self.options else { return self.has_bare_counts() };
+        saved.request.filter.iter().flatten().all(|(field, allowed)| {
             let wanted = request.filter.as_ref().and_then(|filter| filter.get(field));
             wanted.is_some_and(|wanted| wanted.iter().all(|value| allowed.contains(value)))
         })
@@ -170,11 +199,14 @@ impl EarlierSearch {
         ask(credentials, async |it| it.renumbered(counts, then, now).await)
     }
 
-    /// Bare counts are taken on trust, as the API takes them. A search that an earlier release saved
-    /// has no era either, but an upgrade begins one.
+    /// They are taken on trust, as the API takes them.
+    fn has_bare_counts(&self) -> bool {
+        self.coverage.era.is_none() && self.options.is_none()
+    }
+
+    /// A search that an earlier release saved has no era, but an upgrade begins one.
     fn is_of_other_era(&self, now: &Coverage) -> bool {
-        let are_bare_counts = self.coverage.era.is_none() && self.options.is_none();
-        !are_bare_counts && self.coverage.era != now.era
+        !self.has_bare_counts() && self.coverage.era != now.era
     }
 
     /// Says why a repeated search may not have the same hits. Its coverage already names the labs
@@ -195,39 +227,14 @@ impl EarlierSearch {
     }
 
     fn differences(&self, request: &SearchRequest, coverage: &Coverage) -> Vec<String> {
-        let mut causes = Vec::new();
-        let earlier = &self.coverage;
-        let matching = |request: &SearchRequest| {
-            let filter = ContextFilter::from_map(&request.filter.clone().unwrap_or_default());
-            (request.options().ok(), request.after.clone(), filter.ok())
+        let mut parts =
+            self.batches.iter().map(|it| &it.coverage).chain(self.coverage_of_variants());
+        let earlier = RepeatedSearch {
+            options: self.options.as_ref().map(|saved| &saved.request),
+            coverage: &self.coverage,
+            is_uneven: self.uneven_coverage || parts.any(|it| it.covered != self.coverage.covered),
         };
-        match &self.options {
-            None => causes.push("its file does not say which options it had".to_owned()),
-            Some(saved) if matching(&saved.request) != matching(request) => {
-                causes.push("the options are not those saved in its file".to_owned());
-            }
-            Some(_) => {}
-        }
-        if self.uneven_coverage
-            || self.batches.iter().any(|it| it.coverage.covered != earlier.covered)
-        {
-            causes.push(
-                "its batches did not all cover the same deposits, and --as-of searches only those \
-                 that all of them covered"
-                    .to_owned(),
-            );
-        }
-        let mut name_labs = |what: &str, is_named: &dyn Fn(&str) -> bool| {
-            let labs = earlier.covered.keys().map(String::as_str).filter(|lab| is_named(lab));
-            let labs = Vec::from_iter(labs).join(", ");
-            causes.extend((!labs.is_empty()).then(|| format!("{what}: {labs}")));
-        };
-        // An answer lists only members, so it can be complete without a lab that `as_of` names.
-        name_labs("--as-of names labs that are no longer members", &|lab| !coverage.lists(lab));
-        name_labs("labs have retired deposits since", &|lab| {
-            earlier.may_have_lost_deposits(lab, coverage)
-        });
-        causes
+        earlier.differences(request, coverage, "--as-of", "its file")
     }
 }
 
@@ -284,5 +291,17 @@ mod tests {
         let now = Coverage { era: Some("now".into()), ..Coverage::default() };
         assert!(!earlier(json!({})).is_of_other_era(&now));
         assert!(earlier(json!({"options": {}})).is_of_other_era(&now));
+    }
+
+    #[test]
+    fn a_search_goes_on_from_what_the_variants_covered_too() {
+        let counts = |spectra: usize, covered: Value, missing: Value| {
+            let coverage = json!({"covered": covered, "missing": missing});
+            let run = earlier(json!({"variants": {"spectra": spectra, "coverage": coverage}}));
+            json!(run.with_variants_as_a_batch().coverage.covered)
+        };
+        assert_eq!(counts(5, json!({}), json!({"hill": "declined"})), json!({}));
+        assert_eq!(counts(5, json!({"hill": 3}), json!({})), json!({"hill": 2}));
+        assert_eq!(counts(0, json!({}), json!({})), json!({"hill": 2}));
     }
 }

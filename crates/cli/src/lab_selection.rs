@@ -51,7 +51,7 @@ impl LabSelection {
 
     /// Reads the file given with `--after`.
     pub fn search_to_go_on_from(&self) -> anyhow::Result<Option<EarlierSearch>> {
-        self.after.as_deref().map(EarlierSearch::read).transpose()
+        self.after.as_deref().map(EarlierSearch::read_to_go_on_from).transpose()
     }
 
     /// A request with these options, but for `--as-of`, which asks for the contexts of its hits.

@@ -27,7 +27,12 @@ pub struct ProteinInput {
 impl ProteinInput {
     /// None without `--fasta`.
     pub fn digest(&self) -> anyhow::Result<Option<Digest>> {
-        let Some(fasta) = &self.fasta else { return Ok(None) };
+        let Some(fasta) = &self.fasta else {
+            // The parser waives `requires` if an argument is given that conflicts with `--fasta`.
+            ensure!(self.background.is_none(), "--background works only with --fasta");
+            ensure!(!self.semi_tryptic, "--semi-tryptic works only with --fasta");
+            return Ok(None);
+        };
         let cannot_use = |path: &Path| format!("cannot use {}", path.display());
         let mut digest = identify::digest(open_fasta(fasta, "--fasta")?, self.semi_tryptic)
             .with_context(|| cannot_use(fasta))?;

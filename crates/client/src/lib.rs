@@ -32,6 +32,7 @@ pub mod proteins;
 mod proxied;
 #[cfg(feature = "native")]
 mod renumbering;
+mod repetition;
 #[cfg(not(target_family = "wasm"))]
 pub mod report;
 #[cfg(feature = "native")]
@@ -62,6 +63,7 @@ pub use gateways::Gateways;
 pub use health::{Health, ask_health};
 #[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
+pub use repetition::RepeatedSearch;
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;

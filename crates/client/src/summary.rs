@@ -73,9 +73,26 @@ impl RunSummary {
         self.coverage.has_all_wanted() && self.unchecked_labs.is_empty()
     }
 
+    /// The coverage of a run that is made of these parts.
+    pub fn common_coverage<'a>(parts: impl IntoIterator<Item = &'a Coverage>) -> Coverage {
+        let mut run = RunSummary::default();
+        parts.into_iter().for_each(|part| run.add_coverage(part, 1));
+        run.coverage
+    }
+
     pub fn add(&mut self, answer: &SearchAnswer) {
-        self.add_retired(&answer.coverage);
-        let (run, batch) = (&mut self.coverage, &answer.coverage);
+        self.add_coverage(&answer.coverage, answer.results.len());
+        if answer.status == Status::Partial {
+            self.status = Status::Partial;
+        }
+        self.contacts.extend(answer.contacts.clone());
+        self.spectra_with_hits +=
+            answer.results.iter().filter(|result| !result.hits.is_empty()).count();
+    }
+
+    fn add_coverage(&mut self, batch: &Coverage, spectra: usize) {
+        self.add_retired(batch);
+        let run = &mut self.coverage;
         self.uneven_coverage |= self.spectra > 0 && run.covered != batch.covered;
         if self.spectra == 0 {
             run.era.clone_from(&batch.era);
@@ -98,18 +115,12 @@ impl RunSummary {
             if run.missing.get(lab).is_none_or(|earlier| earlier != Coverage::DECLINED) {
                 run.missing.insert(lab.clone(), reason.clone());
             }
-            *self.missed_spectra.entry(lab.clone()).or_default() += answer.results.len();
+            *self.missed_spectra.entry(lab.clone()).or_default() += spectra;
         }
         run.merge_declined(&batch.declined);
         run.stale_members |= batch.stale_members;
-        if answer.status == Status::Partial {
-            self.status = Status::Partial;
-        }
         self.has_any_lab |= !batch.covered.is_empty();
-        self.contacts.extend(answer.contacts.clone());
-        self.spectra += answer.results.len();
-        self.spectra_with_hits +=
-            answer.results.iter().filter(|result| !result.hits.is_empty()).count();
+        self.spectra += spectra;
     }
 
     /// Batches are added in the order of the files, which need not be that of their searches.

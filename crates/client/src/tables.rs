@@ -1,9 +1,8 @@
 //! The rows and cells of tab-separated tables.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
 
-use crate::text::{inert, printable};
+use crate::text::inert;
 
 /// A column's name, and how to fill its cell.
 pub type TableColumn<'a, Row> = (&'a str, &'a dyn Fn(&Row) -> String);
@@ -23,13 +22,9 @@ pub fn table<Row>(
     Ok(())
 }
 
-/// For text that a lab chose. The researcher's own ids stay as they are, for joining tables.
-pub fn labs_cell(text: &str) -> String {
-    cell(&inert(text)).into_owned()
-}
-
-/// Readers take a quote at the start of a cell, and only there, as quoting.
-pub fn cell(text: &str) -> Cow<'_, str> {
-    let text = printable(text);
-    if text.starts_with('"') { format!("\"{}\"", text.replace('"', "\"\"")).into() } else { text }
+/// Any text, which stays text in a spreadsheet. Readers take a quote at the start of a cell, and
+/// only there, as quoting.
+pub fn cell(text: &str) -> String {
+    let text = inert(text);
+    if text.starts_with('"') { format!("\"{}\"", text.replace('"', "\"\"")) } else { text.into() }
 }

@@ -11,19 +11,10 @@ pub fn printable(text: &str) -> Cow<'_, str> {
     }
 }
 
-/// A lab's text as a cell that no spreadsheet runs as a formula: an apostrophe goes before it.
-/// Spreadsheets may strip blanks and quotes first, and some split a line at commas or semicolons.
+/// Text as a cell that no spreadsheet runs as a formula.
 pub fn inert(text: &str) -> Cow<'_, str> {
     let text = printable(text);
-    let is_formula = |cell: &str| {
-        let is_ignored = |letter: char| letter.is_whitespace() || letter == '"';
-        cell.trim_start_matches(is_ignored).starts_with(['=', '+', '-', '@'])
-    };
-    if !text.split([',', ';']).any(is_formula) {
-        return text;
-    }
-    let guard = |cell| if is_formula(cell) { "'" } else { "" };
-    text.split_inclusive([',', ';']).flat_map(|cell| [guard(cell), cell]).collect::<String>().into()
+    formats::guard_formulas(&text).map_or(text, Cow::Owned)
 }
 
 #[cfg(test)]

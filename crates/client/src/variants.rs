@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
-use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult};
+use api::{Coverage, MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult};
 use identify::{Candidate, Proteins, ShiftTrial, sequence_of};
 use serde_json::{Value, json};
 
-use crate::tables::{TableColumn, cell, labs_cell, table};
+use crate::tables::{TableColumn, cell, table};
 use crate::{Batch, RunSummary};
 
 /// A spectrum that may be a variant of a library's peptide.
@@ -31,6 +31,8 @@ pub struct VariantSearch {
     pub found: Vec<Variant>,
     /// It counts each spectrum that a trial had searched.
     pub summary: RunSummary,
+    /// Those of the batches, without any that is like the one before it.
+    pub coverages: Vec<Coverage>,
 }
 
 /// A spectrum's file and id, its trial, and the spectra that this wants searched.
@@ -54,6 +56,9 @@ impl VariantSearch {
 
     pub fn note(&mut self, answer: SearchAnswer) {
         self.summary.add(&answer);
+        if self.coverages.last() != Some(&answer.coverage) {
+            self.coverages.push(answer.coverage);
+        }
         self.results.extend(answer.results);
         while let Some((file, id, trial)) =
             self.open.pop_front_if(|(.., trial)| trial.searches <= self.results.len())
@@ -113,13 +118,13 @@ impl VariantSearch {
         let listed =
             |shifts: &[f64]| Vec::from_iter(shifts.iter().map(|it| format!("{it:.3}"))).join(", ");
         let columns: &[TableColumn<&Variant>] = &[
-            ("file", &|it| cell(&files[it.file].to_string_lossy()).into()),
-            ("id", &|it| cell(&it.id).into()),
-            ("peptide", &|it| labs_cell(&it.candidate.hit.peptide)),
+            ("file", &|it| cell(&files[it.file].to_string_lossy())),
+            ("id", &|it| cell(&it.id)),
+            ("peptide", &|it| cell(&it.candidate.hit.peptide)),
             ("charge", &|it| it.candidate.hit.charge.to_string()),
             ("delta_mass", &|it| format!("{:.4}", it.candidate.delta_mass)),
             ("site", &|it| it.candidate.site.to_string()),
-            ("explanation", &|it| labs_cell(&it.candidate.explanations.join("; "))),
+            ("explanation", &|it| cell(&it.candidate.explanations.join("; "))),
             ("confident", &|it| it.candidate.is_confident.to_string()),
             ("first_site", &|it| it.candidate.sites.0.to_string()),
             ("last_site", &|it| it.candidate.sites.1.to_string()),
@@ -127,17 +132,13 @@ impl VariantSearch {
             ("margin", &|it| format!("{:.2}", it.candidate.margin)),
             ("score", &|it| format!("{:.6}", it.candidate.hit.score)),
             ("isotope_error", &|it| it.candidate.isotope_error.to_string()),
-            ("proteins", &|it| {
-                labs_cell(&proteins.accessions_of(&it.candidate.hit.peptide).join(";"))
-            }),
+            ("proteins", &|it| cell(&proteins.accessions_of(&it.candidate.hit.peptide).join(";"))),
             ("fasta_peptide", &|it| it.candidate.unshifted.clone().unwrap_or_default()),
-            ("lab", &|it| labs_cell(&it.candidate.hit.lab)),
+            ("lab", &|it| cell(&it.candidate.hit.lab)),
             ("deposit", &|it| it.candidate.hit.deposit.to_string()),
             ("index", &|it| it.candidate.hit.index.to_string()),
             ("shifts_tried", &|it| format!("[{}]", listed(&it.shifts_tried))),
-            ("held_peptide", &|it| {
-                labs_cell(it.candidate.held_peptide.as_deref().unwrap_or_default())
-            }),
+            ("held_peptide", &|it| cell(it.candidate.held_peptide.as_deref().unwrap_or_default())),
         ];
         table(out, ["", ""], columns, self.best_first())
     }

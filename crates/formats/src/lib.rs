@@ -24,6 +24,7 @@ mod advice;
 mod decimal;
 mod fields;
 mod format;
+mod formula_guard;
 mod identifications;
 mod input;
 mod inspection;
@@ -58,6 +59,7 @@ mod xml;
 
 pub use acquisition::Acquisition;
 pub use format::Format;
+pub use formula_guard::guard_formulas;
 pub use identifications::{
     AnnotatedRun, CONFIDENT_MARGIN, ColumnChoice, Confidence, DECOY_MARGIN_FACTOR, Identifications,
     LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, least_confident_margin,

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 
+def differences(earlier: str, is_uneven: bool, later: str) -> list[str]: ...
 def q_values(winners: str, fdr: float) -> bytes: ...
 
 class Gateways:

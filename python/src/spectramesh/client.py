@@ -7,6 +7,7 @@ import json
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal
 
@@ -162,10 +163,16 @@ class Client:
         shifts = _native.Shifts(_text_of(fasta), json.dumps({"spectra": [], **of_guesses}, default=list))
         spectra = list(spectra) if isinstance(spectra, Iterator) else spectra
         found = self.identify(spectra, fdr=fdr, **options)
-        options = {"deadline_ms": 5000, **options, "isotope_errors": [0], "skip_invalid": False}
         # A candidate is judged against the usual ten peptides, whatever the search of `as_of` had.
-        options |= {"k": 10, "distinct": "peptide", "min_score": 0}
-        return Variants._of(spectra, found, shifts, lambda guesses: self.search(guesses, **options))
+        fixed = {"isotope_errors": [0], "k": 10, "distinct": "peptide", "min_score": 0}
+        options = {"deadline_ms": 5000, **options, **fixed, "skip_invalid": False}
+        if isinstance(as_of := options.get("as_of"), Answer):
+            options["as_of"] = replace(as_of, options={**as_of.options, **fixed})
+        variants = Variants._of(spectra, found, shifts, lambda guesses: self.search(guesses, **options))
+        both = Coverage.common_to([found.coverage, variants.coverage])
+        if both.retired_meanwhile or (both.uneven and both.has_all_wanted):
+            warnings.warn(str(both), UnevenCoverageWarning, stacklevel=2)
+        return variants
 
     def lookup(self, peptide: str, *, where: Where | None = None, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
@@ -292,13 +299,26 @@ class Client:
         answer = Answer._of(answers, skipped, given)
         if labs := self._renumbered(given.get("after", {}), after, answer.coverage):
             raise MeshError(f"`after` may have missed deposits, because {RESTORED}: {', '.join(labs)}; search again")
+        causes = _differences(as_of, answer) if isinstance(as_of, Answer) else []
         if labs := self._renumbered(given.get("as_of", {}), as_of, answer.coverage):
-            warnings.warn(f"the hits may differ from the earlier answer's, because {RESTORED}: {', '.join(labs)}", stacklevel=3)
+            causes.append(f"{RESTORED}: {', '.join(labs)}")
+        for cause in causes:
+            warnings.warn(f"the hits may differ from the earlier answer's, because {cause}", stacklevel=3)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
         return answer
+
+
+def _differences(earlier: Answer, later: Answer) -> list[str]:
+    """Why a repeated search may have other hits, as the command finds it."""
+
+    def described(answer: Answer) -> str:
+        coverage = {name: getattr(answer.coverage, name) for name in ("covered", "missing", "retired", "retired_omitted")}
+        return json.dumps([{**answer.options, "spectra": []}, coverage])
+
+    return _native.differences(described(earlier), earlier.coverage.uneven, described(later))
 
 
 def _text_of(path: str | os.PathLike[str]) -> str:

@@ -15,6 +15,11 @@ class Rejected(MeshError):
     def __init__(self, status: int, detail: str) -> None:
         super().__init__(f"{detail} (HTTP {status})")
         self.status = status
+        self._detail = detail
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """`multiprocessing` pickles a worker's error, and makes it anew in the parent."""
+        return type(self), (self.status, self._detail), vars(self)
 
 
 class Unavailable(MeshError):

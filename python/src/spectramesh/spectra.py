@@ -13,6 +13,7 @@ from .errors import SpectrumError
 
 MAX_PRECURSOR_MZ = 40_000
 MAX_ID_BYTES = 1024
+MAX_CHARGE = 255
 #: The least number that a 32-bit float rounds to infinity.
 INFINITE_INTENSITY = 2.0**128 - 2.0**103
 #: Terms of mzML.
@@ -40,7 +41,7 @@ def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
     for place, entry in enumerate(filter(_is_ms2, source)):
         try:
             yield _convert(entry, f"index={place}")
-        except (TypeError, ValueError) as fault:
+        except (TypeError, ValueError, OverflowError) as fault:
             yield SpectrumError(f"spectrum {place}: {fault}")
 
 
@@ -114,4 +115,6 @@ def _charge(charge: Any) -> int | None:
     charges = list(charge) if isinstance(charge, (list, tuple)) else [charge or 0]
     if any(int(each) < 0 for each in charges):
         raise ValueError("its charge is negative")
+    if any(int(each) > MAX_CHARGE for each in charges):
+        raise ValueError(f"its charge is over {MAX_CHARGE}")
     return int(charges[0]) or None if len(set(charges)) == 1 else None

@@ -158,7 +158,7 @@ async fn look_up_peptide(
         warn(FILTER_HINT);
     }
     let has_no_lab = answer.coverage.covered.is_empty();
-    let falls_short = has_no_lab || arguments.falls_short(&answer.coverage);
+    let falls_short = has_no_lab || !answer.coverage.has_all_wanted();
     // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
     let is_misspelt = answer.labs.is_empty() && !answer.warnings.is_empty() && !falls_short;
     if json {

@@ -133,14 +133,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // Made first, so that a folder that cannot be written to does not waste a search.
     let draft = arguments.output.as_deref().map(draft_of).transpose()?;
     let report = search(&arguments, format)?;
-    let summary = report.run.summary.clone();
+    let (summary, described) = (report.run.summary.clone(), report.run.to_json());
 
     match draft.zip(arguments.output.as_ref()) {
         Some((mut draft, path)) => {
             let written = report.write(&mut draft).and_then(|()| draft.commit());
             written.with_context(|| format!("cannot write {}", path.display()))?;
             if arguments.json {
-                println!("{}", serde_json::to_string(&summary)?);
+                println!("{described}");
             }
         }
         None => match report.write(stdout().lock()) {

@@ -152,9 +152,14 @@ impl Checkpoint {
     }
 
     /// The labs whose lists `now` omits, and without which some batch would pass for outdated.
-    pub fn labs_in_doubt(&self, now: &Coverage) -> io::Result<BTreeSet<String>> {
+    /// `other` has the coverages of batches that are not kept here.
+    pub fn labs_in_doubt(
+        &self,
+        other: &[Coverage],
+        now: &Coverage,
+    ) -> io::Result<BTreeSet<String>> {
         let mut labs = BTreeSet::new();
-        for batch in self.coverages() {
+        for batch in self.coverages().chain(other.iter().cloned().map(Ok)) {
             let searched = batch?;
             let omitted = now.retired_omitted.keys();
             labs.extend(omitted.filter(|lab| searched.may_have_lost_deposits(lab, now)).cloned());
@@ -162,10 +167,10 @@ impl Checkpoint {
         Ok(labs)
     }
 
-    /// The labs of which some batch has searched a deposit.
-    pub fn searched_labs(&self) -> io::Result<BTreeSet<String>> {
+    /// The labs of which some batch, here or among the `other`, has searched a deposit.
+    pub fn searched_labs(&self, other: &[Coverage]) -> io::Result<BTreeSet<String>> {
         let mut labs = BTreeSet::new();
-        for batch in self.coverages() {
+        for batch in self.coverages().chain(other.iter().cloned().map(Ok)) {
             let covered = batch?.covered.into_iter();
             labs.extend(covered.filter(|(_, deposits)| *deposits > 0).map(|(lab, _)| lab));
         }
@@ -247,7 +252,8 @@ fn has_comparable_lists(batch: &Coverage, now: &Coverage) -> bool {
     })
 }
 
-fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
+/// Whether a deposit or a lab that `batch` searched has been taken away by `now`.
+pub fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
     batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.may_have_lost_deposits(lab, now))
 }
 

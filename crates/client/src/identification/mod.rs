@@ -24,7 +24,7 @@ use identify::{Occurrence, Proteins, peptide_key, sequence_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-pub use self::checkpoint::{BatchKey, Checkpoint};
+pub use self::checkpoint::{BatchKey, Checkpoint, is_outdated};
 pub use self::files::FileCounts;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
@@ -126,6 +126,8 @@ pub struct Identification {
     pub warnings: Vec<String>,
     /// Set it before the proteins are inferred, so that its peptides get theirs.
     pub variants: Option<VariantSearch>,
+    /// A lab went missing after the rows were made, so none of them is known to be complete.
+    has_unchecked_rows: bool,
 }
 
 impl Identification {
@@ -201,6 +203,7 @@ impl Identification {
             summary,
             warnings: Vec::new(),
             variants: None,
+            has_unchecked_rows: false,
         };
         // With no lab behind them, the results say nothing about the run.
         if run.summary.has_any_lab {
@@ -255,6 +258,14 @@ impl Identification {
             ));
         }
         Ok(())
+    }
+
+    /// Takes in the labs that a later check for withdrawals lacked, each with its reason.
+    pub fn note_unchecked(&mut self, labs: BTreeMap<String, String>) {
+        for (lab, reason) in labs {
+            self.has_unchecked_rows |= self.summary.unchecked_labs.insert(lab, reason).is_none();
+            self.summary.status = Status::Partial;
+        }
     }
 
     /// The file and the place of each spectrum that has a confident match.
@@ -371,6 +382,9 @@ impl Identification {
     fn unpack(&self, place: usize) -> (AssessedScan, Option<WholeHit>) {
         let (mut spectrum, hit) = self.spectra.get(place);
         spectrum.q_values = self.standings[place];
+        if self.has_unchecked_rows {
+            spectrum.status = Status::Partial;
+        }
         if spectrum.assessment.verdict == Verdict::Confident && !spectrum.q_values.confident {
             spectrum.assessment.verdict = Verdict::Weak;
         }

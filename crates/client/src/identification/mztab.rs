@@ -12,9 +12,9 @@ use url::Url;
 
 use super::tsv::{best_peptide_q_value, groups, has_identified_peptide};
 use super::{Identification, Psm};
-use crate::report::mztab::{Modifications, SOFTWARE, labs_text, or_null, take_apart};
+use crate::report::mztab::{Modifications, SOFTWARE, or_null, take_apart};
 use crate::tables::{TableColumn, table};
-use crate::text::printable;
+use crate::text::inert;
 
 struct Row<'a> {
     number: usize,
@@ -49,7 +49,7 @@ fn database(run: &Identification) -> String {
 }
 
 fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", printable(value));
+    let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", inert(value));
     line("mzTab-version", "1.0.0")?;
     line("mzTab-mode", "Summary")?;
     line("mzTab-type", "Identification")?;
@@ -83,8 +83,8 @@ pub(super) fn location_of(file: &Path) -> io::Result<String> {
 fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
     let columns: &[TableColumn<(&ProteinGroup, Vec<Psm>)>] = &[
-        ("accession", &|(group, _)| labs_text(&first(group).accession)),
-        ("description", &|(group, _)| labs_text(&first(group).description)),
+        ("accession", &|(group, _)| or_null(&first(group).accession)),
+        ("description", &|(group, _)| or_null(&first(group).description)),
         ("taxid", &null),
         ("species", &null),
         ("database", &|_| database(run)),
@@ -92,7 +92,7 @@ fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("search_engine", &|_| SOFTWARE.to_owned()),
         ("best_search_engine_score[1]", &|(_, psms)| best_peptide_q_value(psms).to_string()),
         ("ambiguity_members", &|(group, _)| {
-            labs_text(&run.accessions(group.proteins[1..].iter().copied()).join(","))
+            or_null(&run.accessions(group.proteins[1..].iter().copied()).join(","))
         }),
         ("modifications", &null),
         ("protein_coverage", &|(group, _)| format!("{:.4}", first(group).coverage)),
@@ -117,7 +117,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("sequence", &|row| take_apart(&row.psm.hit).0),
         ("PSM_ID", &|row| row.number.to_string()),
         ("accession", &|row| {
-            placed(row, &|at| labs_text(&run.proteins.proteins[at.protein].accession))
+            placed(row, &|at| or_null(&run.proteins.proteins[at.protein].accession))
         }),
         ("unique", &|row| placed(row, &|_| u8::from(is_unique(row)).to_string())),
         ("database", &|_| database(run)),
@@ -140,7 +140,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("start", &|row| placed(row, &|at| at.start.to_string())),
         ("end", &|row| placed(row, &|at| (at.start + length(row) - 1).to_string())),
         ("opt_global_query_id", &|row| or_null(&row.psm.spectrum.id)),
-        ("opt_global_proforma", &|row| labs_text(&row.psm.target.peptide)),
+        ("opt_global_proforma", &|row| or_null(&row.psm.target.peptide)),
         ("opt_global_identified", &|row| {
             u8::from(row.psm.spectrum.q_values.identified).to_string()
         }),
@@ -152,7 +152,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         }),
         ("opt_global_mass_error_ppm", &|row| format!("{:.2}", row.psm.target.mass_error_ppm)),
         ("opt_global_isotope_error", &|row| row.psm.target.isotope_error.to_string()),
-        ("opt_global_lab", &|row| labs_text(&row.psm.hit.lab)),
+        ("opt_global_lab", &|row| or_null(&row.psm.hit.lab)),
         ("opt_global_deposit", &|row| row.psm.hit.deposit.to_string()),
         ("opt_global_index", &|row| row.psm.hit.index.to_string()),
     ];

@@ -23,7 +23,8 @@ struct Row {
 
 /// Blanks and quotes would split or join cells for some reader.
 fn word(text: &str) -> String {
-    text.replace(|letter: char| letter.is_whitespace() || letter.is_control() || letter == '"', "_")
+    inert(text)
+        .replace(|letter: char| letter.is_whitespace() || letter.is_control() || letter == '"', "_")
 }
 
 /// What `deposit` knows each file by: its name, or its whole path if another has that name too.
@@ -81,7 +82,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         ("isotope_error", &|row| row.found.isotope_error.to_string()),
         ("length", &|row| length(row).to_string()),
         ("charge", &|row| row.found.charge.to_string()),
-        ("Peptide", &|row| format!("-.{}{}.-", word(&inert(&row.found.peptide)), mark(row))),
+        ("Peptide", &|row| format!("-.{}{}.-", word(&row.found.peptide), mark(row))),
         ("Proteins", &|row| match run.proteins_of(&row.found.peptide) {
             _ if row.is_decoy => "decoy_".to_owned(),
             proteins if proteins.is_empty() => "unknown".to_owned(),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use formats::Composition;
 
 use super::{Identification, Psm};
-use crate::text::printable;
+use crate::text::{inert, printable};
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     writeln!(out, "file\tscan\tcharge\tsequence\tscore-type\tscore")?;
@@ -15,7 +15,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         let Some(sequence) = with_masses(&target.peptide) else { continue };
         let (scan, q_value) = (&spectrum.scan, spectrum.q_values.q_value);
         let file = printable(&files[scan.file].to_string_lossy()).into_owned();
-        let scan = name_of(&scan.native_id, scan.position);
+        let scan = inert(&name_of(&scan.native_id, scan.position)).into_owned();
         writeln!(out, "{file}\t{scan}\t{}\t{sequence}\tGENERIC Q-VALUE\t{q_value}", target.charge)?;
     }
     Ok(())

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use identify::{ProteinGroup, sequence_of};
 
 use super::{Identification, Peptide, Psm};
-use crate::tables::{TableColumn, cell, labs_cell, table};
+use crate::tables::{TableColumn, cell, table};
 
 fn retention_time(psm: &Psm) -> String {
     let seconds = psm.spectrum.scan.acquisition.retention_time_s;
@@ -20,9 +20,9 @@ fn unproven_order(psm: &Psm) -> String {
 pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let contact = |lab: &str| run.summary.contacts.get(lab).map_or("", String::as_str);
     let columns: &[TableColumn<Psm>] = &[
-        ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy()).into()),
-        ("id", &|psm| cell(&psm.spectrum.id).into()),
-        ("peptide", &|psm| labs_cell(&psm.target.peptide)),
+        ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy())),
+        ("id", &|psm| cell(&psm.spectrum.id)),
+        ("peptide", &|psm| cell(&psm.target.peptide)),
         ("charge", &|psm| psm.target.charge.to_string()),
         ("q_value", &|psm| psm.spectrum.q_values.q_value.to_string()),
         ("identified", &|psm| psm.spectrum.q_values.identified.to_string()),
@@ -39,17 +39,17 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
         ("calculated_mz", &|psm| format!("{:.5}", psm.target.calculated_mz)),
         ("mass_error_ppm", &|psm| format!("{:.2}", psm.target.mass_error_ppm)),
         ("isotope_error", &|psm| psm.target.isotope_error.to_string()),
-        ("proteins", &|psm| labs_cell(&run.proteins_of(&psm.target.peptide).join(";"))),
-        ("lab", &|psm| labs_cell(&psm.hit.lab)),
+        ("proteins", &|psm| cell(&run.proteins_of(&psm.target.peptide).join(";"))),
+        ("lab", &|psm| cell(&psm.hit.lab)),
         ("deposit", &|psm| psm.hit.deposit.to_string()),
         ("index", &|psm| psm.hit.index.to_string()),
-        ("usi", &|psm| labs_cell(psm.hit.usi.as_deref().unwrap_or_default())),
-        ("contact", &|psm| labs_cell(contact(&psm.hit.lab))),
+        ("usi", &|psm| cell(psm.hit.usi.as_deref().unwrap_or_default())),
+        ("contact", &|psm| cell(contact(&psm.hit.lab))),
         ("missing_lab_count", &|psm| psm.spectrum.labs_missing.to_string()),
         ("status", &|psm| psm.spectrum.status.as_str().to_owned()),
         ("stale_members", &|psm| psm.spectrum.stale_members.to_string()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
-        ("context", &|psm| labs_cell(&psm.spectrum.context)),
+        ("context", &|psm| cell(&psm.spectrum.context)),
     ];
     table(out, ["", ""], columns, run.psms())
 }
@@ -57,20 +57,20 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
 pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let identified = |psm: &&Psm| psm.spectrum.q_values.identified;
     let columns: &[TableColumn<Peptide>] = &[
-        ("peptide", &|it| labs_cell(&it.best().target.peptide)),
+        ("peptide", &|it| cell(&it.best().target.peptide)),
         ("q_value", &|it| it.best().spectrum.q_values.peptide_q_value.to_string()),
         ("identified", &|it| it.best().spectrum.q_values.peptide_identified.to_string()),
         ("confident", &|it| it.best().is_confident().to_string()),
         ("unproven_order", &|it| unproven_order(it.best())),
         ("spectra", &|it| it.0.len().to_string()),
         ("identified_spectra", &|it| it.0.iter().filter(identified).count().to_string()),
-        ("best_id", &|it| cell(&it.best().spectrum.id).into()),
+        ("best_id", &|it| cell(&it.best().spectrum.id)),
         ("charge", &|it| it.best().target.charge.to_string()),
         ("margin", &|it| format!("{:.6}", it.best().target.margin)),
         ("retention_time_s", &|it| retention_time(it.best())),
         ("mass_error_ppm", &|it| format!("{:.2}", it.best().target.mass_error_ppm)),
-        ("proteins", &|it| labs_cell(&run.proteins_of(&it.best().target.peptide).join(";"))),
-        ("labs", &|it| labs_cell(&it.labs())),
+        ("proteins", &|it| cell(&run.proteins_of(&it.best().target.peptide).join(";"))),
+        ("labs", &|it| cell(&it.labs())),
         ("status", &|_| run.summary.status.as_str().to_owned()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
     ];
@@ -99,11 +99,11 @@ pub(super) fn best_peptide_q_value(psms: &[Psm]) -> f64 {
 }
 
 pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let names = |proteins: &[usize]| labs_cell(&run.accessions(proteins.iter().copied()).join(";"));
+    let names = |proteins: &[usize]| cell(&run.accessions(proteins.iter().copied()).join(";"));
     let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
     let columns: &[TableColumn<(&ProteinGroup, Vec<Psm>)>] = &[
         ("proteins", &|(group, _)| names(&group.proteins)),
-        ("description", &|(group, _)| labs_cell(&first(group).description)),
+        ("description", &|(group, _)| cell(&first(group).description)),
         ("has_identified_peptide", &|(_, psms)| has_identified_peptide(psms).to_string()),
         ("best_peptide_q_value", &|(_, psms)| best_peptide_q_value(psms).to_string()),
         ("peptides", &|(group, _)| group.sequences.len().to_string()),
@@ -115,7 +115,7 @@ pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<
             let mut peptides: Vec<_> = psms.iter().map(|psm| psm.target.peptide.as_str()).collect();
             peptides.sort_unstable();
             peptides.dedup();
-            labs_cell(&peptides.join(";"))
+            cell(&peptides.join(";"))
         }),
         ("status", &|_| run.summary.status.as_str().to_owned()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::SequenceRun;
 use crate::contexts::shares_cell;
-use crate::tables::{cell, labs_cell};
+use crate::tables::cell;
 
 /// A digest, and the look-up of all its sequences.
 pub struct ProteinReport {
@@ -87,7 +87,7 @@ impl ProteinReport {
             for peptide in &protein.peptides {
                 let DigestedPeptide { sequence, start, end, background } = peptide;
                 let names = [&*protein.accession, background.as_deref().unwrap_or_default()];
-                let [accession, background] = names.map(labs_cell);
+                let [accession, background] = names.map(cell);
                 let mut row = |held: &str, contexts: &str| {
                     let whole = std::mem::take(&mut whole);
                     writeln!(
@@ -99,11 +99,11 @@ impl ProteinReport {
                     row("\t\t0\t", "")?;
                 }
                 for count @ LabCount { lab, forms, .. } in self.labs_of(peptide) {
-                    let contexts = labs_cell(&shares_cell(count, &self.run.deposits));
-                    let contact = labs_cell(self.contact_of(lab));
+                    let contexts = cell(&shares_cell(count, &self.run.deposits));
+                    let contact = cell(self.contact_of(lab));
                     for (form, spectra) in forms {
                         row(
-                            &format!("{}\t{}\t{spectra}\t{contact}", cell(lab), labs_cell(form)),
+                            &format!("{}\t{}\t{spectra}\t{contact}", cell(lab), cell(form)),
                             &contexts,
                         )?;
                     }

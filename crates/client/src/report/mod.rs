@@ -56,6 +56,13 @@ impl Run {
         self.files[file].to_string_lossy()
     }
 
+    /// The summary with the options, without which `--after` and `--as-of` could not use it.
+    pub fn to_json(&self) -> serde_json::Value {
+        let mut object = serde_json::json!(self.summary);
+        object["options"] = self.given_options().into();
+        object
+    }
+
     /// The options that were given; the rest had their defaults.
     fn given_options(&self) -> serde_json::Map<String, serde_json::Value> {
         let mut options = serde_json::json!(self.options).as_object().cloned().unwrap_or_default();

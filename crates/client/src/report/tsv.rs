@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use context::Field;
 
 use super::{Layout, Run, missing_labs};
-use crate::tables::{cell, labs_cell};
+use crate::tables::cell;
 use crate::{AnsweredBatch, context_of};
 
 pub struct Tsv;
@@ -63,14 +63,13 @@ impl Layout for Tsv {
             for (hit, rank) in result.hits.iter().zip(1..) {
                 let api::Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } =
                     hit;
-                let (peptide, lab) = (labs_cell(&hit.peptide), cell(&hit.lab));
-                let usi = labs_cell(hit.usi.as_deref().unwrap_or_default());
-                let contact = labs_cell(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let (peptide, lab) = (cell(&hit.peptide), cell(&hit.lab));
+                let usi = cell(hit.usi.as_deref().unwrap_or_default());
+                let contact = cell(answer.contacts.get(&hit.lab).map_or("", String::as_str));
                 let context =
                     context_of(hit, &answer.deposits).filter(|it| !it.is_empty()).map(|it| {
-                        let value = |field: Field| {
-                            labs_cell(it.get(field.name()).map_or("", String::as_str))
-                        };
+                        let value =
+                            |field: Field| cell(it.get(field.name()).map_or("", String::as_str));
                         format!("\t{}", Field::ALL.map(value).join("\t"))
                     });
                 writeln!(

@@ -22,6 +22,8 @@ const MAX_BODY_BYTES: usize = 4 << 20;
 const WORK_PER_FORM_BYTE: usize = 16;
 /// The JSON of one entry of `by_context` is as long as that of so many bytes of forms.
 const BYTES_PER_SHARE: usize = 3;
+/// In residues, as in the digest of a protein.
+const LONGEST_USUAL_PEPTIDE: usize = 50;
 
 const _: () = assert!(api::MAX_LOOKUP_SEQUENCES == search::MAX_SEQUENCES);
 
@@ -226,7 +228,13 @@ impl Wanted {
                 let mut labs = labs_of(peptide, &|form| form == peptide)?;
                 labs.iter_mut().for_each(|row| row.forms.clear());
                 let other_forms = labs_of(peptide, &|form| form != peptide)?;
-                OneFinding { peptide, labs, other_forms, ..Default::default() }
+                let is_nowhere = labs.is_empty() && other_forms.is_empty();
+                let doubt = (is_nowhere && peptide.len() > LONGEST_USUAL_PEPTIDE).then(|| {
+                    "It was looked up only as one whole peptide. If it is a protein, give it as \
+                     FASTA, which starts with a line such as >spike."
+                        .to_owned()
+                });
+                OneFinding { peptide, labs, other_forms, warnings: Vec::from_iter(doubt) }
             }
             Wanted::Modified(peptide, doubts) => {
                 let labs = answer.counts.iter().map(|(&lab, count)| LabCount {

@@ -148,6 +148,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if matches!(subject, Subject::Spectra(_)) && follower.state.judged_with.is_none() {
         follower.state.save(&follower.state_path)?;
     }
+    if arguments.once {
+        warn("The round was stopped before its end, so a match may be missing. Run it again.");
+        return Ok(ExitCode::from(INCOMPLETE));
+    }
     Ok(ExitCode::SUCCESS)
 }
 
@@ -256,6 +260,9 @@ impl Follower {
             let labs = progress.searched.len();
             progress.searched.retain(|lab, _| !answer.coverage.has_taken_out(lab));
             is_unsaved |= progress.searched.len() < labs;
+            if progress.drop_settled_rivals(&answer.coverage) {
+                self.state.judged_with = None;
+            }
             if progress.is_behind(&answer.coverage) {
                 progress.merge(&mut answer, &request);
                 self.state.judged_with = None;
@@ -311,7 +318,8 @@ impl Follower {
                 Err(error) => return Err(error.into()),
             }
             // At once, because a count that has fallen may have risen again by the next round.
-            self.state.forget_batches(|saved| saved == key);
+            progress.start_again();
+            self.state.judged_with = None;
             self.state.save(&self.state_path)?;
         }
         request.after = Some(BTreeMap::new());
@@ -332,9 +340,16 @@ impl Follower {
         };
         let (mut spectra, mut results, mut assessments) = (Vec::new(), Vec::new(), Vec::new());
         for (key, batch) in batches {
-            news.results = self.state.batches.get(key).map(Progress::results).unwrap_or_default();
+            let Some(progress) = self.state.batches.get(key) else { continue };
+            news.results = progress.results(&self.request);
             if !news.results.is_empty() {
                 let mut assessed = identify::assess_batch(batch, news, &self.options);
+                for (result, it) in assessed.search.results.iter().zip(&mut assessed.assessments) {
+                    let best = it.target.as_ref().map(|found| &result.hits[found.rank - 1]);
+                    if best.is_some_and(|hit| progress.is_only_a_rival(hit)) {
+                        it.verdict = Verdict::Weak;
+                    }
+                }
                 spectra.extend(batch);
                 results.append(&mut assessed.search.results);
                 assessments.extend(assessed.assessments);

@@ -35,6 +35,10 @@ pub struct Progress {
     pub era: Option<String>,
     /// For each spectrum, and then for each decoy.
     hits: Vec<Vec<Hit>>,
+    /// Likewise, the hits from before the batch was started again, of the labs that have not answered
+    /// it since. They still rule other matches out, but are not printed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rivals: Vec<Vec<Hit>>,
 }
 
 impl State {
@@ -120,6 +124,12 @@ pub fn may_be_retired(hit: &Hit, coverage: &Coverage) -> bool {
         || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
 }
 
+fn is_lost(hit: &Hit, coverage: &Coverage) -> bool {
+    may_be_retired(hit, coverage)
+        || coverage.has_taken_out(&hit.lab)
+        || coverage.denies_access(&hit.lab)
+}
+
 impl Progress {
     /// Whether a remembered hit would be in no search from the start, where it may have hidden
     /// others, or a lab has lost deposits.
@@ -128,8 +138,32 @@ impl Progress {
     }
 
     pub fn has_lost_a_hit(&self, coverage: &Coverage) -> bool {
-        let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
-        self.hits.iter().flatten().any(|hit| may_be_retired(hit, coverage) || is_out(&hit.lab))
+        self.hits.iter().flatten().any(|hit| is_lost(hit, coverage))
+    }
+
+    /// All deposits are to be searched again. Until a lab answers, its hits stay as rivals.
+    pub fn start_again(&mut self) {
+        self.searched.clear();
+        self.rivals.resize(self.rivals.len().max(self.hits.len()), Vec::new());
+        for (rivals, hits) in self.rivals.iter_mut().zip(std::mem::take(&mut self.hits)) {
+            rivals.extend(hits);
+        }
+    }
+
+    /// Drops the rivals that an answer with this coverage replaces or ends, and says if there were any.
+    pub fn drop_settled_rivals(&mut self, coverage: &Coverage) -> bool {
+        let is_settled =
+            |hit: &Hit| coverage.covered.contains_key(&hit.lab) || is_lost(hit, coverage);
+        let has_any = self.rivals.iter().flatten().any(is_settled);
+        self.rivals.iter_mut().for_each(|rivals| rivals.retain(|hit| !is_settled(hit)));
+        if self.rivals.iter().all(Vec::is_empty) {
+            self.rivals.clear();
+        }
+        has_any
+    }
+
+    pub fn is_only_a_rival(&self, hit: &Hit) -> bool {
+        !self.searched.contains_key(&hit.lab)
     }
 
     pub fn labs_with_hits(&self) -> BTreeSet<&str> {
@@ -141,9 +175,12 @@ impl Progress {
     }
 
     /// The best peptides of old and new deposits together. Empty before the first search.
-    pub fn results(&self) -> Vec<SpectrumResult> {
-        let result = |hits: &Vec<Hit>| SpectrumResult { id: String::new(), hits: hits.clone() };
-        self.hits.iter().map(result).collect()
+    pub fn results(&self, request: &SearchRequest) -> Vec<SpectrumResult> {
+        let mut all = self.hits.clone();
+        for (hits, rivals) in all.iter_mut().zip(&self.rivals) {
+            client::merge_hits(hits, rivals.clone(), request);
+        }
+        all.into_iter().map(|hits| SpectrumResult { id: String::new(), hits }).collect()
     }
 
     /// Takes the hits out of the answer about the deposits after `searched`.

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Coverage, IdentifyAnswer, SearchRequest};
-use client::identification::{Checkpoint, Identification, Settings};
-use client::{Credentials, Gateways};
+use client::identification::{Checkpoint, Identification, Settings, is_outdated};
+use client::{Credentials, Gateways, RunPlan};
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -32,6 +32,7 @@ use crate::run_flags::RunFlags;
 use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
+const RESTLESS: &str = "deposits keep being withdrawn while the run is searched";
 const UNREADABLE: &str = "cannot read the results";
 /// The pauses before batches are searched again because something was taken away meanwhile. The
 /// second is for a gateway that had not heard of it yet.
@@ -128,7 +129,7 @@ impl Arguments {
             let request = identify::shift_request(request).map_err(|it| anyhow!(it.detail))?;
             let parents = identify::Parents::read(open_fasta(path, "--fasta")?)
                 .with_context(|| format!("cannot use {} for --variants", path.display()))?;
-            anyhow::Ok(VariantPlan { parents, plan: self.run.plan(request) })
+            anyhow::Ok(VariantPlan { parents: Arc::new(parents), plan: self.run.plan(request) })
         });
         Ok(Some(GivenProteins {
             variants: variants.transpose()?,
@@ -219,19 +220,45 @@ fn identify_into_folder(
             .with_context(cannot_write)?;
     }
     let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
-    let (RunReader { scans, skipped, .. }, unchecked_labs) =
-        search_until_current(arguments, &settings, &credentials, &mut checkpoint)?;
-    ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
-
-    let (request, fdr) = (settings.request.clone(), settings.fdr);
-    let mut run = Identification::new(settings, scans, checkpoint.batches(), unchecked_labs)
-        .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
-    run.summary.skipped = skipped;
-    if let Some(after) = after {
-        after.check_counts(&request, &run.summary.coverage, &credentials)?;
+    if let done @ 1.. = checkpoint.done().len() {
+        eprintln!(
+            "Resuming: {done} batches were searched before. --restart would search them again."
+        );
     }
-    if let Some(GivenProteins { fasta, variants }) = proteins {
-        run.variants = variants.map(|it| it.search(&run, credentials.clone())).transpose()?;
+    let (request, fdr) = (settings.request.clone(), settings.fdr);
+    let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
+    let mut pause = Duration::ZERO;
+    let mut run = loop {
+        let (RunReader { scans, skipped, .. }, unchecked_labs) =
+            search_until_current(arguments, &settings, &credentials, &mut checkpoint, pause)?;
+        ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
+        let mut run =
+            Identification::new(settings.clone(), scans, checkpoint.batches(), unchecked_labs)
+                .with_context(|| {
+                    format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display())
+                })?;
+        run.summary.skipped = skipped;
+        let Some(plan) = proteins.as_ref().and_then(|it| it.variants.as_ref()) else { break run };
+        let (variants, now) = plan.search(&run, credentials.clone(), &mut checkpoint)?;
+        let searched = checkpoint.searched_labs(&variants.coverages).context(UNREADABLE)?;
+        run.note_unchecked(now.silent_about(&searched));
+        let variants_stand = !variants.coverages.iter().any(|batch| is_outdated(batch, &now));
+        if checkpoint.forget_outdated(now).context(UNREADABLE)? == 0 && variants_stand {
+            run.variants = Some(variants);
+            break run;
+        }
+        pause = pauses.next().context(RESTLESS)?;
+        eprintln!(
+            "A deposit or a lab was taken away during the search for variants, so it is repeated."
+        );
+    };
+    if let Some(after) = after {
+        let of_variants = run.variants.as_ref().map(|it| &it.summary).filter(|it| it.spectra > 0);
+        for summary in of_variants.into_iter().chain([&run.summary]) {
+            after.check_counts(&request, &summary.coverage, &credentials)?;
+        }
+    }
+    if let Some(GivenProteins { fasta, .. }) = proteins {
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
@@ -274,23 +301,18 @@ fn search_until_current(
     settings: &Settings,
     credentials: &Credentials,
     checkpoint: &mut Checkpoint,
+    mut pause: Duration,
 ) -> anyhow::Result<(RunReader, BTreeMap<String, String>)> {
-    if let done @ 1.. = checkpoint.done().len() {
-        eprintln!(
-            "Resuming: {done} batches were searched before. --restart would search them again."
-        );
-    }
     let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
-    let mut pause = Duration::ZERO;
     loop {
         let (reader, now) =
             search_files(arguments, settings, credentials.clone(), checkpoint, pause)?;
-        let unchecked_labs = now.silent_about(&checkpoint.searched_labs().context(UNREADABLE)?);
+        let unchecked_labs = now.silent_about(&checkpoint.searched_labs(&[]).context(UNREADABLE)?);
         let outdated = checkpoint.forget_outdated(now).context(UNREADABLE)?;
         if outdated == 0 {
             return Ok((reader, unchecked_labs));
         }
-        pause = pauses.next().context("deposits keep being withdrawn while the run is searched")?;
+        pause = pauses.next().context(RESTLESS)?;
         eprintln!(
             "{outdated} batches are searched again, because a deposit or a lab that they covered \
              has been taken away."
@@ -332,17 +354,7 @@ fn search_files(
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());
             }
-            let searched = checkpoint.searched_labs().context(UNREADABLE)?;
-            let mut now = gateways.await_coverage_of(&searched, &plan).await?;
-            let still_holds = async |then: &Coverage| {
-                let labs =
-                    gateways.renumbered(&then.covered, then.era.as_deref(), now.era.as_deref());
-                anyhow::Ok(labs.await?.is_empty())
-            };
-            checkpoint.carry_over(&now, still_holds).await?;
-            let in_doubt = checkpoint.labs_in_doubt(&now).context(UNREADABLE)?;
-            gateways.list_retired(&mut now, |lab| in_doubt.contains(lab)).await?;
-            anyhow::Ok(now)
+            coverage_now(&gateways, &plan, checkpoint, &[]).await
         };
         let now = runtime.block_on(async {
             tokio::select! {
@@ -355,6 +367,28 @@ fn search_files(
     })?;
     progress.finish_and_clear();
     Ok((reader, now))
+}
+
+/// What the mesh holds, with all that it takes to tell whether a batch of the checkpoint, or one
+/// with any of the `other` coverages, is outdated.
+async fn coverage_now(
+    gateways: &Gateways,
+    plan: &RunPlan,
+    checkpoint: &mut Checkpoint,
+    other: &[Coverage],
+) -> anyhow::Result<Coverage> {
+    let searched = checkpoint.searched_labs(other).context(UNREADABLE)?;
+    let mut now = gateways.await_coverage_of(&searched, plan).await?;
+    let still_holds = async |then: &Coverage| {
+        let labs = gateways.renumbered(&then.covered, then.era.as_deref(), now.era.as_deref());
+        anyhow::Ok(labs.await?.is_empty())
+    };
+    checkpoint.carry_over(&now, still_holds).await?;
+    let in_doubt = checkpoint.labs_in_doubt(other, &now).context(UNREADABLE)?;
+    gateways.list_retired(&mut now, |lab| in_doubt.contains(lab)).await?;
+    // A lab that is missing now lists no retirements, but a batch may have seen them.
+    other.iter().for_each(|batch| now.merge_retired(batch));
+    Ok(now)
 }
 
 /// The handlers stay once the search is over, so no signal cuts the writing of the files short.

@@ -4,40 +4,47 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use anyhow::bail;
-use api::QuerySpectrum;
-use client::identification::Identification;
+use api::{Coverage, QuerySpectrum};
+use client::identification::{Checkpoint, Identification};
 use client::{Credentials, Gateways, RunPlan, VariantSearch};
 use identify::Parents;
 use indicatif::ProgressBar;
 
-use super::{interruption, progress_bar};
+use super::{coverage_now, interruption, progress_bar};
 
 const SPECTRA_READ_AHEAD: usize = 1000;
 
 pub struct VariantPlan {
-    pub parents: Parents,
+    pub parents: Arc<Parents>,
     pub plan: RunPlan,
 }
 
 impl VariantPlan {
+    /// Also returns what the mesh holds by the end.
     pub fn search(
-        self,
+        &self,
         run: &Identification,
         credentials: Credentials,
-    ) -> anyhow::Result<VariantSearch> {
+        checkpoint: &mut Checkpoint,
+    ) -> anyhow::Result<(VariantSearch, Coverage)> {
         let (gateways, settings) = (Gateways::new(credentials)?, &run.settings);
         let progress = progress_bar(&settings.files)?.with_message("searching for variants");
         let (sender, spectra) = mpsc::sync_channel(SPECTRA_READ_AHEAD);
         let found = std::thread::scope(|threads| {
             let reading = threads.spawn(|| read_again(&settings.files, run, sender, &progress));
-            let (parents, options) = (Arc::new(self.parents), settings.options.clone());
-            let searching =
-                gateways.search_variants(spectra.into_iter(), parents, &self.plan, options);
+            let (parents, options) = (self.parents.clone(), settings.options.clone());
+            let searching = async {
+                let found = gateways
+                    .search_variants(spectra.into_iter(), parents, &self.plan, options)
+                    .await?;
+                let now = coverage_now(&gateways, &self.plan, checkpoint, &found.coverages).await?;
+                anyhow::Ok((found, now))
+            };
             let found = client::runtime()?.block_on(async {
                 tokio::select! {
                     biased;
                     caught = interruption() => caught.map(|()| bail!("interrupted"))?,
-                    found = searching => Ok(found?),
+                    found = searching => found,
                 }
             })?;
             reading.join().expect("reading does not panic").map(|()| found)

@@ -11,7 +11,7 @@ use api::Hit;
 use url::Url;
 
 pub use self::modifications::{Modifications, take_apart};
-use super::{Layout, Run, missing_labs, printable};
+use super::{Layout, Run, missing_labs};
 use crate::AnsweredBatch;
 use crate::text::inert;
 
@@ -35,7 +35,7 @@ pub struct MzTab {
 
 impl Layout for MzTab {
     fn head(&self, run: &Run, out: &mut dyn Write) -> io::Result<()> {
-        let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", printable(value));
+        let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", inert(value));
         let summary = &run.summary;
         line("mzTab-version", "1.0.0")?;
         line("mzTab-mode", "Summary")?;
@@ -87,11 +87,11 @@ impl Layout for MzTab {
                 let Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } = hit;
                 let (sequence, modifications) = take_apart(hit);
                 self.modifications.add(hit);
-                let (peptide, lab) = (labs_text(&hit.peptide), or_null(&hit.lab));
-                let usi = labs_text(hit.usi.as_deref().unwrap_or_default());
-                let contact = labs_text(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let (peptide, lab) = (or_null(&hit.peptide), or_null(&hit.lab));
+                let usi = or_null(hit.usi.as_deref().unwrap_or_default());
+                let contact = or_null(answer.contacts.get(&hit.lab).map_or("", String::as_str));
                 let context = crate::context_of(hit, &answer.deposits);
-                let context = labs_text(&crate::contexts::context_cell(context));
+                let context = or_null(&crate::contexts::context_cell(context));
                 writeln!(
                     out,
                     "PSM\t{sequence}\t{}\tnull\tnull\t{lab}\t{deposit}\t{SOFTWARE}\t{score:.6}\t\
@@ -106,11 +106,7 @@ impl Layout for MzTab {
     }
 }
 
+/// Any text, which stays text: mzTab is opened in spreadsheets too.
 pub fn or_null(text: &str) -> String {
-    if text.trim().is_empty() { "null".to_owned() } else { printable(text).into_owned() }
-}
-
-/// For text that a lab chose: mzTab is opened in spreadsheets too.
-pub fn labs_text(text: &str) -> String {
-    or_null(&inert(text))
+    if text.trim().is_empty() { "null".to_owned() } else { inert(text).into_owned() }
 }

@@ -10,7 +10,7 @@ use api::Hit;
 use formats::{Composition, PlacedModification};
 use identify::neutral_mass;
 
-use super::{labs_text, or_null};
+use super::or_null;
 
 const WATER: f64 = 18.010_564_684;
 /// Labs choose the labels, and the list is kept in memory.
@@ -27,7 +27,7 @@ impl Modifications {
         };
         for Term { accession, name, .. } in parts.iter().flat_map(|it| terms(it, hit)).flatten() {
             let (list, _) = accession.split_once(':').unwrap_or_default();
-            let name = name.replace([',', '[', ']'], " ");
+            let name = crate::inert(&name.replace([',', '[', ']'], " ")).into_owned();
             if self.0.len() < MAX_DECLARED {
                 self.0.insert(format!("[{list}, {accession}, {name}, ]"));
             }
@@ -46,7 +46,7 @@ impl Modifications {
 /// The `sequence` and `modifications` cells.
 pub fn take_apart(hit: &Hit) -> (String, String) {
     let Ok(parts) = Composition::of(&hit.peptide) else {
-        return (labs_text(&hit.peptide), or_null(""));
+        return (or_null(&hit.peptide), or_null(""));
     };
     let describe = |Term { sites, accession, .. }: Term| {
         let sites = Vec::from_iter(sites.iter().map(usize::to_string)).join("|");
