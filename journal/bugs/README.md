@@ -78,7 +78,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | L3 | [A resumed run with a filter ignores a corrected context](L3-resumed-run-ignores-a-correction.md) |
 | U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
-| U3, U12, U14 | [Clients stay at a gateway that is cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
+| U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
@@ -613,6 +613,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | L2 | [`identify`, repeated as it advised, lost the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
 | L4, U5, U17 | [`--after` skipped deposits that were never searched, and `--as-of` overlooked another filter](L4-after-skips-deposits.md) |
+| U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | L24 | [The page took two conditions for one value, and found nothing](L24-page-takes-two-conditions-for-one.md) |
 | L22 | [`--after` a printed summary skipped what its filter had left out](L22-after-a-printed-summary-skips.md) |
 | U11, U13, U20 | [Python hung after a fork or in a pool, or ended a run for one charge](U11-python-hangs-or-ends-a-run.md) |

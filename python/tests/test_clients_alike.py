@@ -1,12 +1,18 @@
 """The commands, the package and the page claim only what was asked and answered, and text stays text."""
 
+import http.server
+import json
 import pickle
+import socket
+import subprocess
+import threading
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import spectramesh
 import test_web_runs
-from conftest import PATIENT, eventually, mgf_entry, running, spectrum_of
+from conftest import BINARY, PATIENT, eventually, mgf_entry, running, spectrum_of
 from playwright.sync_api import expect
 from test_web_open_bugs import PLAIN, saved_verdicts, search
 from test_web_runs import choose, interrupted, rows_of, run_of, saved
@@ -109,3 +115,42 @@ def test_as_of_warns_of_other_options_and_only_of_those(mesh, queries):
 def test_a_rejection_can_be_pickled():
     copy = pickle.loads(pickle.dumps(spectramesh.Rejected(401, "no such token")))
     assert (copy.status, str(copy)) == (401, "no such token (HTTP 401)")
+
+
+def test_follow_once_fails_if_it_is_stopped(queries, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        silent.settimeout(60)
+        to = ["--url", f"http://127.0.0.1:{silent.getsockname()[1]}", "--token", "any"]
+        follow = subprocess.Popen([BINARY, "follow", queries, "--once", "--state", tmp_path / "state.json", *to])
+        with silent.accept()[0]:
+            follow.terminate()
+            assert follow.wait(60) == 3
+
+
+def test_connections_that_have_gone_silent_are_given_up():
+    connections, all_are_open = [], threading.Event()
+    answer = json.dumps({"status": "complete", "coverage": {"covered": {"hill": 1}, "missing": {}}, "peptide": PLAIN, "labs": []}).encode()
+
+    class AnswersOnce(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            if self in connections:
+                return
+            connections.append(self)
+            if len(connections) >= 8:
+                all_are_open.set()
+            all_are_open.wait(60)
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(answer)))
+            self.end_headers()
+            self.wfile.write(answer)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), AnswersOnce) as server, ThreadPoolExecutor(8) as threads:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = spectramesh.Client(f"http://127.0.0.1:{server.server_port}", "any", patience=15)
+        try:
+            list(threads.map(lambda _: client.lookup(PLAIN, deadline_ms=PATIENT), range(8)))
+            assert client.lookup(PLAIN).coverage.complete
+        finally:
+            server.shutdown()

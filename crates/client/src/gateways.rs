@@ -11,7 +11,7 @@ use api::{
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 
 use crate::failover::{Failover, send};
-use crate::retries::AttemptError;
+use crate::retries::{Attempt, AttemptError};
 use crate::run::{Body, Request};
 use crate::{Batch, Credentials, Error};
 
@@ -24,12 +24,25 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Gateways {
     pub(crate) failover: Arc<Failover>,
+    pool: Arc<Mutex<reqwest::Client>>,
     pub(crate) fetched_lists: Arc<FetchedLists>,
 }
 
 impl Gateways {
     pub fn new(credentials: Credentials) -> Result<Self, Error> {
-        Ok(Self { failover: Arc::new(Failover::new(credentials)?), fetched_lists: Arc::default() })
+        let failover = Arc::new(Failover::new(credentials)?);
+        let pool = Arc::new(Mutex::new(failover.http.clone()));
+        Ok(Self { failover, pool, fetched_lists: Arc::default() })
+    }
+
+    /// A proxy may have lost all the open connections in silence. So they are given up when one
+    /// request has run out of time twice.
+    pub(crate) fn http(&self, attempt: &Attempt) -> Result<reqwest::Client, AttemptError> {
+        let mut pool = self.pool.lock().expect("making a pool does not panic");
+        if attempt.timeouts >= 2 {
+            *pool = self.failover.credentials.http_client().map_err(AttemptError::Final)?;
+        }
+        Ok(pool.clone())
     }
 
     pub(crate) fn tell(&self, why_again: &str) {
@@ -56,13 +69,14 @@ impl Gateways {
         request: &Request,
         body: Body,
     ) -> Result<SearchAnswer, AttemptError> {
-        let mut post = (self.failover.http.post(request.url()))
+        let mut post = (self.http(&request.attempt)?.post(request.url()))
             .header(CONTENT_TYPE, "application/json")
             .timeout(request.timeout());
         if body.is_gzip {
             post = post.header(CONTENT_ENCODING, "gzip");
         }
-        request.answer_in(&send(post.body(body.bytes)).await?)
+        let answer = request.answer_in(&send(post.body(body.bytes)).await?)?;
+        request.attempt.check_reach(&answer.coverage).map(|()| answer)
     }
 
     /// The members, and the deposits that they have retired. It costs no budget, because no lab is
@@ -78,10 +92,11 @@ impl Gateways {
         let deadline = request.deadline()?;
         let attempt = self.failover.call(|attempt| async move {
             let deadline_ms = attempt.shortened_ms(deadline).or(request.deadline_ms);
-            let get = (self.failover.http.get(format!("{}/v1/peptides", attempt.url)))
+            let get = (self.http(&attempt)?.get(format!("{}/v1/peptides", attempt.url)))
                 .query(&LookupRequest { deadline_ms, ..request.clone() })
                 .timeout(attempt.timeout(deadline));
-            send(get).await?.read_by(&attempt.url, deadline)
+            let answer: LookupAnswer = send(get).await?.read_by(&attempt.url, deadline)?;
+            attempt.check_reach(&answer.coverage).map(|()| answer)
         });
         attempt.await
     }
@@ -94,7 +109,7 @@ impl Gateways {
         let deadline = request.options()?.deadline();
         let attempt = self.failover.call(|attempt| async move {
             let deadline_ms = attempt.shortened_ms(deadline).or(request.deadline_ms);
-            let post = (self.failover.http.post(format!("{}/v1/peptides", attempt.url)))
+            let post = (self.http(&attempt)?.post(format!("{}/v1/peptides", attempt.url)))
                 .header(CONTENT_TYPE, "application/json")
                 .body(to_json(&SequencesRequest { deadline_ms, ..request.clone() }))
                 .timeout(attempt.timeout(deadline));
@@ -103,7 +118,7 @@ impl Gateways {
                 let reason = "it did not return one result for each sequence".to_owned();
                 return Err(AttemptError::Unintelligible(reason));
             }
-            Ok(answer)
+            attempt.check_reach(&answer.coverage).map(|()| answer)
         });
         attempt.await
     }
@@ -122,7 +137,7 @@ impl Gateways {
     ) -> Result<T, Error> {
         let body = &to_json(request);
         let attempt = self.failover.call(|attempt| async move {
-            let post = self.failover.http.post(format!("{}/v1/{endpoint}", attempt.url));
+            let post = self.http(&attempt)?.post(format!("{}/v1/{endpoint}", attempt.url));
             let post = post.header(CONTENT_TYPE, "application/json").body(body.clone());
             send(post.timeout(timeout)).await?.read(&attempt.url)
         });

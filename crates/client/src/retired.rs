@@ -38,7 +38,7 @@ impl Gateways {
     /// `GET /v1/retired`, as it is.
     pub async fn retired_list(&self, request: &RetiredRequest) -> Result<RetiredList, Error> {
         let attempt = self.failover.call(|attempt| async move {
-            let get = self.failover.http.get(format!("{}/v1/retired", attempt.url));
+            let get = self.http(&attempt)?.get(format!("{}/v1/retired", attempt.url));
             exchange(&attempt.url, get.query(request).timeout(TIMEOUT)).await
         });
         attempt.await

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use api::Problem;
+use api::{Coverage, Problem};
 use http::StatusCode;
 use serde::de::DeserializeOwned;
 
@@ -47,6 +47,8 @@ pub struct Attempt {
     /// How often this request has already run out of time.
     pub(crate) timeouts: u32,
     late_answers: u32,
+    /// Some other node has not been tried yet.
+    has_stand_in: bool,
 }
 
 /// Why one attempt failed.
@@ -65,6 +67,8 @@ pub enum AttemptError {
     Late,
     /// An answer was begun and not finished, which is what a gateway does in place of a late one.
     CutShort,
+    /// The gateway answered, but it reaches no lab.
+    CutOff,
     /// No other node and no later time would do better.
     Final(Error),
 }
@@ -92,8 +96,10 @@ impl Nodes {
         Tries { node: self.preferred, ..Tries::default() }
     }
 
-    pub(crate) fn attempt(&self, &Tries { node, timeouts, late_answers, .. }: &Tries) -> Attempt {
-        Attempt { url: self.urls[node].clone(), timeouts, late_answers }
+    pub(crate) fn attempt(&self, tries: &Tries) -> Attempt {
+        let Tries { node, timeouts, late_answers, failures, .. } = *tries;
+        let has_stand_in = failures + 1 < self.urls.len();
+        Attempt { url: self.urls[node].clone(), timeouts, late_answers, has_stand_in }
     }
 
     pub(crate) fn note_success(&mut self, tries: &Tries, now: Duration) {
@@ -119,6 +125,7 @@ impl Nodes {
         let last = match failure {
             AttemptError::Final(error) => return Err(error),
             AttemptError::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
+            AttemptError::CutOff => format!("{url} reaches no lab"),
             AttemptError::Barred(reason) => {
                 rule_out(Error::Proxy(format!("cannot reach {url}: {reason}")))?
             }
@@ -180,6 +187,15 @@ impl Attempt {
         deadline + TRAVEL_TIME * (1 << self.timeouts.min(7))
     }
 
+    /// Fails for the answer of a gateway that is cut off, unless all the others have been tried.
+    pub(crate) fn check_reach(&self, coverage: &Coverage) -> Result<(), AttemptError> {
+        let mut reasons = coverage.missing.values();
+        let has_lost_all =
+            reasons.len() > 0 && reasons.all(|why| why == "unreachable" || why == "stalled");
+        let is_cut_off = coverage.covered.is_empty() && (coverage.stale_members || has_lost_all);
+        if is_cut_off && self.has_stand_in { Err(AttemptError::CutOff) } else { Ok(()) }
+    }
+
     /// A gateway's deadline does not count the way there and back, which may be why answers are late.
     /// So each late answer takes an eighth off the deadline that it is given, down to half.
     pub(crate) fn shortened_ms(&self, deadline: Duration) -> Option<i64> {
@@ -233,5 +249,22 @@ mod tests {
         let reply = Reply { status, retry_after: None, body, took: Duration::ZERO };
         let Err(AttemptError::Final(error)) = reply.read::<()>("https://a") else { panic!() };
         assert!(error.to_string().contains("client_max_body_size"), "{error}");
+    }
+
+    #[test]
+    fn an_answer_without_a_lab_stands_only_once_every_gateway_has_been_tried() {
+        let lacking = |why: &str| Coverage {
+            missing: [("hill".into(), why.into())].into(),
+            ..Coverage::default()
+        };
+        let nodes = Nodes::new(&["a".into(), "b".into()], Duration::from_secs(30));
+        let mut tries = nodes.begin();
+        for why in [Coverage::DECLINED, Coverage::OVERLOADED, Coverage::EXCLUDED] {
+            assert!(nodes.attempt(&tries).check_reach(&lacking(why)).is_ok());
+        }
+        let failure = nodes.attempt(&tries).check_reach(&lacking("unreachable")).unwrap_err();
+        nodes.note_failure(&mut tries, failure, Duration::ZERO).unwrap();
+        let second = nodes.attempt(&tries);
+        assert!(second.url == "b" && second.check_reach(&lacking("unreachable")).is_ok());
     }
 }
