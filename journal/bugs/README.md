@@ -34,7 +34,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
 | X8, X11 | [A small upload takes a lab past its memory, or fills its disk](X8-small-upload-exhausts-a-lab.md) |
 | K42, X10 | [Searches take a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
-| X5, M2 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
+| X5 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
@@ -461,6 +461,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P31 | [Repeating a `join` that had failed overwrote another node's live key](P31-repeated-join-overwrites-a-live-key.md) |
 | P32 | [`admin log` hid the digest of `admin retire`](P32-admin-log-hides-a-digest.md) |
 | P38 | [`admin invite` overwrote another lab's invitation](P38-invite-overwrites-another-labs-invitation.md) |
+| M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -1,13 +1,13 @@
 //! Bodies and answers in gzip, for the clients that choose it.
 
 use std::borrow::Cow;
-use std::io::{Read, Write};
+use std::io::Write;
 
 use api::Problem;
 use axum::http::{HeaderMap, StatusCode, header};
 use flate2::Compression;
-use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
+use zlib_rs::{Inflate, InflateFlush, Status};
 
 /// An answer of this size leaves with a connection's first packets, so gzip would save no time.
 pub(super) const SMALL_ANSWER_BYTES: usize = 8 << 10;
@@ -15,6 +15,11 @@ pub(super) const SMALL_ANSWER_BYTES: usize = 8 << 10;
 const LARGE_ANSWER_BYTES: usize = 2 << 20;
 /// No deflate stream grows by more.
 const MOST_GROWTH: usize = 1032;
+/// A block's tables take as long as hundreds of bytes, and a body is charged by its length.
+const BYTES_PER_BLOCK: usize = 256;
+const FREE_BLOCKS: usize = 1024;
+/// The largest window, and 16 more for gzip's header and trailer.
+const GZIP_WINDOW_BITS: u8 = 31;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Gzip {
@@ -61,12 +66,26 @@ impl Gzip {
 /// Never makes more than the `length` that the body has stated.
 pub(super) fn inflate(body: &[u8], length: Option<usize>) -> Result<Cow<'_, [u8]>, Problem> {
     let Some(length) = length else { return Ok(body.into()) };
-    let (mut decoder, mut plain) = (GzDecoder::new(body), vec![0; length]);
-    // The read beyond the end checks the sum.
-    match decoder.read_exact(&mut plain).and_then(|()| decoder.read(&mut [0])) {
-        Ok(0) if decoder.get_ref().is_empty() => Ok(plain.into()),
-        _ => Err(damaged()),
+    // The spare byte shows a body that is longer than it says.
+    let (mut stream, mut plain) = (Inflate::new(true, GZIP_WINDOW_BITS), vec![0; length + 1]);
+    for _ in 0..FREE_BLOCKS + length / BYTES_PER_BLOCK {
+        let (read, made) = (stream.total_in() as usize, stream.total_out() as usize);
+        match stream.decompress(&body[read..], &mut plain[made..], InflateFlush::Block) {
+            Ok(Status::Ok) => {}
+            Ok(Status::StreamEnd)
+                if [stream.total_in(), stream.total_out()]
+                    == [body.len() as u64, length as u64] =>
+            {
+                plain.truncate(length);
+                return Ok(plain.into());
+            }
+            _ => return Err(damaged()),
+        }
     }
+    Err(Problem::bad_request(format!(
+        "the body's gzip has more than one block for every {BYTES_PER_BLOCK} bytes; pack it in one \
+         piece, or leave out Content-Encoding"
+    )))
 }
 
 pub(super) fn pack(json: &[u8]) -> Vec<u8> {
@@ -81,4 +100,31 @@ fn damaged() -> Problem {
     Problem::bad_request(
         "the body is not one whole gzip stream; pack it again, or leave out Content-Encoding",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_may_be_flushed_now_and_then_but_not_all_the_time() {
+        let text = b"0123456789".repeat(10_000);
+        let flushed_every = |bytes| {
+            let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
+            for piece in text.chunks(bytes) {
+                packer.write_all(piece).and_then(|()| packer.flush()).unwrap();
+            }
+            inflate(&packer.finish().unwrap(), Some(text.len())).map(Cow::into_owned)
+        };
+        assert_eq!(flushed_every(1024).unwrap(), text);
+        assert!(flushed_every(10).unwrap_err().detail.contains("more than one block"));
+    }
+
+    #[test]
+    fn only_one_whole_stream_of_the_stated_length_is_taken() {
+        let body = pack(b"{}");
+        assert_eq!(*inflate(&body, Some(2)).unwrap(), *b"{}");
+        assert!(inflate(&body, Some(1)).is_err() && inflate(&body.repeat(2), Some(2)).is_err());
+        assert!(inflate(&body[..body.len() - 1], Some(2)).is_err());
+    }
 }
