@@ -188,7 +188,7 @@ impl Attempt {
     }
 
     /// Fails for the answer of a gateway that is cut off, unless all the others have been tried.
-    pub(crate) fn check_reach(&self, coverage: &Coverage) -> Result<(), AttemptError> {
+    pub fn check_reach(&self, coverage: &Coverage) -> Result<(), AttemptError> {
         let mut reasons = coverage.missing.values();
         let has_lost_all =
             reasons.len() > 0 && reasons.all(|why| why == "unreachable" || why == "stalled");
