@@ -12,7 +12,7 @@ The usual file is named after the node alone, and was replaced whatever it held.
 
 ## Fix
 
-Without `--out`, the command refuses if that file is another lab's invitation, and that lab's node has not joined. A first version refused for used ones too, and so broke the probe of H4. Choosing another name by itself would have had a script send the wrong file. Such a script must now delete each file, or give `--out`.
+Without `--out`, the command refuses if that file is another lab's invitation, and can still be used. A first version refused for used ones too, and so broke the probe of H4. Choosing another name by itself would have had a script send the wrong file. Such a script must now delete each file, or give `--out`.
 
 ## Tests
 

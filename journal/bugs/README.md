@@ -15,6 +15,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P34 | [A lab whose disk refuses every write passes for well](P34-status-calls-a-lab-with-a-dead-disk-well.md) |
 | P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
+| V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -462,6 +463,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P32 | [`admin log` hid the digest of `admin retire`](P32-admin-log-hides-a-digest.md) |
 | P38 | [`admin invite` overwrote another lab's invitation](P38-invite-overwrites-another-labs-invitation.md) |
 | M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
+| V8 | [After a restore, a repeated sheet put a removed researcher back in a group](V8-repeated-sheet-undoes-a-removal-from-a-group.md) |
+| V9 | [A gateway waited on a thin line to one replica, and obeyed a revoked token meanwhile](V9-thin-line-to-one-replica-keeps-a-revoked-token.md) |
+| V11 | [`admin invite` still overwrote an invitation that replaces a key](V11-invite-overwrites-a-replacing-invitation.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -155,11 +155,6 @@ impl AdminFolder {
         Ok(all)
     }
 
-    pub fn has_admitted(&self, lab: &str, node: &str) -> anyhow::Result<bool> {
-        let mut labs = self.certified_as(node)?.into_iter().filter_map(|identity| identity.lab);
-        Ok(labs.any(|(_, name)| name == lab))
-    }
-
     /// The same, of any name.
     pub(crate) fn all_certified(&self) -> anyhow::Result<Vec<Identity>> {
         let (mut all, nodes) = (self.issued()?, self.path.join("nodes"));

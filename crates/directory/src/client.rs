@@ -39,6 +39,8 @@ const GIVE_UP: Duration = Duration::from_secs(5);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// With room to spare in a member's largest request.
 const MAX_REVOCATIONS_AT_ONCE: usize = 256;
+/// Soon enough for a revocation to take effect within 10 s.
+const ASK_NEXT_AFTER: Duration = Duration::from_secs(3);
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
 /// until that fails. A call that gets no reply tries for 5 to 8 s before it returns `Unavailable`.
@@ -351,8 +353,17 @@ impl DirectoryClient {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
         }
         let began = Instant::now();
-        let response = self.ask(slot, request).await;
-        if response.as_ref().is_err_and(DirectoryError::is_transient) || began.elapsed() > TIMEOUT {
+        // A revocation may wait behind a long page, and the next replica's line may be better.
+        let may_race = count > 1 && matches!(request, Request::Changes { .. });
+        let next = async {
+            sleep(ASK_NEXT_AFTER).await;
+            self.ask((slot + 1) % count, request).await
+        };
+        let (response, is_slow) = tokio::select! {
+            response = self.ask(slot, request) => (response, began.elapsed() > TIMEOUT),
+            Ok(reply) = next, if may_race => (Ok(reply), true),
+        };
+        if response.as_ref().is_err_and(DirectoryError::is_transient) || is_slow {
             // Unless another call has moved on already.
             let _ = self.0.preferred.compare_exchange(slot, (slot + 1) % count, Relaxed, Relaxed);
         }

@@ -177,7 +177,7 @@ pub struct News {
     /// What to ask with next time.
     pub cursor: Cursor,
     /// Those since the cursor that concern the node, or from the beginning if the era is another.
-    /// They end where the page [is full](News::is_full).
+    /// They end where the page is full.
     pub revocations: Vec<SealedRevocation>,
     /// The directory has lost changes that it had at the node's last check-in.
     pub has_gone_back: bool,

@@ -47,7 +47,7 @@ pub enum Revocation {
     Level(u16),
     /// A lab of this name has joined, so no answer is complete without it.
     Member(LabId, String),
-    /// These panels of [keepers](crate::keepers) take the place of all that have a lower number.
+    /// These panels of [keepers] take the place of all that have a lower number.
     Panels(u64, BTreeSet<Panel>),
     /// Enough keepers have handed over their records in this era.
     Opened(Era),

@@ -141,7 +141,10 @@ impl AdminFolder {
                 is_same_person: comes_back || replaces && held.is_some(),
                 expires: row.expires.or(intake.expires),
             };
-            entrants.push(Entrant { admission, groups: groups.clone() });
+            // A row that is only repeated undoes no later removal.
+            let mut groups = groups.clone();
+            groups.retain(|group| !(is_repeated && absentees.was_removed_from(name, group)));
+            entrants.push(Entrant { admission, groups });
         }
         faults.into_result()?;
         directory::check_entrants(&entrants)?;

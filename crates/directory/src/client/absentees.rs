@@ -36,6 +36,11 @@ impl DirectoryClient {
 }
 
 impl Absentees {
+    pub fn was_removed_from(&self, name: &str, group: &str) -> bool {
+        let removal = Exclusion::FromGroup { researcher: name.into(), group: group.into() };
+        !in_force(&self.records, &removal).is_empty()
+    }
+
     /// `given` has the hashes of the tokens that they are known to have got.
     pub fn reason(&self, name: &str, given: &[[u8; 32]]) -> Absence {
         let was_revoked = |token: &[u8; 32]| self.has_ended(token) && !self.was_replaced(token);

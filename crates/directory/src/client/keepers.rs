@@ -1,4 +1,4 @@
-//! The calls that concern [keepers](crate::keepers).
+//! The calls that concern [keepers].
 
 use super::{DirectoryClient, out_of_turn};
 use crate::keepers::{self, Awaited, KeeperCall};

@@ -1,4 +1,4 @@
-//! The records that exist for the sake of [keepers](crate::keepers).
+//! The records that exist for the sake of [keepers].
 
 use net::Role;
 use spectra::LabId;

@@ -69,7 +69,7 @@ impl Invite {
 fn usual_file(folder: &AdminFolder, lab: &str, node: &str) -> anyhow::Result<PathBuf> {
     let path = PathBuf::from(format!("{node}.invitation"));
     match Invitation::load(&path) {
-        Ok(other) if other.lab != lab && !folder.has_admitted(&other.lab, node)? => bail!(
+        Ok(other) if other.lab != lab && folder.awaits(&other)? => bail!(
             "{} is an unused invitation for {}, so nobody was invited; name another file with --out, or \
              delete that one if it has been sent",
             path.display(),
