@@ -12,7 +12,7 @@ The reader judged that name, which is free text, by the rules for accessions.
 
 ## Fix
 
-In a field of names, in any format, what looks like a mark is none if a species or a plain word follows `Rev_` or `Reverse_`, or if it names a decoy receptor. Tools also put accessions there, so `REV_P02769` and `rev_P1` still mark decoys.
+In a field of names, in any format, what looks like a mark is none if it begins a real protein's name. Tools also put accessions there, so `REV_P02769` and `rev_P1` still mark decoys.
 
 ## Tests
 
@@ -20,4 +20,4 @@ The probe `mzspeclib_protein_name_drops_targets` fails without the fix. The crat
 
 ## Cost
 
-A decoy whose only mark is `REV_` before a name of up to five letters, in such a field, passes for a target.
+A decoy whose only mark is `REV_` before five capitals or digits, in such a field, passes for a target.

@@ -20,4 +20,4 @@ The probe `a_ratio_in_brackets_matches_other_values` fails without the fix. The 
 
 ## Cost
 
-A value with any other term in brackets now matches only its whole text. A node of 0.3.0 keeps the old rule, so while a lab runs both releases, its answer to such a filter depends on the node.
+A filter with any other term in brackets now matches only its whole text. A node of 0.3.0 keeps the old rule, so while a lab runs both releases, its answer to such a filter depends on the node.

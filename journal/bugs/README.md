@@ -16,6 +16,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
+| J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
+| J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -466,6 +468,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | V8 | [After a restore, a repeated sheet put a removed researcher back in a group](V8-repeated-sheet-undoes-a-removal-from-a-group.md) |
 | V9 | [A gateway waited on a thin line to one replica, and obeyed a revoked token meanwhile](V9-thin-line-to-one-replica-keeps-a-revoked-token.md) |
 | V11 | [`admin invite` still overwrote an invitation that replaces a key](V11-invite-overwrites-a-replacing-invitation.md) |
+| J30 | [Decoys whose mark stood before a protein's name were published](J30-decoys-marked-before-a-name-are-saved.md) |
+| J31 | [A filter for `malaria` missed `malaria (ICD10CM:B54)`](J31-unlisted-term-hides-its-name.md) |
+| J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -8,7 +8,7 @@ import time
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.relays import LongLink
-from checks.harness.verdict import until
+from checks.harness.verdict import need, until
 
 with founded(OperatedMesh) as mesh:
     mesh.stop("gateway-1")
@@ -40,8 +40,8 @@ with founded(OperatedMesh) as mesh:
     line = until("the gateway uses one replica", only_line, 120)
     line.bytes_per_s = None if "control" in sys.argv else 15_000
     add_sheet("person", 5000)
-    mesh.admin("revoke-researcher", "bo")
     began, last = time.monotonic(), (0.0, None)
+    need("the revocation is recorded", mesh.run("admin", "revoke-researcher", "bo").returncode in (0, 3))
     while (passed := time.monotonic() - began) < 90 and (answer := mesh.search([1], 1, stolen))[0] != 401:
         last = (passed, answer[0]) if answer[2].get(1) else last
         time.sleep(0.3)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::field::is_year;
-use crate::vocabulary::keys;
+use crate::vocabulary::{keys, keys_of_deposit};
 use crate::{DepositContext, Field, InvalidContext};
 
 /// Every lab gets them with every batch.
@@ -54,7 +54,7 @@ impl ContextFilter {
                 context.get(*field).is_some_and(|value| {
                     *verdicts
                         .entry(value)
-                        .or_insert_with(|| keys(*field, value).iter().any(is_wanted))
+                        .or_insert_with(|| keys_of_deposit(*field, value).iter().any(is_wanted))
                 })
             })
         }

@@ -107,6 +107,16 @@ pub(crate) fn keys(field: Field, value: &str) -> Vec<String> {
     spellings.map(|spelling| plain(name_of(field, spelling).unwrap_or(spelling))).collect()
 }
 
+/// A deposit's `malaria (UMLS:C0024530)` is found by its name even if that ontology is not known.
+/// A filter is not widened so, since the bracket may hold a setting that it means.
+pub(crate) fn keys_of_deposit(field: Field, value: &str) -> Vec<String> {
+    let names = alternatives(value).filter_map(|one| {
+        let (name, bracket) = one.strip_suffix(')')?.rsplit_once('(')?;
+        bracket.contains(':').then_some(name)
+    });
+    names.chain([value]).flat_map(|it| keys(field, it)).collect()
+}
+
 /// A warning for each bare term that no name finds, and each country that no code finds.
 pub fn unknown_terms(context: &DepositContext) -> Vec<String> {
     let named = context.iter().filter(|(field, _)| *field != Field::Dataset);

@@ -117,16 +117,15 @@ fn has_clear_mark(name: &str) -> bool {
         || accession.contains("_reversed|")
 }
 
-/// Whether a species or plain words follow what looks like a mark, and no accession: `REV_ARATH`,
+/// Whether what looks like a mark begins a real protein's name: `REV_ARATH`, `Rev_HXB2`,
 /// `Reverse_transcriptase` or `Decoy TRAIL receptor`.
 fn reads_as_a_name(name: &str) -> bool {
-    let is_word = |it: &str| it.bytes().skip(1).all(|letter| letter.is_ascii_lowercase());
+    let is_code = |it: &str| it.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit());
+    let real = ["rev_protein", "reverse_transcriptase", "reverse_gyrase", "decoy trail receptor"];
     match accession_of(name).split_once('_') {
-        Some(("REV" | "Rev", rest)) => rest.len() <= MAX_SPECIES_LETTERS || rest == "protein",
-        Some(("Reverse" | "reverse", rest)) => is_word(rest),
-        _ => {
-            (name.starts_with("Decoy ") || name.starts_with("decoy ")) && name.contains("receptor")
-        }
+        Some(("REV", species)) if is_code(species) => species.len() == MAX_SPECIES_LETTERS,
+        Some(("Rev", strain)) if is_code(strain) => strain.len() <= MAX_SPECIES_LETTERS,
+        _ => real.iter().any(|start| starts_with(name.as_bytes(), start)),
     }
 }
 

@@ -210,7 +210,10 @@ impl Cells<'_> {
         found.charge = charge.or(elsewhere.unwrap_or_default());
         // Tools write -1 where they have none. Such a row passes no cut.
         found.q_value = self.number(Role::QValue, "q_value")?.filter(|&it| it >= 0.0);
-        if self.rules.max_q.is_some() && found.q_value.is_some_and(|it| it > MAX_Q_VALUE) {
+        // Others write a large number, which only the curator can tell from a wrong column.
+        let is_named = || self.rules.columns.iter().any(|it| it.roles.contains(&Role::QValue));
+        let is_too_large = found.q_value.is_some_and(|it| it > MAX_Q_VALUE);
+        if self.rules.max_q.is_some() && is_too_large && !is_named() {
             let what = "is no q-value; name the column that has them with --column q_value=NAME";
             return Err(self.row.complaint(self.columns.of(Role::QValue), what));
         }
