@@ -605,6 +605,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S10 | [A lost disk forgot the withdrawal of a file that has no number](S10-lost-disk-forgets-a-barred-file.md) |
 | Z13 | [A context that no disk had could leave a lab with a new key waiting for it](Z13-unsaved-context-blocks-a-lab-with-a-new-key.md) |
 | Z14 | [After a restore, a lab was covered without a deposit that it had yet to publish again](Z14-lab-is-covered-before-it-has-published-again.md) |
+| H11 | [After a replacement's receipt, a peer went on vouching for the replaced deposit](H11-peer-vouches-for-a-replaced-deposit.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

@@ -266,3 +266,22 @@ fn a_rival_that_is_retired_during_the_withdrawal_is_erased_too() {
         assert!(world.nodes.iter().all(|node| node.disk.files.is_empty()));
     }
 }
+
+#[test]
+fn two_nodes_know_that_the_replaced_number_is_retired_before_the_receipt() {
+    for mut world in worlds().filter(|world| world.nodes.len() > 1) {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.mean_to_replace(digest(2));
+        world.store_file(0, (digest(2), of_a_replacement()), |world, _| {
+            let deposit = describe_as(digest(2), of_a_replacement());
+            world.request(0, Request::Deposit(deposit), |world, outcome| {
+                let told =
+                    world.nodes.iter().filter(|it| it.disk.ledger.contains(&Fact::Retired(1)));
+                assert!(outcome.is_ok() && told.count() >= 2);
+            });
+        });
+        world.run_for(ms(60_000));
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}

@@ -5,7 +5,8 @@
 //!    same file, only the record can choose between the two, and this step is repeated after step 3.
 //! 3. The directory records it, and gives it its number.
 //! 4. It is searchable here, and then its number is [published](crate::machine::publisher).
-//! 5. That is [confirmed](super::confirmation).
+//! 5. That is [confirmed](super::confirmation). A replacement is confirmed again once the directory
+//!    has retired what it replaces, since a peer [vouches](crate::machine::lease) by numbers.
 //!
 //! Every step may be repeated. A deposit that stops before step 3 is *uncommitted*: its record may
 //! exist or still be on its way, so the file is never deleted, and the node settles it later.
@@ -18,6 +19,7 @@ use library::Digest;
 use spectra::Provenance;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
+use crate::machine::inventory::Inventory;
 use crate::machine::ledger::Ledger;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::line_marks::{Topic, note_of};
@@ -70,6 +72,8 @@ pub struct Commit {
     deposit: NewDeposit,
     stage: Stage,
     other_reading: OtherReading,
+    /// Those of the [replaced](replaced_numbers) that were retired when the confirmation began.
+    told_retired: Vec<u32>,
     /// Without a curator to tell, the commit ends at step 3.
     wants_receipt: bool,
 }
@@ -105,10 +109,29 @@ fn refuse_late(
     Err(refusal)
 }
 
+/// The withdrawn deposits that this one has replaced.
+fn replaced_numbers(number: u32, inventory: &Inventory) -> Vec<u32> {
+    let ledger = inventory.ledger();
+    let earlier = ledger.record(number).into_iter().flat_map(|own| inventory.lines().earlier(own));
+    earlier.filter(|it| ledger.is_withdrawn(&it.digest)).map(|it| it.number).collect()
+}
+
+fn confirm(number: u32, told: &mut Vec<u32>, services: &mut Services, turn: &Turn) -> Stage {
+    *told = replaced_numbers(number, &services.inventory);
+    told.retain(|&it| services.inventory.ledger().is_retired(it));
+    Stage::Confirming(number, Confirmation::begin(Needed::Everything, services, turn))
+}
+
 impl Commit {
     pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
         let stage = deposit.reading.provenance.replaces.map_or(Stage::New, |_| Stage::Marked);
-        Commit { deposit, stage, other_reading: OtherReading::NoneMet, wants_receipt }
+        Commit {
+            deposit,
+            stage,
+            other_reading: OtherReading::NoneMet,
+            told_retired: Vec::new(),
+            wants_receipt,
+        }
     }
 
     pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<Provenance>) {
@@ -184,7 +207,13 @@ impl Commit {
                 }
                 (Stage::Confirming(number, confirmation), _) => {
                     let outcome = confirmation.step(services, turn).transpose()?;
-                    return Ok(outcome.map(|()| *number));
+                    let is_told = |it: &u32| self.told_retired.contains(it);
+                    if outcome.is_none()
+                        || replaced_numbers(*number, &services.inventory).iter().all(is_told)
+                    {
+                        return Ok(outcome.map(|()| *number));
+                    }
+                    confirm(*number, &mut self.told_retired, services, turn)
                 }
                 (_, Some(number)) if !self.wants_receipt => {
                     peers.ask_all();
@@ -208,10 +237,7 @@ impl Commit {
                 (Stage::Publishing(..), Some(number))
                     if number <= inventory.ledger().published() =>
                 {
-                    Stage::Confirming(
-                        number,
-                        Confirmation::begin(Needed::Everything, services, turn),
-                    )
+                    confirm(number, &mut self.told_retired, services, turn)
                 }
                 (Stage::Publishing(_, deadline), Some(_)) if publisher.awaits_index() => {
                     *deadline = turn.after(DIRECTORY_TIMEOUT);
