@@ -606,6 +606,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z13 | [A context that no disk had could leave a lab with a new key waiting for it](Z13-unsaved-context-blocks-a-lab-with-a-new-key.md) |
 | Z14 | [After a restore, a lab was covered without a deposit that it had yet to publish again](Z14-lab-is-covered-before-it-has-published-again.md) |
 | H11 | [After a replacement's receipt, a peer went on vouching for the replaced deposit](H11-peer-vouches-for-a-replaced-deposit.md) |
+| Z15 | [A repeated withdrawal missed a revival that was under way at another node](Z15-repeated-withdrawal-misses-a-revival.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |

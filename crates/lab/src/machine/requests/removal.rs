@@ -46,13 +46,15 @@ pub struct Removal {
     removed: Removed,
     /// The file that has been withdrawn, from step 2 on.
     digest: Option<Digest>,
+    /// It was withdrawn before, so a revival may be under way.
+    is_repeat: bool,
     stage: Stage,
 }
 
 impl Removal {
     pub fn begin(removed: Removed, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-        Removal { removed, digest: None, stage }
+        Removal { removed, digest: None, is_repeat: false, stage }
     }
 
     pub fn step(
@@ -111,13 +113,18 @@ impl Removal {
         }
     }
 
-    fn is_line_gone(&self, services: &mut Services) -> Result<bool, Refusal> {
+    fn is_line_gone(&mut self, services: &mut Services) -> Result<bool, Refusal> {
         let (Some(digest), inventory) = (self.digest, &mut services.inventory) else {
             return Ok(true);
         };
         match (refuse_replaced(digest, inventory), self.removed) {
             (Err(_), Removed::File(_)) => withdraw_line(digest, inventory),
             (outcome, _) => outcome?,
+        }
+        // A revival may overrule a withdrawal of which this node had not heard in step 2.
+        if std::mem::take(&mut self.is_repeat) {
+            withdraw_line(digest, inventory);
+            return Ok(false);
         }
         stop_late_replacements(digest, inventory);
         if has_unrecorded_part(digest, inventory) {
@@ -130,11 +137,13 @@ impl Removal {
         match self.removed {
             Removed::Deposit(name) => {
                 let digest = digest_named(name, services)?;
+                self.is_repeat = services.inventory.ledger().is_withdrawn(&digest);
                 withdraw_deposit(digest, &mut services.inventory)?;
                 self.digest = Some(digest);
                 tracing::info!(deposit = name.number, "withdrawing a deposit");
             }
             Removed::File(digest) => {
+                self.is_repeat = services.inventory.ledger().is_withdrawn(&digest);
                 withdraw_line(digest, &mut services.inventory);
                 self.digest = Some(digest);
                 tracing::info!(digest = library::hex(&digest), "withdrawing a file");
