@@ -24,6 +24,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
+| Z16 | [One simulated answer with contexts was not exact](Z16-simulated-answer-is-not-exact.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
