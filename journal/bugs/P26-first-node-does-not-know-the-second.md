@@ -5,6 +5,7 @@ It was found by reading, as what the fixes of [P1](P1-replaced-machine-speaks-fo
 ## How it shows
 
 A lab gets further nodes, and nobody adds them to the `peers` of the first. The first confirms a block, and another answers the blocked researcher.
+Since the fix of [K36](K36-node-forgets-a-block.md), that ends when the other node restarts.
 
 ## Suspected cause
 
@@ -16,4 +17,4 @@ The replicas see the check-ins of all of a lab's nodes, and could tell a node th
 
 ## Tests
 
-`checks/probes/access/first_node_does_not_know_the_second.py` is expected to fail, and its control to pass.
+`checks/probes/access/unlisted_node_keeps_the_old_policy.py` is expected to fail, and its control to pass.

@@ -28,7 +28,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
-| K36 | [A node forgets a confirmed block, and gives hits](K36-node-forgets-a-block.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
@@ -618,6 +617,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
+| K36 | [A node forgot a confirmed block, and gave hits](K36-node-forgets-a-block.md) |
 | S16 | [After `lab settle`, two nodes handed the losing record back to each other](S16-two-nodes-hand-a-losing-record-back.md) |
 | K60 | [`lab settle` undid a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
 | S4, O2, P12 | [After a new key, a lost disk lost contexts or names](S4-new-key-loses-contexts-and-names.md) |

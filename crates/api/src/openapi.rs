@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -315,6 +315,14 @@ fn policy_version() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn policy_spread() {}
+
+/// Go on without the changes of policy that the node has lost.
+#[utoipa::path(delete, path = "/v1/policy/losses", tag = "lab", responses(
+    (status = 200, description = "The node answers again, by this policy.", body = LabPolicy),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn accept_lost_policy() {}
 
 /// Change who may search the lab.
 ///

@@ -29,6 +29,13 @@ pub struct LabPolicy {
     /// old policy until it reaches one of the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_nodes: Vec<String>,
+    /// After a stricter change: the directory has not noted it yet, so a node that is restored now
+    /// would not know that it lacks it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unrecorded: bool,
+    /// The node lacks changes that were once saved, and so answers nobody.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost_changes: bool,
 }
 
 /// What is not mentioned stays as it is. An entry of `null` is removed.

@@ -193,6 +193,11 @@ impl Lab {
         self.ask(&Method::DELETE, "/v1/losses").await
     }
 
+    /// Lets the lab answer again, without the changes of policy that it has lost.
+    pub async fn accept_lost_policy(&self) -> Result<LabPolicy, Error> {
+        self.ask(&Method::DELETE, "/v1/policy/losses").await
+    }
+
     /// Takes the lab out of the mesh, for good.
     pub async fn leave(&self) -> Result<Departure, Error> {
         self.ask(&Method::DELETE, "/v1/membership").await

@@ -13,6 +13,8 @@ use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
+pub const LOST_POLICY: &str = "it lacks changes of the lab's policy, and so answers nobody; start the \
+                               other nodes, or see `spectramesh policy accept-loss --help`";
 pub const DISK_HANGS: &str = "its disk hangs, and so it refuses deposits";
 pub const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
 
@@ -61,6 +63,9 @@ impl Monitored for LabMonitor {
         }
         if let Some(reason) = cannot_erase {
             return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
+        }
+        if status.has_lost_policy {
+            return Some(LOST_POLICY.to_owned());
         }
         if !report.lost_contexts.is_empty() && lost.is_empty() {
             let numbers = &report.lost_contexts[..report.lost_contexts.len().min(MAX_NAMED)];

@@ -12,7 +12,7 @@ use directory::{
 use net::Endpoint;
 use parking_lot::Mutex;
 
-use crate::health::{DISK_HANGS, LACKS_PEER, damaged_by, half_replaced};
+use crate::health::{DISK_HANGS, LACKS_PEER, LOST_POLICY, damaged_by, half_replaced};
 use crate::machine::{Event, Health, LabMachine, SearchStatus};
 use crate::serving::lab::Lab;
 
@@ -96,6 +96,7 @@ fn summary(status: &SearchStatus) -> Option<Complaint> {
         return Some((Cause::Damaged, damaged_by(dispute)));
     }
     let (cause, text) = match status.health {
+        _ if status.has_lost_policy => (Cause::Damaged, LOST_POLICY),
         Health::Sound => status.lacks_peer.then_some((Cause::NoPeer, LACKS_PEER))?,
         Health::CatchingUp => (Cause::Behind, "it is starting, refilling or rebuilding its index"),
         Health::Stuck => (Cause::Stuck, "it lacks deposits, and cannot catch up"),

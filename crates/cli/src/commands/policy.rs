@@ -10,6 +10,10 @@ use crate::depositor::LabChoice;
 
 /// The exit status when a change is saved, and some node may not have heard of it.
 const NOT_EVERYWHERE: u8 = 3;
+const UNRECORDED: &str = "the change is saved, but the directory has not noted it yet. Until it has, a \
+                          node that is restored would follow the old policy. Repeat this command to check.";
+const LOST: &str = "this node has lost changes of the policy, and answers nobody. Start the lab's other \
+                    nodes. Or give what is missing again, and then run `spectramesh policy accept-loss`.";
 
 #[derive(clap::Args)]
 #[command(mut_args(|flag| flag.global(true)))]
@@ -43,6 +47,8 @@ enum Task {
     Remove(Who),
     /// Set how many spectra a researcher who is not trusted may send the lab in a day.
     Budget { spectra: u64 },
+    /// Answer again, although changes of the policy were lost. Give its blocks again first.
+    AcceptLoss,
 }
 
 #[derive(clap::Args)]
@@ -72,8 +78,9 @@ impl Who {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let accepts_loss = matches!(arguments.task, Some(Task::AcceptLoss));
     let change = match arguments.task.unwrap_or(Task::Show) {
-        Task::Show => None,
+        Task::Show | Task::AcceptLoss => None,
         Task::Allow(who) => Some(who.get(Some(Permission::Standard))),
         Task::Trust(who) => Some(who.get(Some(Permission::Trusted))),
         Task::Block(who) => Some(who.get(Some(Permission::Blocked))),
@@ -91,6 +98,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (runtime, lab) = arguments.lab.connect()?;
     let policy = match &change {
         Some(change) => runtime.block_on(lab.change_policy(change))?,
+        None if accepts_loss => runtime.block_on(lab.accept_lost_policy())?,
         None => runtime.block_on(lab.policy())?,
     };
     // The change is saved, so a failure to ask only means that nobody can tell.
@@ -103,7 +111,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } else {
         print(&policy);
     }
-    let warnings = [of_unreached(&policy), spread.as_ref().and_then(of_unheard)];
+    let warnings = [
+        of_unreached(&policy),
+        spread.as_ref().and_then(of_unheard),
+        policy.unrecorded.then(|| UNRECORDED.to_owned()),
+        policy.lost_changes.then(|| LOST.to_owned()),
+    ];
     warnings.iter().flatten().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(ExitCode::from(if warnings.iter().any(Option::is_some) { NOT_EVERYWHERE } else { 0 }))
 }

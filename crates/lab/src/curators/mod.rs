@@ -46,6 +46,7 @@ pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> R
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))
         .route("/v1/policy/version", get(policy::version))
+        .route("/v1/policy/losses", delete(policy::accept_loss))
         .route("/v1/policy/spread", get(policy::spread))
         .with_state(api)
         .merge(status)

@@ -55,6 +55,7 @@ pub async fn change(
     let change = read(body).await?;
     let (names_its_version, loosens) =
         (change.based_on.is_some(), change.loosens(&describe(&api, Vec::new())));
+    let must_last = !loosens || change.blocks_anyone();
     let edit = to_edit(change)?;
     if loosens && !names_its_version {
         return Err(needs_version());
@@ -67,9 +68,22 @@ pub async fn change(
     let Response::PolicyChanged(unreached) = outcome? else {
         unreachable!("a change of policy is answered with the peers that lack it")
     };
+    let unrecorded = must_last && api.driver.request(Request::RecordPolicy).await.is_err();
     let status = if unreached.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
     let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
-    Ok((status, Json(describe(&api, addresses.collect()))))
+    Ok((status, Json(LabPolicy { unrecorded, ..describe(&api, addresses.collect()) })))
+}
+
+/// `DELETE /v1/policy/losses`.
+pub async fn accept_loss(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<LabPolicy>, Problem> {
+    api.authorize(&headers)?;
+    api.driver.request(Request::CatchUp).await?;
+    api.driver.request(Request::AcceptLostPolicy).await?;
+    tracing::warn!("a curator has given up any lost changes of the policy");
+    Ok(Json(describe(&api, Vec::new())))
 }
 
 /// No node can tell a request that was held up from one that means to lift a later block.
@@ -85,6 +99,7 @@ fn describe(api: &CuratorApi, unreached_nodes: Vec<String>) -> LabPolicy {
     let listed = |entries: &BTreeMap<CompactString, Permission>| {
         entries.iter().map(|(name, given)| (name.to_string(), to_api(*given))).collect()
     };
+    let lost_changes = api.driver.status().borrow().has_lost_policy;
     api.access.with(|access| LabPolicy {
         lab: api.lab.clone(),
         everyone: to_api(access.policy.everyone),
@@ -92,6 +107,8 @@ fn describe(api: &CuratorApi, unreached_nodes: Vec<String>) -> LabPolicy {
         researchers: listed(&access.policy.researchers),
         daily_budget: access.budgets.limit,
         unreached_nodes,
+        unrecorded: false,
+        lost_changes,
     })
 }
 

@@ -40,6 +40,10 @@ pub enum Topic {
     Overrules(Digest),
     /// The deposits whose run stated this start, which still lay in the future.
     Start(i64),
+    /// The [changes of policy](super::policy_marks) that some node has saved.
+    PolicyChanged,
+    /// Those of them that a curator has given up for lost.
+    PolicyGivenUp,
 }
 
 /// What is said on a [`Topic`]. A digest goes by its start.
@@ -56,6 +60,8 @@ impl Topic {
             Topic::StandsFor(sources) => (4, sources),
             Topic::Kept(digest) => (5, digest),
             Topic::Overrules(digest) => (6, digest),
+            Topic::PolicyChanged => (17, Digest::default()),
+            Topic::PolicyGivenUp => (18, Digest::default()),
             Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),
         };
         let mut mark =

@@ -42,6 +42,7 @@ mod listing;
 mod merging;
 mod peers;
 mod policy;
+mod policy_marks;
 mod protocol;
 mod publisher;
 mod quorum;
@@ -124,6 +125,7 @@ impl LabMachine {
             saver: Default::default(),
             bars: Default::default(),
             policy: PolicyKeeper::new(boot.decisions, boot.author),
+            policy_marks: Default::default(),
             peers: Peers::new(boot.peers),
             reconciler: Default::default(),
             publisher: Default::default(),
@@ -163,6 +165,7 @@ impl LabMachine {
             indexer,
             mirror,
             bars,
+            ..
         } = services;
         match event {
             Event::Timer => {}
@@ -258,6 +261,7 @@ impl LabMachine {
     fn step(&mut self, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
         upkeep.lines.step(services, turn);
+        services.policy_marks.step(&services.policy, services.inventory.ledger_mut());
         let has_caught_up = services.has_caught_up();
         let Services { inventory, saver, peers, reconciler, .. } = services;
         reconciler.await_peers(has_caught_up, inventory, saver, peers, turn);
@@ -284,6 +288,7 @@ impl LabMachine {
             indexer,
             mirror,
             bars,
+            ..
         } = services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());

@@ -61,6 +61,10 @@ pub enum Request {
     /// Is answered when the node has the policy of each peer that answers soon.
     HearPolicies,
     ChangePolicy(PolicyEdit),
+    /// Is answered when the directory knows of every change of policy that this node has saved.
+    RecordPolicy,
+    /// Goes on without the changes of policy that the node lacks.
+    AcceptLostPolicy,
     SetContext(ContextOf, DepositContext),
     /// A peer says what it knows, and asks what this node does.
     Compare(SyncMessage),

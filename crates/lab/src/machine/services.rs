@@ -7,6 +7,7 @@ use super::indexer::Indexer;
 use super::inventory::Inventory;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
+use super::policy_marks::PolicyMarks;
 use super::publisher::Publisher;
 use super::saver::LedgerSaver;
 use super::sync_message::LedgerTrust;
@@ -16,6 +17,7 @@ pub struct Services {
     pub bars: BarMirror,
     pub saver: LedgerSaver,
     pub policy: PolicyKeeper,
+    pub policy_marks: PolicyMarks,
     pub peers: Peers,
     pub reconciler: DirectoryReconciler,
     pub publisher: Publisher,

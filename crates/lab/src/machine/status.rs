@@ -31,6 +31,8 @@ pub struct SearchStatus {
     /// The node has tried its peers for changes of the policy that it missed, and the lab has not
     /// left. Only then may it be linked to its leaves.
     pub may_serve: bool,
+    /// It lacks a change of policy, and so searches nothing.
+    pub has_lost_policy: bool,
     /// The node has checked its ledger, and erased what it had to.
     pub is_ready: bool,
     /// It has also settled the deposits that earlier runs left, and takes new ones.

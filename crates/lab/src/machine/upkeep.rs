@@ -69,8 +69,17 @@ impl Upkeep {
         self.has_started && services.reconciler.is_reconciled()
     }
 
+    fn may_search(&self, services: &Services) -> bool {
+        self.is_ready(services) && !services.policy_marks.lacks_changes()
+    }
+
+    /// Until the peers have been tried, they may still bring what is lacking.
+    fn has_lost_policy(&self, services: &Services) -> bool {
+        self.policy_catch_up.is_none() && services.policy_marks.lacks_changes()
+    }
+
     pub fn may_vouch(&self, services: &Services) -> bool {
-        self.is_ready(services) && !self.noticed.is_incomplete()
+        self.may_search(services) && !self.noticed.is_incomplete()
     }
 
     pub fn on_notice(&mut self, notice: RetirementNotice, services: &mut Services) {
@@ -153,18 +162,21 @@ impl Upkeep {
     pub fn status(&self, services: &Services) -> SearchStatus {
         let (inventory, is_ready) = (&services.inventory, self.is_ready(services));
         let dispute = services.reconciler.dispute();
-        let health = if !inventory.lost().is_empty() || dispute.is_some() {
+        let health = if !inventory.lost().is_empty()
+            || dispute.is_some()
+            || self.has_lost_policy(services) && services.peers.count() == 0
+        {
             Health::Damaged
-        } else if self.cannot_catch_up(services).is_some() {
+        } else if self.cannot_catch_up(services).is_some() || self.has_lost_policy(services) {
             Health::Stuck
-        } else if self.has_caught_up {
+        } else if self.has_caught_up && !services.policy_marks.lacks_changes() {
             Health::Sound
         } else {
             Health::CatchingUp
         };
         let retired = self.hints.after(self.noticed.all());
         SearchStatus {
-            through: if is_ready { inventory.through() } else { 0 },
+            through: if self.may_search(services) { inventory.through() } else { 0 },
             hashes: inventory.ledger().hashes().clone(),
             era: era_of(services),
             retired: retired.clone(),
@@ -172,6 +184,7 @@ impl Upkeep {
             retired_at_least: self.retired_at_least(inventory),
             health,
             dispute,
+            has_lost_policy: self.has_lost_policy(services),
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
             is_open: self.settler.is_open(),

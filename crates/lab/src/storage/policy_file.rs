@@ -101,8 +101,8 @@ impl PolicyFile {
             ensure!(
                 has_stayed && self.is_replaced_by_peers || self.path.try_exists()?,
                 "the lab's policy is missing from {}; mount its disk, or bring the file from its \
-                 earlier place, a backup or another node of the lab. To start without it, so that \
-                 every researcher may search the lab, remove {}",
+                 earlier place, a backup or another node of the lab. To start without it, \
+                 remove {}, and then see `spectramesh policy accept-loss --help`",
                 self.path.display(),
                 self.mark.display()
             );
@@ -156,7 +156,7 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
     let failure = || {
         format!(
             "cannot read the lab's policy in {}; restore the file, or copy it from another node of \
-             the lab. Without the file, every researcher may search the lab",
+             the lab. Without the file, the policy must be given again",
             path.display()
         )
     };

@@ -17,6 +17,7 @@ mod frozen_node;
 mod gateway;
 mod half_done_lines;
 mod lines;
+mod lost_policy;
 mod node;
 mod operator;
 mod readings;

@@ -22,7 +22,7 @@ use self::comparison::Comparison;
 use self::context_change::ContextChange;
 use self::keeping::Keeping;
 use self::peer_uploads::PeerUploads;
-use self::policy_change::{PolicyCatchUp, PolicyChange};
+use self::policy_change::{PolicyCatchUp, PolicyChange, PolicyRecording};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
 use super::line_keeper::mean_to_replace;
@@ -44,6 +44,7 @@ enum Progress {
     Settling(Settling),
     PolicyCatchUp(PolicyCatchUp),
     PolicyChange(PolicyChange),
+    PolicyRecording(PolicyRecording),
     Comparison(Box<Comparison>),
     ContextChange(ContextChange),
 }
@@ -91,6 +92,13 @@ impl Requests {
                 Progress::Settling(Settling::begin(number, keep, services, turn))
             }
             Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
+            Request::RecordPolicy => {
+                Progress::PolicyRecording(PolicyRecording::begin(services, turn))
+            }
+            Request::AcceptLostPolicy => {
+                services.policy_marks.give_up(services.inventory.ledger_mut());
+                Progress::PolicyRecording(PolicyRecording::begin(services, turn))
+            }
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
             }
@@ -133,6 +141,7 @@ impl Requests {
                 Progress::PolicyChange(change) => {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
                 }
+                Progress::PolicyRecording(recording) => recording.step(services, turn).map(done),
                 Progress::ContextChange(change) => change.step(services, turn),
                 Progress::Comparison(comparison) => {
                     comparison.step(services).map(|own| Ok(Response::Compared(Box::new(own))))

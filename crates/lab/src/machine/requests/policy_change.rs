@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use directory::DirectoryError;
 use search::{Permission, PolicyEdit, PolicyVersion};
 
 use crate::machine::protocol::PeerId;
@@ -13,6 +14,7 @@ use crate::machine::turn::Turn;
 
 const HEARING_TIMEOUT: Duration = Duration::from_millis(1500);
 const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Takes in the policy of each peer that answers soon. A node does this when it starts, too.
 pub struct PolicyCatchUp {
@@ -28,6 +30,23 @@ impl PolicyCatchUp {
     pub fn is_over(&self, services: &Services, turn: &mut Turn) -> bool {
         (services.peers.are_all_tried(self.ticket) || turn.has_reached(self.deadline))
             && !services.policy.is_saving()
+    }
+}
+
+/// Waits until the directory has the [marks](crate::machine::policy_marks) of the saved changes.
+pub struct PolicyRecording(Ticket, Instant);
+
+impl PolicyRecording {
+    pub fn begin(services: &mut Services, turn: &Turn) -> PolicyRecording {
+        PolicyRecording(services.bars.ticket(), turn.after(RECORDING_TIMEOUT))
+    }
+
+    pub fn step(&self, services: &Services, turn: &mut Turn) -> Option<Result<(), Refusal>> {
+        if services.bars.outcome(self.0) == Some(true) {
+            return Some(Ok(()));
+        }
+        let silence = || DirectoryError::Unavailable("it has not answered in time".into());
+        turn.has_reached(self.1).then(|| Err(Refusal::NotRecorded(silence())))
     }
 }
 

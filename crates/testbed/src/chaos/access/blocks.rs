@@ -98,6 +98,8 @@ mod tests {
             groups: Default::default(),
             researchers: blocked.iter().map(|&name| (name.into(), Permission::Blocked)).collect(),
             daily_budget: 0,
+            unrecorded: false,
+            lost_changes: false,
             unreached_nodes: if has_reached_all { Vec::new() } else { vec!["peer".into()] },
         }
     }
