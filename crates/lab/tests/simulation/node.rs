@@ -116,6 +116,8 @@ impl World {
         node.spectra = *[10, LARGE_INDEX].choose(&mut self.random).unwrap();
         node.disk.synced_ledger = node.disk.ledger.clone();
         node.disk.check_at_start();
+        // A node syncs the file as it reads it.
+        node.policy_file.synced = node.policy_file.written.clone();
         let (decisions, snapshot) =
             (node.policy_file.written.clone(), node.disk.index_contents(node.spectra));
         let policy = decisions.policy(Permission::Trusted);
