@@ -64,6 +64,15 @@ impl ContextModel {
         &mut self.changes_mut(begun.file.0, begun.file.1)[begun.place]
     }
 
+    fn may_have_inherited_a_loss(&self, lab: usize, digest: Digest) -> bool {
+        let old = |new: &Digest| {
+            self.changes[&(lab, *new)].iter().find_map(|it| Some(it.inherits.as_ref()?.0))
+        };
+        std::iter::successors(Some(digest), old)
+            .take(self.changes.len())
+            .any(|it| self.lost.contains(&(lab, it)))
+    }
+
     fn key_of(&self, node: NodeId) -> String {
         format!("{node}{:03}", self.keys.get(&node).unwrap_or(&0))
     }
@@ -111,12 +120,12 @@ impl World {
             let latest = record
                 .and_then(|it| it.name.context_version())
                 .map(|it| it.counter + it.counter % 2);
-            self.labs[lab].iter().any(|&node| {
+            let copies = self.labs[lab].iter().flat_map(|&node| {
                 let recorded = record.and_then(|it| self.contexts.opened(node, it));
-                let mut held = recorded.iter().chain(self.nodes[node].disk.context_of(digest));
-                held.any(|it| {
-                    possible.contains(&&it.context) && Some(it.version.counter + 1) >= latest
-                })
+                recorded.into_iter().chain(self.nodes[node].disk.context_of(digest).cloned())
+            });
+            copies.max_by_key(|it| it.version).is_some_and(|it| {
+                possible.contains(&&it.context) && Some(it.version.counter + 1) >= latest
             })
         };
         let files =
@@ -127,13 +136,27 @@ impl World {
         self.contexts.lost.extend(lost);
     }
 
+    /// A node may crash with a context that only the directory has, and come back with a new key.
+    fn has_copy_of_recorded(&self, lab: usize, digest: &Digest) -> bool {
+        let records = self.directory.page(lab).unwrap_or_default().deposits;
+        let Some(record) = records.iter().find(|it| it.digest == *digest) else { return true };
+        let has_copy = |&node: &NodeId| {
+            let held = self.nodes[node].disk.context_of(digest).map(|it| it.version);
+            self.contexts.opened(node, record).is_some() || held >= record.name.context_version()
+        };
+        let nodes = &self.labs[lab];
+        nodes.iter().any(has_copy) || !nodes.iter().any(|it| self.contexts.keys.contains_key(it))
+    }
+
     /// As an operator does. Any other lab must recover without that.
     pub fn give_lost_contexts_again(&mut self, lab: usize) {
         for node in self.labs[lab].clone() {
             let listed = self.nodes[node].running.as_ref().unwrap().machine.list();
             for lost in listed.into_iter().flatten().filter(|row| row.context.is_none()) {
                 let RecordedDeposit { number, digest, .. } = lost.record;
-                if !self.contexts.lost.contains(&(lab, digest)) {
+                if !self.contexts.may_have_inherited_a_loss(lab, digest)
+                    && self.has_copy_of_recorded(lab, &digest)
+                {
                     continue;
                 }
                 let subject =
@@ -279,6 +302,10 @@ impl World {
                     possible.push(&change.context);
                     continue;
                 };
+                // An upload that comes after a withdrawal inherits nothing.
+                possible.extend(
+                    self.lines.was_revived(lab, old).then_some(&changes[&(lab, file)][0].context),
+                );
                 left.push((*old, if is_lost { &[] } else { overruled }, false));
                 // Two readings that are both searched are corrected apart.
                 left.extend(
