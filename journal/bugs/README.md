@@ -618,6 +618,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | K36 | [A node forgot a confirmed block, and gave hits](K36-node-forgets-a-block.md) |
+| H14 | [Mending a lab by a later copy of its disk undid a correction](H14-later-disk-undoes-a-correction.md) |
 | S16 | [After `lab settle`, two nodes handed the losing record back to each other](S16-two-nodes-hand-a-losing-record-back.md) |
 | K60 | [`lab settle` undid a confirmed correction of a context](K60-settling-undoes-a-correction.md) |
 | S4, O2, P12 | [After a new key, a lost disk lost contexts or names](S4-new-key-loses-contexts-and-names.md) |

@@ -15,13 +15,14 @@ pub struct LossWatch {
     lab: LabId,
     directory: DirectoryClient,
     has_news: Notify,
+    met: parking_lot::Mutex<Option<String>>,
     complaint: watch::Sender<Option<String>>,
 }
 
 impl LossWatch {
     pub fn start(lab: LabId, directory: DirectoryClient) -> Arc<LossWatch> {
-        let (has_news, complaint) = Default::default();
-        let watch = Arc::new(LossWatch { lab, directory, has_news, complaint });
+        let (has_news, met, complaint) = Default::default();
+        let watch = Arc::new(LossWatch { lab, directory, has_news, met, complaint });
         tokio::spawn(watch.clone().follow());
         watch
     }
@@ -34,6 +35,20 @@ impl LossWatch {
 
     pub fn complaint(&self) -> watch::Receiver<Option<String>> {
         self.complaint.subscribe()
+    }
+
+    /// Asks the directory now, and calls `on_loss` if the lab has a loss that no earlier call has met.
+    pub async fn look_once(&self, on_loss: impl FnOnce()) -> Result<(), DirectoryError> {
+        let complaint = match self.directory.losses_of(self.lab).await {
+            Err(error) if !error.is_transient() => None,
+            losses => losses?.complaint(),
+        };
+        let mut met = self.met.lock();
+        if complaint.is_some() && complaint != *met {
+            on_loss();
+        }
+        *met = complaint;
+        Ok(())
     }
 
     /// Returns what has been given up.

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use api::{CONTEXT_VERSION, ContextRecord, PresentContext, Problem};
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use context::{DepositContext, unknown_terms};
 
 use super::context::{CuratorApi, deposit_named};
 use super::given_context::set;
-use crate::machine::{ContextOf, DepositName, ListedContext, Refusal};
+use crate::chores::losses::LossWatch;
+use crate::machine::{ContextOf, DepositName, Event, ListedContext, Refusal};
 
 /// Room for the longest context, even if JSON escapes all of it.
 const MAX_BODY_BYTES: usize = 16 * DepositContext::MAX_BYTES;
@@ -19,6 +20,7 @@ const MAX_BODY_BYTES: usize = 16 * DepositContext::MAX_BYTES;
 /// `PUT /v1/deposits/N/context`.
 pub async fn correct(
     State(api): State<Arc<CuratorApi>>,
+    Extension(losses): Extension<Arc<LossWatch>>,
     Path(number): Path<String>,
     headers: HeaderMap,
     body: Body,
@@ -34,8 +36,14 @@ pub async fn correct(
         axum::body::to_bytes(body, MAX_BODY_BYTES).await.map_err(|it| wrong(it.to_string()))?;
     let fields = serde_json::from_slice(&body).map_err(|error| wrong(error.to_string()))?;
     let seen = headers.get(CONTEXT_VERSION).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
-    let saving =
-        set(&api.driver, ContextOf::Deposit(name, seen), DepositContext::from_map(&fields)?);
+    let context = DepositContext::from_map(&fields)?;
+    let saving = async {
+        losses
+            .look_once(|| api.driver.send(Event::WentBack))
+            .await
+            .map_err(Refusal::NotRecorded)?;
+        set(&api.driver, ContextOf::Deposit(name, seen), context).await
+    };
     let context = api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {
         Refusal::Withdrawn | Refusal::Retired(_) => Problem::new(
             StatusCode::CONFLICT,

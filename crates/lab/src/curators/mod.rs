@@ -38,7 +38,10 @@ pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> R
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
         .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))
-        .route("/v1/deposits/{number}/context", put(corrections::correct))
+        .route(
+            "/v1/deposits/{number}/context",
+            put(corrections::correct).layer(Extension(losses.clone())),
+        )
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/losses", delete(settlement::accept_loss).layer(Extension(losses)))
         .route("/v1/membership", delete(deposits::leave))

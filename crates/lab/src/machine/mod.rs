@@ -171,6 +171,10 @@ impl LabMachine {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
             Event::SyncRequested => reconciler.request(),
+            Event::WentBack => {
+                let epoch = inventory.ledger().contexts().epoch_after_a_loss();
+                inventory.ledger_mut().take_context(&VersionedContext::of_epoch(epoch));
+            }
             Event::LeaseWanted => peers.want_word(),
             Event::CheckedIn { era, withdrawn, retired, has_left } => {
                 // The administrator's, of which no gateway may be able to tell.

@@ -114,6 +114,8 @@ pub enum Event {
     Request(RequestId, Request),
     /// Somebody expects more than what is searchable, so the directory should be read.
     SyncRequested,
+    /// The lab is known to have gone back, so a later copy of this node's disk may still turn up.
+    WentBack,
     /// A search waits for word from the peers that is newer than all they have said so far.
     LeaseWanted,
     /// What the directory said of this lab when the node checked in.

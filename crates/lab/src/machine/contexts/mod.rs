@@ -115,7 +115,8 @@ impl Contexts {
         let context = Some(context).filter(|_| !self.lacking.contains_key(digest));
         let ContextVersion { counter, author } = copied(self.known(digest).unwrap_or_default());
         // Whoever was not shown the fields has not seen what another node may have under this version.
-        let loss = if context.is_none() { "-lost" } else { "" };
+        let is_hidden = context.is_none() || held.is_none() && counter > 0;
+        let loss = if is_hidden { "-lost" } else { "" };
         ListedContext { context, version: format!("{counter:x}-{author:x}{loss}") }
     }
 

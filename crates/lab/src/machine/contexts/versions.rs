@@ -18,6 +18,9 @@ use super::{Contexts, VersionedContext};
 /// any context is, even by nodes of 0.3.0. Ledgers have these bytes, so they must never change.
 pub const EPOCH: Digest = *b"\0\0\0\0\0\0\0\0\0\0\0the epoch of contexts";
 
+/// A million starts.
+const LEAP: u64 = 1 << 52;
+
 pub fn copied(version: ContextVersion) -> ContextVersion {
     ContextVersion { counter: version.counter.saturating_add(version.counter % 2), ..version }
 }
@@ -54,8 +57,15 @@ impl Contexts {
 
     /// The epoch after so many `starts` of the lab's nodes.
     pub fn epoch_after(&self, starts: u64) -> ContextVersion {
-        let (known, counter) = (self.epoch(), starts << 32 | 1);
+        let known = self.epoch();
+        let counter = (known.counter - known.counter % LEAP).saturating_add(starts << 32 | 1);
         if known.counter >= counter { known } else { self.signed(counter) }
+    }
+
+    /// An epoch beyond all that a lost copy of the ledger may have reached by counting starts.
+    pub fn epoch_after_a_loss(&self) -> ContextVersion {
+        let known = self.epoch().counter;
+        self.signed((known - known % LEAP).checked_add(LEAP).unwrap_or(known) | 1)
     }
 
     pub fn next_version(&self, Basis { epoch, known }: Basis) -> ContextVersion {
@@ -71,5 +81,21 @@ impl Contexts {
 impl VersionedContext {
     pub(crate) fn of_epoch(version: ContextVersion) -> VersionedContext {
         VersionedContext { digest: EPOCH, version, context: Default::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_correction_after_a_loss_outranks_the_lost_disks() {
+        let mut contexts = Contexts::default();
+        let next = |contexts: &Contexts, starts| {
+            contexts.next_version(Basis { epoch: contexts.epoch_after(starts), ..Basis::default() })
+        };
+        let lost = next(&contexts, 5000);
+        contexts.take(&VersionedContext::of_epoch(contexts.epoch_after_a_loss()), None);
+        assert!(lost < next(&contexts, 2) && next(&contexts, 2) < next(&contexts, 3));
     }
 }
