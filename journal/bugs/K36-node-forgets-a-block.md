@@ -18,6 +18,8 @@ A node that lacks a marked change answers nobody, until a peer brings it or a cu
 A version of the policy in the directory's state would have needed its own command, reply and field. The marks of [S10](S10-lost-disk-forgets-a-barred-file.md) needed none.
 One count of all changes would not do, since two nodes that are cut off from each other can reach the same count.
 
+The simulation found a false alarm. A node marked a change that it had read from an unsynced file, and a power cut then took that file back. A node now syncs it as it starts.
+
 ## Tests
 
 The two scenes of `lost_policy.rs` in the lab's simulation, and the probes `node_forgets_a_block` and `first_node_does_not_know_the_second`.

@@ -163,6 +163,9 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
     let Some(bytes) = synced_file::read(path).with_context(failure)? else {
         return Ok(Decisions::default());
     };
+    // The last run may have ended just before this. A power cut must not undo what will be marked as saved.
+    let folder = std::path::absolute(path)?.with_file_name(".");
+    std::fs::File::open(folder).and_then(|it| it.sync_all()).with_context(failure)?;
     let text = str::from_utf8(&bytes).with_context(failure)?;
     let (decisions, has_checksum) = parse(text).with_context(failure)?;
     if !has_checksum && let Err(error) = write(path, decisions.clone()) {
