@@ -19,8 +19,10 @@ from .verdict import need, until
 class OperatedMesh(ManualMesh):
     registrar_name = "registrar"
 
-    def __init__(self, folder: Path, binary: str = BINARY, replicas: int = 3) -> None:
+    def __init__(self, folder: Path, binary: str = BINARY, replicas: int = 3, founder: str | None = None) -> None:
+        """The mesh begins at the newest level of the binary `founder`, which only makes its authority."""
         super().__init__(folder, binary)
+        self.founder = founder
         self.host, self.next_port = f"127.37.{random.randrange(256)}.{random.randrange(1, 255)}", 7500
         self.http: dict[str, str] = {}
         self.curators: dict[str, str] = {}
@@ -48,7 +50,9 @@ class OperatedMesh(ManualMesh):
         self.write_config(name, role, settings)
 
     def found(self) -> None:
+        own, self.binary = self.binary, self.founder or self.binary
         self.admin("init", "--registrar", self.registrar, "--directory", ",".join(self.directory))
+        self.binary = own
         regionals = [self.at(7200), self.at(7201)]
         for slot, name in enumerate(self.replicas):
             self.configure(name, "directory", slot=slot, listen=self.directory[slot])

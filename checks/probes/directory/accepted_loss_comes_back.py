@@ -15,7 +15,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until
 
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with founded(OperatedMesh) as mesh:
+with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"] if "old" in sys.argv else None) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     time.sleep(2)

@@ -14,7 +14,7 @@ from checks.harness.verdict import unstaged, until, within
 
 CONTROL = "control" in sys.argv
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with founded(OperatedMesh) as mesh:
+with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
     def send(file, query=""):
         body = library([file]).encode()
         return until("a receipt", lambda: (it := mesh.at_lab("hill", f"/v1/deposits?name=run-{file}.mgf{query}", body))[0] in (200, 201) and it[1])

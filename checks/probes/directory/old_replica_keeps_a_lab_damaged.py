@@ -14,7 +14,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until, within
 
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with founded(OperatedMesh) as mesh:
+with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
     def restart(replica, binary):
         own, mesh.binary = mesh.binary, binary
         mesh.restart(replica)
