@@ -13,7 +13,8 @@ The policy was only on the lab's own nodes, and one that heard no peer trusted i
 ## Fix
 
 Each saved change leaves a mark in the ledger, with its author and its number (`lab/machine/policy_marks.rs`). From level 16 the directory keeps such marks, and a node reads them before it searches.
-A node that lacks a marked change answers nobody, until a peer brings it or a curator runs `policy accept-loss`. A stricter change waits until the directory has its mark.
+A node that lacks a marked change answers nobody, until a peer brings it or a curator runs `policy accept-loss`. A block waits until the directory has its mark.
+At first every stricter change did. But 0.3.0 promises that a change needs no directory, and only a block could exit with 3 for want of one. So the others are noted in the background, and a restore before that can still undo one in silence.
 
 A version of the policy in the directory's state would have needed its own command, reply and field. The marks of [S10](S10-lost-disk-forgets-a-barred-file.md) needed none.
 One count of all changes would not do, since two nodes that are cut off from each other can reach the same count.
@@ -26,7 +27,7 @@ The two scenes of `lost_policy.rs` in the lab's simulation, and the probes `node
 
 ## What it cost, and what is left
 
-A stricter change takes one write of the directory. If that is away, the change is in force at once, but the command waits 5 s and exits with 3. A node that was down during a change answers nobody until it has
+A change takes one write of the directory. If that is away, the change is in force at once, but `policy block` waits 5 s and exits with 3. A node that was down during a change answers nobody until it has
 reached a peer. So does one whose operator has put an older `policy.toml` in place.
 
 At level 15 only the ledgers have the marks. A lone node that goes back together with the directory still forgets in silence, as in [K56](K56-loss-that-no-gateway-saw.md). A node that keeps running while it is cut off from

@@ -29,7 +29,7 @@ pub struct LabPolicy {
     /// old policy until it reaches one of the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_nodes: Vec<String>,
-    /// After a stricter change: the directory has not noted it yet, so a node that is restored now
+    /// After a block: the directory has not noted it yet, so a node that is restored now
     /// would not know that it lacks it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unrecorded: bool,

@@ -55,7 +55,7 @@ pub async fn change(
     let change = read(body).await?;
     let (names_its_version, loosens) =
         (change.based_on.is_some(), change.loosens(&describe(&api, Vec::new())));
-    let must_last = !loosens || change.blocks_anyone();
+    let must_last = change.blocks_anyone();
     let edit = to_edit(change)?;
     if loosens && !names_its_version {
         return Err(needs_version());
