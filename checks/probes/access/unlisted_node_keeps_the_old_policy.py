@@ -1,5 +1,5 @@
 """ACCESS-4. A lab of one node gets two more, which list all others as peers. Nobody adds them to the `peers` of the first. One of them is running when
-the first confirms a block, and must not answer that researcher. With `control`, the first lists them."""
+the first confirms a block with 200, and must not answer that researcher. With `control`, the first lists them."""
 import shutil
 import signal
 import sys
@@ -20,8 +20,8 @@ with founded(OperatedMesh) as mesh:
     mesh.start("hill-2")
     until("the second node is searched", lambda: mesh.search([1])[2].get(1))
     mesh.start("hill")
-    block = ["policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]]
-    is_confirmed = within(10, lambda: mesh.run(*block).returncode == 0)
+    is_confirmed = within(10, lambda: mesh.at_lab("hill", "/v1/policy", b'{"researchers": {"ada": "blocked"}}', "PATCH")[0] == 200)
+    print("the block is confirmed:", is_confirmed)
     mesh.stop("hill", how=signal.SIGKILL)
     leak = is_confirmed and within(12, lambda: mesh.search([1])[2].get(1), 0.1)
     print("the blocked researcher gets", leak)
