@@ -24,7 +24,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| Z16 | [One simulated answer with contexts was not exact](Z16-simulated-answer-is-not-exact.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
@@ -606,6 +605,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z13 | [A context that no disk had could leave a lab with a new key waiting for it](Z13-unsaved-context-blocks-a-lab-with-a-new-key.md) |
 | Z14 | [After a restore, a lab was covered without a deposit that it had yet to publish again](Z14-lab-is-covered-before-it-has-published-again.md) |
 | H11 | [After a replacement's receipt, a peer went on vouching for the replaced deposit](H11-peer-vouches-for-a-replaced-deposit.md) |
+| Z16 | [A barred replacement overwrote the context of a revival](Z16-barred-replacement-overwrites-a-context.md) |
 | Z15 | [A repeated withdrawal missed a revival that was under way at another node](Z15-repeated-withdrawal-misses-a-revival.md) |
 | Z8 | [Going back to the first table doubles a run](Z8-first-table-doubles-the-run.md) |
 | S13 | [A receipt stands for an earlier upload's entries](S13-receipt-for-an-earlier-upload.md) |

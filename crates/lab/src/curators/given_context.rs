@@ -7,6 +7,7 @@ use api::ContextFields;
 use context::{DepositContext, Field, unknown_terms};
 use directory::RecordedDeposit;
 use library::Digest;
+use spectra::ShortDigest;
 use tokio::time::timeout;
 
 use crate::driver::Driver;
@@ -28,10 +29,12 @@ impl GivenContext {
     pub fn save_before_file(
         &self,
         digest: Digest,
-        replaces: Option<&Digest>,
+        replaces: Option<(&Digest, ShortDigest)>,
     ) -> Result<(), Refusal> {
         let subject = match replaces {
-            Some(&old) => ContextOf::Replacement { new: digest, old, emptied: self.named.clone() },
+            Some((&old, name)) => {
+                ContextOf::Replacement { new: digest, old, name, emptied: self.named.clone() }
+            }
             // An earlier upload that failed may have left one.
             None if self.context.is_empty() && self.held(&digest).is_none() => return Ok(()),
             None => ContextOf::Upload(digest),

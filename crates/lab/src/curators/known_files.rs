@@ -33,7 +33,7 @@ impl Staged {
                 let marking = request.context.driver.request(Request::MeanToReplace(digest, name));
                 tokio::runtime::Handle::current().block_on(marking)?;
             }
-            Ok(request.context.save_before_file(digest, replaces)?)
+            Ok(request.context.save_before_file(digest, replaces.zip(deposit.1.replaces))?)
         };
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
         let (manifest, report) = parse::stage(

@@ -76,7 +76,8 @@ pub enum ContextOf {
     /// A file that is being deposited. If it has a number and a context already, it keeps that.
     Upload(Digest),
     /// Likewise. If it is given none, it takes that of the `old` deposit, less the `emptied` fields.
-    Replacement { new: Digest, old: Digest, emptied: Vec<Field> },
+    /// Its provenance has `name` in `replaces`.
+    Replacement { new: Digest, old: Digest, name: ShortDigest, emptied: Vec<Field> },
     /// With the [version](super::ListedContext::version) that the curator has seen, if that was said.
     Deposit(DepositName, Option<String>),
 }

@@ -302,10 +302,6 @@ impl World {
                     possible.push(&change.context);
                     continue;
                 };
-                // An upload that comes after a withdrawal inherits nothing.
-                possible.extend(
-                    self.lines.was_revived(lab, old).then_some(&changes[&(lab, file)][0].context),
-                );
                 left.push((*old, if is_lost { &[] } else { overruled }, false));
                 // Two readings that are both searched are corrected apart.
                 left.extend(

@@ -120,7 +120,7 @@ impl World {
         let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
         let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
         self.contexts.changes_mut(lab, new).push(inherited);
-        let subject = ContextOf::Replacement { new, old, emptied: Vec::new() };
+        let subject = ContextOf::Replacement { new, old, name: shorten(&old), emptied: Vec::new() };
         if is_given {
             return self.set_context(node, new, subject, then);
         }

@@ -1,9 +1,10 @@
 //! Scenes in which a lab meets a half-done replacement. Those that 0.3.0 left have no marks.
 
+use context::DepositContext;
 use directory::{Command, LabChange};
 use library::Digest;
 use spectra::{Provenance, shorten};
-use spectramesh_lab::machine::{DepositName, Event, Fact, LabMachine, Refusal, Request};
+use spectramesh_lab::machine::{ContextOf, DepositName, Event, Fact, LabMachine, Refusal, Request};
 
 use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
@@ -283,5 +284,24 @@ fn two_nodes_know_that_the_replaced_number_is_retired_before_the_receipt() {
         });
         world.run_for(ms(60_000));
         assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+#[test]
+fn a_barred_replacement_leaves_the_context_of_a_revival_alone() {
+    for mut world in worlds() {
+        world.save([1]);
+        let (old, new) = (digest(1), world.first_machine().recognise(digest(1), None).next);
+        world.promises[0].asked_to_withdraw.insert(old);
+        world.withdraw_number(1, None);
+        let revival = world.first_machine().revival_of(1).unwrap().1;
+        let given = DepositContext::decode("mouse").unwrap();
+        for (name, context) in [(revival, given.clone()), (shorten(&old), Default::default())] {
+            let subject = ContextOf::Replacement { new, old, name, emptied: Vec::new() };
+            world.request(0, Request::MeanToReplace(new, name), |_, _| ());
+            world.request(0, Request::SetContext(subject, context), |_, _| ());
+            world.run_for(ms(2000));
+            assert_eq!(world.first_machine().context_of(&new).unwrap().context, given);
+        }
     }
 }

@@ -51,10 +51,6 @@ impl LineModel {
         self.0.range((lab, 0)..=(lab, u8::MAX)).map(|((_, run), model)| (*run, model))
     }
 
-    pub fn was_revived(&self, lab: usize, digest: &Digest) -> bool {
-        self.of(lab).any(|(_, model)| model.revivals > 0 && model.digests.contains(digest))
-    }
-
     pub fn run_of(&self, lab: usize, digest: &Digest) -> Option<u8> {
         self.of(lab).find(|(_, model)| model.digests.contains(digest)).map(|(run, _)| run)
     }

@@ -72,7 +72,10 @@ impl World {
         }
         witness.on_page(page);
         let doubted = witness.doubted().map(|lab| (lab, Reason::Unproven));
-        doubted.chain(witness.damaged().map(|lab| (lab, Reason::Damaged))).collect()
+        let withheld = doubted.chain(witness.damaged().map(|lab| (lab, Reason::Damaged))).collect();
+        let labs = page.labs.iter().map(|it| (it.id, it.deposits, it.is_confirmed));
+        trace!(self, "gateway {id} reads {:?}, and withholds {withheld:?}", Vec::from_iter(labs));
+        withheld
     }
 
     fn ask_for_verdicts(&mut self, id: usize) {

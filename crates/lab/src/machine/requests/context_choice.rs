@@ -9,6 +9,7 @@ use super::commit::refuse_removed;
 use crate::machine::contexts::VersionedContext;
 use crate::machine::inheritance::{line_from, recorded_heir, waiting_heirs};
 use crate::machine::inventory::Inventory;
+use crate::machine::lines::Fate;
 use crate::machine::protocol::ContextOf;
 use crate::machine::refusal::Refusal;
 
@@ -25,12 +26,18 @@ pub enum Choice {
     Nothing,
 }
 
-/// A correction must go to the deposit that will be searched.
+/// A correction must go to the deposit that will be searched. A replacement that a withdrawal has
+/// barred must write nothing, since a revival has the same digest.
 pub fn refuse_gone(
     subject: &ContextOf,
     digest: Digest,
     inventory: &Inventory,
 ) -> Result<(), Refusal> {
+    if let ContextOf::Replacement { name, .. } = subject
+        && inventory.lines().fate(digest, Some(*name)) == Fate::Discarded
+    {
+        return Err(Refusal::LineClosed);
+    }
     match recorded_heir(digest, inventory).filter(|_| matches!(subject, ContextOf::Deposit(..))) {
         Some(new) => Err(Refusal::ContextMoved(new.number, new.digest)),
         None => refuse_removed(&digest, inventory.ledger()),

@@ -1,0 +1,22 @@
+# Z16: A barred replacement overwrote the context of a revival
+
+The lab's simulation found it.
+
+## How it showed
+
+Seed 773 of `no_confirmed_context_is_undone_or_lost` failed with "an answer is not exact". A run was withdrawn while a replacement without a context was under way. A curator then revived it at another node, with a context.
+The replacement was refused, the revival got its receipt, and its hits had no context.
+
+## Cause
+
+Both uploads have one digest, and a context is kept by digest. It is written before the file, and only the later commit asked whether the line was closed.
+
+## Fix
+
+A replacement's change of context names what it replaces, and is refused once that line is closed (`requests/context_choice.rs`). It costs nothing.
+
+We first took such failures for a gap in the model, which then allowed an empty context for any revived run. That hid the bug, so the excuse is gone again.
+
+## Test
+
+`a_barred_replacement_leaves_the_context_of_a_revival_alone` in the lab's simulation. It was not staged on real processes.
