@@ -72,7 +72,7 @@ impl SeenHistories {
             witness.on_page(page);
             if page.complete {
                 let before =
-                    std::mem::replace(due, &BTreeSet::from_iter(witness.doubted()) - &unplaced);
+                    std::mem::replace(due, &BTreeSet::from_iter(witness.to_judge()) - &unplaced);
                 new = &*due - &before;
                 eras.get_or_insert([page.cursor.era; 2])[1] = page.cursor.era;
             }

@@ -45,6 +45,9 @@ pub struct Witness {
     latest: BTreeMap<LabId, Seen>,
     doubts: BTreeMap<LabId, Seen>,
     confirmed: BTreeSet<LabId>,
+    /// They were doubted when the directory went back again, and no page has named them since. So the
+    /// gateway still has the records that it must not go by.
+    unnamed: BTreeSet<LabId>,
     losses: Losses,
     /// The acceptances that it has first heard of after all the sightings that are in doubt.
     accepted_since: Vec<Loss>,
@@ -67,6 +70,7 @@ impl Witness {
     }
 
     pub fn on_rewind(&mut self) {
+        self.unnamed = self.doubted().collect();
         for (lab, seen) in std::mem::take(&mut self.latest) {
             self.accepted_since.retain(|loss| loss.lab != lab);
             self.doubts.entry(lab).or_default().add(seen.histories, seen.removals);
@@ -100,6 +104,7 @@ impl Witness {
 
     /// An ordinary restore may lose what is not published, so that is left out.
     fn note(&mut self, lab: &LabUpdate) {
+        self.unnamed.remove(&lab.id);
         let seen = self.latest.entry(lab.id).or_default();
         if lab.history.deposits == lab.deposits {
             seen.histories = [lab.history].into();
@@ -111,8 +116,13 @@ impl Witness {
         };
     }
 
-    /// The confirmed labs that must not be covered until the directory has judged them.
+    /// The labs that must not be covered until the directory has judged them.
     pub fn doubted(&self) -> impl Iterator<Item = LabId> {
+        self.to_judge().chain(self.unnamed.iter().copied())
+    }
+
+    /// Those of them that the directory can judge now.
+    pub(crate) fn to_judge(&self) -> impl Iterator<Item = LabId> {
         self.doubts.keys().copied().filter(|lab| self.confirmed.contains(lab))
     }
 
@@ -130,7 +140,7 @@ impl Witness {
     pub fn questions(&self) -> Vec<(Loss, LossMark)> {
         let of_lab = |lab| self.doubts[&lab].sightings().map(move |it| self.suspicion(lab, it));
         let open = self.losses.open().filter(|loss| self.confirmed.contains(&loss.lab));
-        self.doubted().flat_map(of_lab).chain(open.map(|loss| (loss, LossMark::Found))).collect()
+        self.to_judge().flat_map(of_lab).chain(open.map(|loss| (loss, LossMark::Found))).collect()
     }
 
     fn suspicion(&self, lab: LabId, what: Sighting) -> (Loss, LossMark) {
@@ -153,5 +163,38 @@ impl Witness {
             seen.removals.retain(|&it| !judged.contains(&(lab, Sighting::Removal(it))));
             seen.sightings().next().is_some()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page_with(deposits: u32) -> Delta {
+        let lab = LabUpdate {
+            id: LabId(0),
+            name: String::new(),
+            contact: String::new(),
+            suspended: false,
+            deposits,
+            history: History { deposits, hash: History::shorten(&[7; 32]) },
+            retired: Vec::new(),
+            new_bins: Default::default(),
+            is_confirmed: true,
+            revoked: false,
+        };
+        Delta { labs: vec![lab], ..Delta::default() }
+    }
+
+    #[test]
+    fn a_doubt_outlasts_a_restore_that_forgets_the_lab() {
+        let mut witness = Witness::default();
+        let pages = [page_with(4), page_with(1), Delta::default(), Delta::default(), page_with(4)];
+        let doubted = pages.map(|mut page| {
+            witness.on_rewind();
+            witness.on_page(&mut page);
+            witness.doubted().count()
+        });
+        assert_eq!(doubted, [0, 1, 1, 1, 0]);
     }
 }
