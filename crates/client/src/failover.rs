@@ -63,6 +63,28 @@ impl Failover {
         }
     }
 
+    /// Tries each node once, without waiting for a silent one. Each has a `head_start` on the next.
+    pub async fn race<T, F>(
+        &self,
+        head_start: Duration,
+        attempt: impl Fn(Attempt) -> F,
+    ) -> Option<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let (all, attempt) = (self.nodes().begin_at_each(), &attempt);
+        let racers = (0..).zip(all).map(|(place, tries)| {
+            Box::pin(async move {
+                tokio::time::sleep(head_start * place).await;
+                let next = self.nodes().attempt(&tries);
+                attempt(next).await.map(|value| (value, tries))
+            })
+        });
+        let ((value, tries), _) = futures::future::select_ok(racers).await.ok()?;
+        self.nodes().note_success(&tries, self.start.elapsed());
+        Some(value)
+    }
+
     pub fn nodes(&self) -> MutexGuard<'_, Nodes> {
         self.nodes.lock().expect("keeping notes does not panic")
     }

@@ -21,6 +21,8 @@ use crate::{Credentials, Error};
 /// A node that takes no byte and gives no answer for this long is left for the next. The time
 /// doubles with each such attempt.
 const SILENCE: Duration = Duration::from_secs(15);
+/// A node that has not answered a hurried question by then is joined by the next.
+const HEAD_START: Duration = Duration::from_millis(200);
 /// After the last byte, a lab may still have all of the file to read, index and copy to its peers.
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Small, so that an upload over a slow line is seen to move.
@@ -106,6 +108,16 @@ impl Lab {
     /// A lab of 0.3.0 refuses this.
     pub async fn removals(&self) -> Result<api::Removals, Error> {
         self.get("/v1/removals").await
+    }
+
+    /// The same from whichever node answers first, which later requests then go to. For a caller
+    /// that has no time to wait for a silent node.
+    pub async fn removals_at_once(&self) -> Option<api::Removals> {
+        let attempt = self.failover.race(HEAD_START, |Attempt { url, .. }| async move {
+            let request = self.failover.http.get(format!("{url}/v1/removals"));
+            exchange(&url, request.timeout(SILENCE)).await
+        });
+        attempt.await
     }
 
     /// Who searched the node that answers, on the last `days` days on which anyone did.

@@ -96,6 +96,13 @@ impl Nodes {
         Tries { node: self.preferred, ..Tries::default() }
     }
 
+    /// The same for each node, in the order in which they would be tried.
+    #[cfg(feature = "native")]
+    pub(crate) fn begin_at_each(&self) -> Vec<Tries> {
+        let nodes = (self.preferred..self.urls.len()).chain(0..self.preferred);
+        nodes.map(|node| Tries { node, ..Tries::default() }).collect()
+    }
+
     pub(crate) fn attempt(&self, tries: &Tries) -> Attempt {
         let Tries { node, timeouts, late_answers, failures, .. } = *tries;
         let has_stand_in = failures + 1 < self.urls.len();

@@ -118,8 +118,8 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// The withdrawals that came before this command. If the lab does not say at once, none is known to.
 async fn removals_so_far(lab: &client::Lab) -> String {
-    match tokio::time::timeout(WAIT_FOR_REMOVALS, lab.without_retries().removals()).await {
-        Ok(Ok(removals)) => removals.tag,
+    match tokio::time::timeout(WAIT_FOR_REMOVALS, lab.without_retries().removals_at_once()).await {
+        Ok(Some(removals)) => removals.tag,
         _ => api::Removals::NONE.to_owned(),
     }
 }

@@ -1,0 +1,39 @@
+"""searching.md: `lab watch` never revives a withdrawn deposit.
+
+K8's scene in a lab of three whose first node is frozen, while the watcher can reach the other two. A run is deposited by hand and withdrawn. 30 s later
+all go back to a backup, and the run comes into the watched folder. It must give no hit. With `control` the last node is frozen instead."""
+import sys
+import time
+
+from checks.harness.nodes import all_well, paused
+from checks.harness.scene import staged, start, stop
+from checks.harness.spectra import library, peptide_number
+from checks.harness.users import at_node, await_complete, await_count, hits_of, start_watch
+from checks.harness.verdict import need, until
+from checks.probes.kits.old_disks import back_up, go_back
+
+with staged("--labs", 1, "--lab-replicas", 3) as mesh:
+    first, second, last = mesh.nodes("lab")
+    nodes, log, run = [*mesh.nodes("directory"), *mesh.nodes("lab"), *mesh.nodes("gateway")], mesh.folder / "watch.log", library(range(20))
+    (folder := mesh.folder / "finished").mkdir()
+    (folder / "first.mgf").write_text(library(range(20, 40)))
+    start_watch(mesh, folder, log, "--settle", 1)
+    await_count(mesh, "lab-0000", 1)
+    time.sleep(5)
+    with paused(*nodes):
+        back_up(mesh, nodes)
+    with paused(last if "control" in sys.argv else first):
+        until("a receipt", lambda: at_node(mesh, second, "/v1/deposits?name=run.mgf", run.encode())[0] in (200, 201))
+        need("it is withdrawn", mesh.run("withdraw", 2, "--yes", "--lab", "lab-0000", "--url", second["status_url"]).returncode == 0)
+        time.sleep(30)
+        stop(mesh, *nodes)
+    go_back(mesh, nodes)
+    for node in nodes:
+        start(mesh, node)
+    all_well(nodes)
+    (folder / "run.mgf").write_text(run)
+    until("the watcher decides", lambda: "run.mgf" in log.read_text(), 90)
+    time.sleep(10)
+    await_complete(mesh)
+    print(log.read_text()[-600:], "The withdrawn run has", len(hits := hits_of(mesh, peptide_number(0))), "hits")
+sys.exit(bool(hits))
