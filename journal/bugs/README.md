@@ -605,6 +605,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z13 | [A context that no disk had could leave a lab with a new key waiting for it](Z13-unsaved-context-blocks-a-lab-with-a-new-key.md) |
 | Z14 | [After a restore, a lab was covered without a deposit that it had yet to publish again](Z14-lab-is-covered-before-it-has-published-again.md) |
 | H11 | [After a replacement's receipt, a peer went on vouching for the replaced deposit](H11-peer-vouches-for-a-replaced-deposit.md) |
+| S20 | [A replacement got its receipt and left the old reading searched](S20-replacement-leaves-a-kept-deposit.md) |
+| S21, S22 | [A silent node kept commands from hearing of withdrawals](S21-silent-node-hides-withdrawals.md) |
+| S23 | [A deposit that had outlived a replacement was compared with nothing](S23-kept-deposit-is-compared-with-nothing.md) |
+| S24 | [An abandoned replacement published a disease that had been removed](S24-abandoned-replacement-has-an-old-context.md) |
+| S25 | [A revival by 0.3.0 inherited the withdrawn deposit's context](S25-revival-inherits-a-withdrawn-context.md) |
 | Z17 | [A second restore ended a gateway's doubt of a lab that had gone back](Z17-second-restore-ends-a-doubt.md) |
 | Z16 | [A barred replacement overwrote the context of a revival](Z16-barred-replacement-overwrites-a-context.md) |
 | Z15 | [A repeated withdrawal missed a revival that was under way at another node](Z15-repeated-withdrawal-misses-a-revival.md) |

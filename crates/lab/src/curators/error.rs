@@ -52,6 +52,11 @@ pub enum DepositError {
          one has its number"
     )]
     AfterAnother,
+    #[error(
+        "deposit {0} was sent again while these files were replacing it, so both are searched; send \
+         these again to withdraw it"
+    )]
+    OldOneKept(u32),
     #[error("the lab has withdrawn a deposit since it was listed, so nothing was deposited")]
     Outdated,
     #[error(
@@ -100,6 +105,7 @@ impl From<DepositError> for Problem {
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
+            | DepositError::OldOneKept(_)
             | DepositError::Disk(_)
             | DepositError::NoRoom(_)
             | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -84,11 +84,15 @@ pub async fn save(
     if recorded.is_some_and(|recorded| recorded != provenance) {
         return Err(library::Error::from(Damage::OtherReading).into());
     }
-    tracing::info!(deposit, spectra, is_new, "saved a deposit");
     let replaced = driver.query(|machine| {
         let old = machine.replaced_record(&digest)?;
-        machine.is_withdrawn(&old.digest).then_some(old.number)
+        Some((old.number, machine.is_withdrawn(&old.digest)))
     });
+    let replaced = match replaced {
+        Some((old, false)) if may_replace => return Err(DepositError::OldOneKept(old)),
+        other => other.and_then(|(number, is_withdrawn)| is_withdrawn.then_some(number)),
+    };
+    tracing::info!(deposit, spectra, is_new, "saved a deposit");
     let ParseReport { decoys, skipped, problems, mut warnings } = report;
     let (context, doubts) = confirmed?;
     warnings.extend(doubts);

@@ -26,18 +26,26 @@ pub fn step(Services { inventory, peers, .. }: &mut Services) {
     for number in inventory.unfinished_replacements().clone() {
         let (ledger, lines) = (inventory.ledger(), inventory.lines());
         let new = ledger.record(number).expect("the index is of this ledger");
-        let Some(old) = lines.taken_over_by(new).map(|it| it.digest) else { continue };
+        let old = lines.predecessor(new).filter(|old| lines.is_reading_of(new, old));
+        let Some(old) = old.map(|it| it.digest) else { continue };
+        let is_old_kept = lines.taken_over_by(new).is_none();
         let (new, replaces) = (new.digest, shorten(&old));
+        // 0.3.0 leaves no marks, so its revival looks like a replacement.
+        let may_be_revival =
+            ledger.is_withdrawn(&old) && !ledger.has_mark(LineMark::Meant(new, replaces));
         // 0.3.0 counted the versions of each deposit apart, so a context that it gave must stay.
         let counts_along = ledger.has_mark(LineMark::Inherits(new, replaces))
-            || ledger.contexts().known(&new).is_none() && has_heard;
+            || ledger.contexts().known(&new).is_none() && has_heard && !may_be_revival;
         if !counts_along || ledger.is_withdrawn(&new) || ledger.has_mark(LineMark::Closed(replaces))
         {
             continue;
         }
-        // Two replacements of one deposit are corrected apart, once both are searched.
+        // Two readings of one run are corrected apart, once both are searched.
         let is_published =
             number <= ledger.published() || ledger.has_mark(LineMark::Published(new, replaces));
+        if is_published && is_old_kept {
+            continue;
+        }
         let sources = if is_published { vec![old] } else { line_from(old, inventory) };
         let own = line_from(new, inventory);
         let sources = sources.into_iter().filter(|it| !own.contains(it));

@@ -149,14 +149,17 @@ impl<'a> LinesOf<'a> {
 
     /// Whether `new` is known to be the run of `old`, and no revival. 0.3.0 let a mistyped number
     /// name another run, so `replaces` alone does not prove it.
-    fn takes_over(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
+    pub fn is_reading_of(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
         let (own, name) = (new.reading.provenance, shorten(&old.digest));
         let is_of_old = |bytes| bytes == name || Some(bytes) == old.reading.provenance.converted;
         own.replaces == Some(name)
-            && !self.was_kept_after(old, new.digest)
             && (new.digest == successor(&old.digest)
                 || own.converted.is_some_and(is_of_old)
                 || self.ledger.has_mark(LineMark::Meant(new.digest, name)))
+    }
+
+    fn takes_over(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
+        self.is_reading_of(new, old) && !self.was_kept_after(old, new.digest)
     }
 
     /// Whether a curator has chosen to keep `old` since the file `new` was last sent.

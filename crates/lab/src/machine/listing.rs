@@ -6,6 +6,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 use spectra::shorten;
 
+use super::line_marks::LineMark;
 use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
 
 const PAGE_ROWS: usize = 4096;
@@ -79,6 +80,7 @@ impl LabMachine {
         let removed = ledger.withdrawn_files().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
         let is_replaced = |old: &Digest| {
             lines.replacements(*old).any(|it| it.reading.provenance.replaces == Some(shorten(old)))
+                && !ledger.has_mark(LineMark::Closed(shorten(old)))
         };
         // A client may choose digests that begin alike.
         let words = removed.filter(|it| !is_replaced(it)).flat_map(|it| it.as_chunks().0);

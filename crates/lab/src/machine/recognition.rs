@@ -9,7 +9,7 @@ use library::Digest;
 use spectra::shorten;
 
 use super::line_marks::Topic;
-use super::lines::successor;
+use super::lines::{is_live, successor};
 use super::requests::commit::refuse_removed;
 use super::{LabMachine, ListedDeposit, Refusal};
 
@@ -124,11 +124,12 @@ impl LabMachine {
             is_lost: self.services.inventory.lost().contains(&record.number),
             context: None,
         };
-        let recorded = old
-            .filter(|it| {
-                lines.replacements(it.digest).next().is_none() || of_same_start.contains(&it.number)
-            })
-            .map(listed);
+        // A deposit may outlive an abandoned replacement.
+        let is_replaced = |old: &RecordedDeposit| {
+            lines.replacements(old.digest).any(|new| is_live(new, ledger) || !is_live(old, ledger))
+        };
+        let recorded =
+            old.filter(|it| !is_replaced(it) || of_same_start.contains(&it.number)).map(listed);
         let unrecorded = ledger.withdrawn_files().filter(|it| ledger.number_of(it).is_none());
         ToCompare {
             recorded: recorded.collect(),

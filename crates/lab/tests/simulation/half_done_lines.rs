@@ -305,3 +305,69 @@ fn a_barred_replacement_leaves_the_context_of_a_revival_alone() {
         }
     }
 }
+
+impl World {
+    fn give_first_deposit(&mut self, text: &str) -> DepositContext {
+        let subject = ContextOf::Deposit(DepositName { number: 1, digest: Some(digest(1)) }, None);
+        let context = DepositContext::decode(text).unwrap();
+        self.request(0, Request::SetContext(subject, context.clone()), |_, it| assert!(it.is_ok()));
+        self.run_for(ms(3000));
+        context
+    }
+
+    /// File 2 is abandoned, and file 1 is then kept.
+    fn keep_first_deposit(&mut self) {
+        self.mean_to_replace(digest(2));
+        self.request(0, Request::Keep(digest(1)), |_, outcome| assert!(outcome.is_ok()));
+        self.run_for(ms(5000));
+    }
+}
+
+#[test]
+fn a_deposit_that_has_outlived_its_replacement_is_like_any_other() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.keep_first_deposit();
+        world.find_replacement(digest(2), None);
+        world.withdraw_number(2, None);
+        let compared = world.first_machine().to_compare(true, None).recorded;
+        assert_eq!(Vec::from_iter(compared.iter().map(|it| it.record.number)), [1]);
+        let tag = world.first_machine().removals_tag();
+        world.withdraw_number(1, None);
+        assert_ne!(world.first_machine().removals_tag(), tag);
+    }
+}
+
+#[test]
+fn an_abandoned_replacement_of_a_kept_deposit_inherits_until_it_is_published() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.keep_first_deposit();
+        let corrected = world.give_first_deposit("mouse");
+        world.find_replacement(digest(2), None);
+        world.give_first_deposit("human");
+        let inherited = world.first_machine().context_of(&digest(2));
+        assert_eq!(inherited.map(|it| &it.context), Some(&corrected));
+    }
+}
+
+#[test]
+fn a_revival_by_030_inherits_no_context() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.give_first_deposit("mouse");
+        let next = world.first_machine().recognise(digest(1), None).next;
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.send(0, Event::Bars(None, vec![digest(1)]));
+        world.send(0, Event::SyncRequested);
+        world.run_for(ms(2000));
+        let era = world.directory.page(0).unwrap().era;
+        let record = LabChange::Record(describe_as(next, of_a_replacement()));
+        world.store_file(0, (next, of_a_replacement()), |_, _| ());
+        world.change_lab(0, Some(era), record).unwrap();
+        world.send(0, Event::SyncRequested);
+        world.run_for(ms(20_000));
+        assert_eq!(world.published(), (2, vec![1]));
+        assert_eq!(world.first_machine().context_of(&next), None);
+    }
+}

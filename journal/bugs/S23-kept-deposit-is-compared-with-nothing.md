@@ -1,0 +1,19 @@
+# S23: A deposit that had outlived a replacement was compared with nothing
+
+An independent tester of the lab's fixes found it. It came with a fix of [S15](S15-replacements-after-a-lost-disk.md).
+
+## How it showed
+
+A curator kept a deposit, and withdrew its abandoned replacement. A better table then got 409 with `--replace=1`, and doubled the run with a bare `--replace`.
+
+## Cause
+
+The comparison and the tag of removals took any deposit for replaced that some record names.
+
+## Fix
+
+A live deposit is compared unless it has a live replacement (`lab/machine/recognition.rs`). The tag counts every deposit whose line a curator has closed. It costs nothing.
+
+## Tests
+
+`a_deposit_that_has_outlived_its_replacement_is_like_any_other` in the lab's simulation, and the probe `kept_deposit_is_compared_with_nothing`.

@@ -1,0 +1,19 @@
+# S25: A revival by 0.3.0 inherited the withdrawn deposit's context
+
+An independent tester of the lab's fixes found it. It came with the fix of S3, and no release had it.
+
+## How it showed
+
+In a lab with nodes of both releases, a run with a disease was withdrawn at the old one, and soon revived without a context. Its hits then showed the disease.
+
+## Cause
+
+Only a mark told a withdrawal from a replacement, and 0.3.0 writes none.
+
+## Fix
+
+Nothing is inherited from a withdrawn deposit, unless a newer node has accepted the replacement (`lab/machine/inheritance.rs`). So a replacement at a node of 0.3.0 can lose its context in a race, as it could in that release.
+
+## Tests
+
+`a_revival_by_030_inherits_no_context` in the lab's simulation, and the probe `revival_inherits_a_withdrawn_context`.
