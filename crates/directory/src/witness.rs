@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn a_doubt_outlasts_a_restore_that_forgets_the_lab() {
         let mut witness = Witness::default();
-        let pages = [page_with(4), page_with(1), Delta::default(), Delta::default(), page_with(4)];
+        let pages = [page_with(4), page_with(0), Delta::default(), Delta::default(), page_with(4)];
         let doubted = pages.map(|mut page| {
             witness.on_rewind();
             witness.on_page(&mut page);
