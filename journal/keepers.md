@@ -49,5 +49,8 @@ Aggregators now hold every record, at about 75 bytes on disk for each revoked to
 
 ## What is left
 
+A tester then found four faults in the rule: [revoked keepers](bugs/K80-revoked-keepers-open-a-restored-directory.md), [stopped ones](bugs/K81-power-cut-waits-for-stopped-gateways.md), [namesakes](bugs/K82-namesakes-share-a-seat.md) and [old commands](bugs/K83-old-command-confirms-an-unsaved-removal.md).
+Those are fixed. But a mesh outlasts the loss of a region only if that had at most half of the keepers ([K84](bugs/K84-most-keepers-are-lost-together.md)).
+
 A keeper on an old copy of its disk passes for a good one. That matters only if every keeper that is heard and had the record went back, and no other speaks within the head start.
 Two lost histories can give one number to different panels. All that have come back then count. We have not proved the rule for three restores in a row that each interrupt a change of the panel.

@@ -32,6 +32,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
+| K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
+| K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
 | K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
 | X8, X11 | [A small upload takes a lab past its memory, or fills its disk](X8-small-upload-exhausts-a-lab.md) |
@@ -119,6 +121,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | H9 | [A retired deposit is searched again after a restore](H9-retired-deposit-returns-after-a-restore.md) |
 | G7 | [`admin retire` exits with 0 although a restore has undone it](G7-retire-succeeds-across-a-restore.md) |
 | O11, K29 | [After a restore, a `complete` answer has a member lab in neither list](O11-complete-answer-omits-a-lab.md) |
+| K82 | [Two keepers of one name shared a seat, and the panel changed for ever](K82-namesakes-share-a-seat.md) |
+| K81 | [After a power cut, the directory waited for gateways that had been stopped on purpose](K81-power-cut-waits-for-stopped-gateways.md) |
+| K80 | [Revoked keepers opened a restored directory, and confirmed removals were undone](K80-revoked-keepers-open-a-restored-directory.md) |
+| K83 | [At level 16, the command of 0.3.0 confirmed a removal that no keeper had saved](K83-old-command-confirms-an-unsaved-removal.md) |
 | K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |

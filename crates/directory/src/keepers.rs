@@ -5,6 +5,8 @@
 //! `docs/design/removals.md` has the whole rule.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use net::{Identity, Role, Signed};
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,9 @@ use crate::{Cursor, DirectoryError, Era};
 /// The [level](net::Level) that brought keepers.
 pub const LEVEL: u16 = net::Level::SECOND;
 
+/// The longest that a keeper puts off its stop, to save the panel that goes on without it.
+pub(crate) const TIME_TO_LEAVE: Duration = Duration::from_secs(1);
+
 pub fn is_keeper(role: Role) -> bool {
     matches!(role, Role::Gateway | Role::Aggregator)
 }
@@ -23,7 +28,7 @@ pub(crate) fn has_restarted() -> DirectoryError {
     DirectoryError::Invalid("the directory has restarted meanwhile, perhaps from a backup".into())
 }
 
-/// It goes by its name. The rest tells whether its key has been revoked.
+/// A key, which has a seat in a [`Panel`]. A new key of the same name may take the seat over.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Keeper {
     pub name: String,
@@ -34,6 +39,14 @@ pub struct Keeper {
 impl From<Identity> for Keeper {
     fn from(Identity { name, serial, generation, .. }: Identity) -> Keeper {
         Keeper { name, serial, generation }
+    }
+}
+
+impl Keeper {
+    /// Every key that has this one's name.
+    pub(crate) fn namesakes(&self) -> RangeInclusive<Keeper> {
+        let key = |serial, generation| Keeper { name: self.name.clone(), serial, generation };
+        key(0, 0)..=key(u64::MAX, u32::MAX)
     }
 }
 
@@ -60,6 +73,8 @@ pub enum KeeperCall {
     WhoHasSaved(Cursor),
     /// The administrator gives up the keepers that are silent.
     GoOnWithoutTheRest,
+    /// The caller is stopping on purpose. The reply waits while a change of the panel needs it.
+    Leaving(Keeper),
 }
 
 /// The keepers that a quorum still waits for, by name. It is empty if the quorum is there.
@@ -86,8 +101,18 @@ impl Panels {
         self.awaited(|size| size.div_ceil(2), standing)
     }
 
+    /// Nobody is spent here, since a backup in which a keeper is not yet revoked lets it open an era.
     pub fn awaited_to_save(&self, standing: impl Fn(&Keeper) -> Standing) -> Awaited {
-        self.awaited(|size| size / 2 + 1, standing)
+        let strictly = |keeper: &Keeper| match standing(keeper) {
+            Standing::Counts => Standing::Counts,
+            Standing::Awaited | Standing::Spent => Standing::Awaited,
+        };
+        self.awaited(|size| size / 2 + 1, strictly)
+    }
+
+    /// Whether several nodes are known to bear this keeper's name.
+    pub fn is_name_shared(&self, keeper: &Keeper) -> bool {
+        self.all.iter().any(|panel| panel.range(keeper.namesakes()).count() > 1)
     }
 
     fn awaited(

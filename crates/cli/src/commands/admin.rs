@@ -340,7 +340,8 @@ async fn carry_out(
             directory().await?.give_up_silent_keepers().await?;
             println!(
                 "The directory goes on without the silent gateways and aggregators. If it was \
-                 restored, repeat every removal that was made since the backup."
+                 restored, repeat every removal that was made since the backup. Take a new backup, \
+                 since earlier ones still rely on those nodes."
             );
         }
         Task::Recover { without, .. } => {

@@ -1,5 +1,8 @@
 //! The calls that concern [keepers].
 
+use net::Endpoint;
+use tokio::time::timeout;
+
 use super::{DirectoryClient, out_of_turn};
 use crate::keepers::{self, Awaited, KeeperCall};
 use crate::protocol::{Reply, Request};
@@ -15,6 +18,19 @@ impl DirectoryClient {
             return Err(DirectoryError::Invalid(reason));
         }
         self.ask_of_keepers(KeeperCall::GoOnWithoutTheRest).await.map(drop)
+    }
+
+    /// A keeper calls this before it stops on purpose, and goes on saving meanwhile. It takes at most a second.
+    pub async fn take_leave(&self, keeper: &Endpoint) {
+        if keeper.level().in_force() >= keepers::LEVEL {
+            let _ = timeout(keepers::TIME_TO_LEAVE, self.announce_leave(keeper)).await;
+        }
+    }
+
+    /// It tries once, so that a directory which is down holds up no stop.
+    pub(crate) async fn announce_leave(&self, keeper: &Endpoint) -> Result<(), DirectoryError> {
+        let leaving = KeeperCall::Leaving(keeper.identity().clone().into());
+        self.ask_preferred(&Request::Keepers(leaving)).await.map(drop)
     }
 
     /// The latest signed notices of removals, for an administrator to hand on. It needs level 16.

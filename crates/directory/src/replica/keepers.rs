@@ -1,23 +1,26 @@
 //! The leader hears the [keepers](crate::keepers), opens each era, and keeps their panel up to date.
 
-use std::collections::BTreeMap;
+mod heard;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use net::{Identity, Role, Signed};
+use tokio::time::{sleep, timeout_at};
 
+use self::heard::Heard;
 use super::Core;
 use super::peers::{Lane, PeerReply, PeerRequest};
 use crate::keepers::{
-    Awaited, Keeper, KeeperCall, Panel, Panels, Standing, Word, has_restarted, is_keeper,
+    Awaited, Keeper, KeeperCall, Panels, Standing, TIME_TO_LEAVE, Word, has_restarted, is_keeper,
 };
-use crate::storage::Applied;
+use crate::protocol::Request;
+use crate::state::Amendment;
 use crate::{Command, Cursor, DirectoryError, Notice, Revocation};
 
-/// A keeper speaks every 2 s.
-const PRESENT_FOR: Duration = Duration::from_secs(5);
-/// So long must a leader have heard others, and not this keeper. No safety rests on it.
-const DROPPED_AFTER: Duration = Duration::from_secs(3600);
+const LOOK_AGAIN: Duration = Duration::from_millis(25);
+/// The command of 0.3.0 turns to the next replica after 3 s.
+const PATIENCE_FOR_AN_OLD_COMMAND: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct Keepers {
@@ -26,95 +29,27 @@ pub struct Keepers {
     turn: tokio::sync::Mutex<()>,
 }
 
-#[derive(Clone, Default)]
-struct Heard {
-    /// By name, so only the authority can make it grow.
-    words: BTreeMap<String, (Keeper, Word, Instant)>,
-    /// Since when words have come without a pause, as they do only at a leader.
-    since: Option<Instant>,
-}
-
 impl Keepers {
     fn heard(&self) -> MutexGuard<'_, Heard> {
         self.heard.lock().expect("noting a word does not panic")
     }
 }
 
-impl Heard {
-    fn note(&mut self, keeper: Keeper, mut word: Word) {
-        if self.present().next().is_none() {
-            self.since = Some(Instant::now());
-        }
-        // Words can overtake each other on their ways.
-        if let Some((_, known, _)) = self.words.get(&keeper.name).filter(|it| it.1.era == word.era)
-        {
-            let progress = |it: &Word| {
-                (
-                    it.saved.filter(|saved| saved.era == it.era).map(|it| it.revision),
-                    it.owes.is_some(),
-                )
-            };
-            if progress(known) > progress(&word) {
-                word = known.clone();
-            }
-        }
-        self.words.insert(keeper.name.clone(), (keeper, word, Instant::now()));
-    }
-
-    fn present(&self) -> impl Iterator<Item = (&Keeper, &Word)> {
-        let present = self.words.values().filter(|(.., at)| at.elapsed() < PRESENT_FOR);
-        present.map(|(keeper, word, _)| (keeper, word))
-    }
-
-    /// `judge` is given the keeper's word in the present era, if there is one.
-    fn standing(
-        &self,
-        keeper: &Keeper,
-        now: &Applied,
-        judge: impl Fn(&Word) -> Standing,
-    ) -> Standing {
-        let heard = self.words.get(&keeper.name);
-        match heard.filter(|(_, word, _)| word.era == now.state.cursor().era) {
-            _ if now.state.has_revoked_keeper(heard.map_or(keeper, |it| &it.0)) => Standing::Spent,
-            Some((_, word, _)) => judge(word),
-            None => Standing::Awaited,
-        }
-    }
-
-    fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {
-        let needed = now.state.last_record_by(revision);
-        let judge = |word: &Word| match word.saved {
-            Some(saved) if saved.era == word.era && saved.revision >= needed => Standing::Counts,
-            _ => Standing::Awaited,
-        };
-        let panels = now.state.panels();
-        if panels.all.is_empty() {
-            // The first panel is on its way, unless the mesh has no keepers.
-            return self.present().map(|(keeper, _)| keeper.name.clone()).collect();
-        }
-        panels.awaited_to_save(|keeper| self.standing(keeper, now, judge))
-    }
-
-    /// Those that are present and can save.
-    fn able(&self, now: &Applied) -> Panel {
-        let able = self.present().filter(|(_, word)| word.saved.is_some()).map(|it| it.0.clone());
-        able.filter(|keeper| !now.state.has_revoked_keeper(keeper)).collect()
-    }
-
-    fn wanted(&self, now: &Applied) -> Panel {
-        let mut wanted = self.able(now);
-        for member in now.state.panels().all.iter().flatten() {
-            let heard = self.words.get(&member.name);
-            let keeper = heard.map_or(member, |it| &it.0);
-            let silent_since = heard.map(|it| it.2).max(self.since);
-            if silent_since.is_none_or(|since| since.elapsed() < DROPPED_AFTER)
-                && !now.state.has_revoked_keeper(keeper)
-                && wanted.iter().all(|other| other.name != keeper.name)
-            {
-                wanted.insert(keeper.clone());
-            }
-        }
-        wanted
+/// Whether an administrator's call takes something away. A sheet revokes its old tokens by a call of its own.
+pub fn is_removal(request: &Request) -> bool {
+    match request {
+        Request::Amend { amendment: Amendment::AdmitResearcher(one), .. } => one.is_same_person,
+        Request::Amend { amendment, .. } => amendment.is_removal(),
+        Request::RetireByDigest { .. }
+        | Request::Administer(
+            Command::RetireDeposit { .. }
+            | Command::RevokeLab(_)
+            | Command::RevokeResearcher(_)
+            | Command::RevokeCertificate(_)
+            | Command::RevokeName { .. }
+            | Command::RevokeAgain(_),
+        ) => true,
+        _ => false,
     }
 }
 
@@ -125,17 +60,28 @@ impl Core {
         caller: &Identity,
         call: KeeperCall,
     ) -> Result<Awaited, DirectoryError> {
-        let is_word = matches!(call, KeeperCall::Word(_));
-        if !(caller.role == Role::Admin || is_word && is_keeper(caller.role)) {
+        let is_a_keepers = match &call {
+            KeeperCall::Word(_) => true,
+            KeeperCall::Leaving(keeper) => *keeper == caller.clone().into(),
+            KeeperCall::WhoHasSaved(_) | KeeperCall::GoOnWithoutTheRest => false,
+        };
+        if !(caller.role == Role::Admin || is_a_keepers && is_keeper(caller.role)) {
             return Err(DirectoryError::Forbidden("speak for the keepers".into()));
         }
-        if !is_word {
+        if !is_a_keepers {
             self.catch_up().await?;
         }
         // The leader may then be of a release that cannot read the call.
         if !self.machine.read().state.has_keepers() {
             return Ok(Awaited::new());
         }
+        self.ask_leader_of_keepers(call).await
+    }
+
+    async fn ask_leader_of_keepers(
+        self: &Arc<Core>,
+        call: KeeperCall,
+    ) -> Result<Awaited, DirectoryError> {
         match self.ask_leader(Lane::Control, PeerRequest::Keepers(call)).await? {
             PeerReply::Awaited(names) => Ok(names),
             _ => Err(DirectoryError::unavailable("the leader's reply does not match the request")),
@@ -155,8 +101,45 @@ impl Core {
             }
             KeeperCall::WhoHasSaved(cursor) => return self.awaited_to_save(cursor).await,
             KeeperCall::GoOnWithoutTheRest => self.give_up_silent_keepers().await?,
+            KeeperCall::Leaving(keeper) => self.see_off(&keeper).await?,
         }
         Ok(Awaited::new())
+    }
+
+    /// At any replica. A command of 0.3.0 does not ask who has saved its removal, so its reply waits.
+    pub async fn await_keepers_for_an_old_command(self: &Arc<Core>) -> Result<(), DirectoryError> {
+        let began = Instant::now();
+        self.catch_up().await?;
+        let cursor = self.machine.read().cursor();
+        while !self.ask_leader_of_keepers(KeeperCall::WhoHasSaved(cursor)).await?.is_empty() {
+            if began.elapsed() >= PATIENCE_FOR_AN_OLD_COMMAND {
+                let reason = "this is recorded, but too few gateways and aggregators have saved it \
+                              to outlast a restore; repeat it with the newest `spectramesh`";
+                return Err(DirectoryError::Invalid(reason.into()));
+            }
+            sleep(LOOK_AGAIN).await;
+        }
+        Ok(())
+    }
+
+    /// If most keepers stopped at once and unasked, those left could not change the panel.
+    async fn see_off(self: &Arc<Core>, keeper: &Keeper) -> Result<(), DirectoryError> {
+        let began = Instant::now();
+        self.keepers.heard().note_leaving(keeper);
+        self.write_what_is_due().await?;
+        let is_needed = || {
+            let heard = self.keepers.heard().clone();
+            let now = self.machine.read();
+            now.state.has_opened()
+                && now.state.panels().all.iter().any(|panel| panel.contains(keeper))
+                && !heard.wanted(&now).contains(keeper)
+        };
+        let mut progress = self.machine.progress();
+        while is_needed()
+            && let Ok(Ok(())) = timeout_at((began + TIME_TO_LEAVE).into(), progress.changed()).await
+        {
+        }
+        Ok(())
     }
 
     /// Whom the era waits for, in words, unless it is open. Only the leader knows who has been heard.
@@ -205,7 +188,8 @@ impl Core {
                 _ => Standing::Awaited,
             }
         };
-        now.state.panels().awaited_to_open(|keeper| heard.standing(keeper, &now, judge))
+        let panels = now.state.panels();
+        panels.awaited_to_open(|seat| heard.standing(seat, &panels, &now, judge))
     }
 
     async fn write_what_is_due(self: &Arc<Core>) -> Result<(), DirectoryError> {

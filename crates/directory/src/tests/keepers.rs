@@ -72,11 +72,15 @@ impl Mesh {
     async fn add_keepers(&mut self, count: usize) {
         for nth in (self.keepers.len()..).take(count) {
             let role = [Role::Gateway, Role::Aggregator][nth % 2];
-            let endpoint = self.cluster.endpoint(&Identity::node(role, format!("keeper-{nth}")));
-            let (disk, board) = (TempDir::new().unwrap(), NoticeBoard::new(endpoint.clone()));
-            self.keepers.push(Keeper { endpoint, disk, board, held: None, tasks: JoinSet::new() });
+            self.certify(role, &format!("keeper-{nth}"));
         }
         self.heal().await;
+    }
+
+    fn certify(&mut self, role: Role, name: &str) {
+        let endpoint = self.cluster.endpoint(&Identity::node(role, name));
+        let (disk, board) = (TempDir::new().unwrap(), NoticeBoard::new(endpoint.clone()));
+        self.keepers.push(Keeper { endpoint, disk, board, held: None, tasks: JoinSet::new() });
     }
 
     /// Starts those that are down, and waits until all are the panel and have saved everything.
@@ -85,16 +89,15 @@ impl Mesh {
         eventually_ok(async || {
             let all = persist(|| self.admin.changes_since(Cursor::default())).await;
             let panels = all.revocations.iter().filter_map(|one| match &one.revocation {
-                Revocation::Panels(number, panels) => {
-                    Some((number, Vec::from_iter(panels.iter().map(BTreeSet::len))))
-                }
+                Revocation::Panels(number, panels) => Some((number, panels)),
                 _ => None,
             });
             let has_saved = |keeper: &Keeper| {
                 let saved = keeper.held.as_ref().unwrap().word.borrow().saved;
                 saved.is_some_and(|saved| saved.stamp() == all.cursor.stamp())
             };
-            panels.max().is_some_and(|it| it.1 == [self.keepers.len()])
+            let keys = self.keepers.iter().map(|it| it.endpoint.identity().clone().into());
+            panels.max().is_some_and(|it| *it.1 == [keys.collect()].into())
                 && self.keepers.iter().all(has_saved)
         })
         .await;
@@ -271,4 +274,83 @@ async fn a_lab_whose_retirement_has_no_number_is_withheld_until_it_confirms() {
     persist(|| lab.restore(all.clone(), 1)).await;
     assert_eq!(feed.next_page().await.unwrap().labs[0].retired, [1]);
     assert!(feed.unplaced_labs().is_empty());
+}
+
+#[tokio::test]
+async fn namesakes_have_a_seat_each_and_the_panel_comes_to_rest() {
+    let mut mesh = Mesh::start(3, Duration::ZERO).await;
+    mesh.certify(Role::Aggregator, "keeper-0");
+    mesh.heal().await;
+    let at_rest = persist(|| mesh.admin.cursor()).await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(persist(|| mesh.admin.cursor()).await.revision, at_rest.revision);
+
+    mesh.stop_keepers(2).await;
+    assert_eq!(Vec::from_iter(mesh.revoke(7, A_LOOK).await), ["keeper-0", "keeper-2"]);
+}
+
+#[tokio::test]
+async fn a_keeper_with_a_new_certificate_keeps_its_seat() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    for is_power_cut in [false, true] {
+        mesh.stop_keepers(0).await;
+        mesh.keepers[0].endpoint =
+            mesh.cluster.endpoint(&Identity::node(Role::Gateway, "keeper-0"));
+        if is_power_cut {
+            restart_all(&mut mesh.cluster, None).await;
+        }
+        mesh.heal().await;
+        assert!(mesh.revoke(7 + u64::from(is_power_cut), FOR_EVER).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_power_cut_waits_for_no_keepers_that_have_taken_their_leave() {
+    let mut mesh = Mesh::start(11, Duration::ZERO).await;
+    let backup = mesh.back_up().await;
+    for nth in (5..11).rev() {
+        let endpoint = mesh.keepers[nth].endpoint.clone();
+        let directory = DirectoryClient::new(endpoint.clone(), mesh.cluster.addresses.clone());
+        persist(|| directory.announce_leave(&endpoint)).await;
+        // The leader waits for only a second, which a busy machine may exceed.
+        mesh.revoke(100 + nth as u64, FOR_EVER).await;
+        mesh.keepers[nth].stop().await;
+    }
+    restart_all(&mut mesh.cluster, None).await;
+    persist(|| mesh.admin.roster()).await;
+
+    // Those that left are most of the backup's panel, and must lead it to those that stayed.
+    mesh.stop_keepers(0).await;
+    restart_all(&mut mesh.cluster, Some(&backup)).await;
+    (5..11).for_each(|nth| mesh.start_keeper(nth));
+    let waiting_for = async || mesh.cluster.status(mesh.cluster.healed().await).waiting_for;
+    let stayed = "of keeper-0, keeper-1, keeper-2, keeper-3, keeper-4, or";
+    eventually_ok(async || waiting_for().await.contains(stayed)).await;
+    assert_eq!(mesh.roster_if_open().await, None);
+}
+
+#[tokio::test]
+async fn half_of_the_keepers_confirm_nothing_though_the_others_are_revoked() {
+    let mut mesh = Mesh::start(4, Duration::ZERO).await;
+    mesh.stop_keepers(2).await;
+    for keeper in &mesh.keepers[2..] {
+        let awaited = mesh.revoke(keeper.endpoint.identity().serial, A_LOOK).await;
+        assert!(awaited.contains("keeper-2") && awaited.contains("keeper-3"), "{awaited:?}");
+    }
+    persist(|| mesh.admin.give_up_silent_keepers()).await;
+    assert!(mesh.revoke(7, FOR_EVER).await.is_empty());
+}
+
+#[tokio::test]
+async fn the_removal_of_an_old_command_fails_until_the_keepers_have_saved_it() {
+    let mut mesh = Mesh::start(2, Duration::ZERO).await;
+    let endpoint = mesh.cluster.endpoint(&Identity::node(Role::Admin, "old"));
+    let endpoint = with_newest(keepers::LEVEL - 1, &endpoint);
+    let old = DirectoryClient::new(endpoint, mesh.cluster.addresses.clone());
+    mesh.stop_keepers(1).await;
+    let refusal = settled(|| old.revoke_certificate(7)).await.unwrap_err();
+    assert!(refusal.to_string().contains("too few gateways and aggregators"), "{refusal}");
+    assert_eq!(persist(|| mesh.admin.roster()).await.revoked_certificates, [7]);
+    mesh.heal().await;
+    assert_eq!(settled(|| old.revoke_certificate(7)).await, Ok(()));
 }

@@ -68,8 +68,8 @@ pub async fn run(
     };
     let never = std::future::pending;
     tokio::spawn(check_in::forever_with_hooks(
-        endpoint,
-        directory,
+        endpoint.clone(),
+        directory.clone(),
         revocations,
         report,
         never,
@@ -89,6 +89,7 @@ pub async fn run(
         }
     });
     shutdown.await;
+    directory.take_leave(&endpoint).await;
     Ok(())
 }
 

@@ -140,7 +140,7 @@ pub async fn run(
     ));
     tokio::spawn(gateway.clone().report_forever(
         endpoint.clone(),
-        directory,
+        directory.clone(),
         revocations,
         notices,
         tree.clone(),
@@ -170,12 +170,13 @@ pub async fn run(
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
         .merge(web::router(config.example.as_deref(), config.generated_data)?)
-        .merge(net::http::status_router(endpoint, gateway))
+        .merge(net::http::status_router(endpoint.clone(), gateway))
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use POST for a search, and GET elsewhere")
         })
         .fallback(async || Problem::not_found("there is no such path; see /openapi.json"));
     listener.serve_until(router, shutdown).await;
+    directory.take_leave(&endpoint).await;
     Ok(())
 }
 

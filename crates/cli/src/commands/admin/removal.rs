@@ -35,7 +35,8 @@ pub fn exit_code(unheard: &Unheard) -> ExitCode {
         eprintln!(
             "warning: too few gateways and aggregators have saved this, so a restore of the \
              directory could undo it. These have not: {}. Each saves it by itself once it is \
-             connected again. Repeat this command to check.",
+             connected again. Repeat this command to check. If they are revoked or gone for good, \
+             see `spectramesh admin recover --help`.",
             listed(&unheard.keepers)
         );
     }
