@@ -20,3 +20,8 @@ We first took such failures for a gap in the model, which then allowed an empty 
 ## Test
 
 `a_barred_replacement_leaves_the_context_of_a_revival_alone` in the lab's simulation. It was not staged on real processes.
+
+## Other seeds
+
+Wider runs had three more failures, each after the directory and the disks had lost every copy of a context. Those were gaps in the model.
+In seeds 7926 and 14703, a node still knew of the lost version, and refused searches with `where` until a curator gave it again, which no simulated curator did. In seed 26393 of the replacements, the deposit inherited its predecessor's context.

@@ -148,6 +148,20 @@ impl World {
         nodes.iter().any(has_copy) || !nodes.iter().any(|it| self.contexts.keys.contains_key(it))
     }
 
+    /// A node may remember a `listed` version that the directory and the disks have all lost since. It
+    /// cannot know whether a curator was told of that, if two nodes had it.
+    fn is_gone_everywhere(&self, lab: usize, digest: &Digest, listed: &str) -> bool {
+        let counter = u64::from_str_radix(listed.split('-').next().unwrap(), 16).unwrap();
+        let records = self.directory.page(lab).unwrap_or_default().deposits;
+        let record = records.iter().find(|it| it.digest == *digest);
+        let held = self.labs[lab].iter().filter_map(|&it| self.nodes[it].disk.context_of(digest));
+        let recorded = self.labs[lab].iter().filter_map(|&it| self.contexts.opened(it, record?));
+        let mut left = held.cloned().chain(recorded).map(|it| it.version);
+        self.promises[lab].has_lost_a_disk
+            && self.directory.restores > 0
+            && left.all(|it| it.counter + 1 < counter)
+    }
+
     /// As an operator does. Any other lab must recover without that.
     pub fn give_lost_contexts_again(&mut self, lab: usize) {
         for node in self.labs[lab].clone() {
@@ -156,6 +170,7 @@ impl World {
                 let RecordedDeposit { number, digest, .. } = lost.record;
                 if !self.contexts.may_have_inherited_a_loss(lab, digest)
                     && self.has_copy_of_recorded(lab, &digest)
+                    && !self.is_gone_everywhere(lab, &digest, &lost.context_version)
                 {
                     continue;
                 }

@@ -114,8 +114,15 @@ impl World {
         let Some(running) = &self.nodes[node].running else { return };
         let old =
             running.machine.records().find(|it| Some(shorten(&it.digest)) == provenance.replaces);
-        let old = old.map(|it| it.digest).filter(|_| self.contexts.may_inherit);
+        let old = old.map(|it| it.digest).filter(|_| self.contexts.is_planned);
         let Some(old) = old else { return self.give_context(node, new, then) };
+        if !self.contexts.may_inherit {
+            // It inherits all the same, if every copy of its own context is lost.
+            let (inherits, outranked_at) = (Some((old, Vec::new())), Some(self.began));
+            let inherited = Change { inherits, outranked_at, ..Change::default() };
+            self.contexts.changes_mut(self.nodes[node].lab, new).push(inherited);
+            return self.give_context(node, new, then);
+        }
         let (lab, is_given) = (self.nodes[node].lab, self.random.random());
         let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
         let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
