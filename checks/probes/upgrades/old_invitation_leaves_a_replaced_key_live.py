@@ -10,7 +10,7 @@ from checks.harness.verdict import until
 from checks.probes.kits.second_machine import leaks_after_a_block_at
 
 CONTROL = "control" in sys.argv[1:]
-with founded(OperatedMesh) as mesh:
+with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.stop("hill")
