@@ -16,7 +16,7 @@ with founded(OperatedMesh, binary=OLD) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.stop("hill")
-    mesh.invite("hill")
+    mesh.invite("hill", replace="control" in sys.argv)
     need("the new machine joins", mesh.try_to_join("hill", folder="new").returncode == 0)
     shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
     mesh.stop(*(others := list(mesh.running)))
