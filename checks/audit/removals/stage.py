@@ -35,7 +35,7 @@ class Stage(Control):
     def begin(self, idle):
         self.replicas, self.gateways = self.mesh.named("directory"), list(self.mesh.gateways)
         self.aggregators, self.nodes = self.mesh.named("aggregator"), self.mesh.named("lab", LAB)
-        self.tokens, self.secrets, self.backups = {}, [], itertools.count()
+        self.tokens, self.secrets, self.backups, self.blinded = {}, [], itertools.count(), ()
         for lab in self.mesh.labs:
             if lab not in idle:
                 self.load.spawn(self.load.curate, lab)
@@ -110,7 +110,8 @@ class Stage(Control):
         outcome = self.mesh.command("admin", *words)
         self.step(f"admin {' '.join(words)}: {outcome.returncode} {outcome.stderr.strip()}")
         if must_work:
-            self.expect("R7", f"admin {' '.join(words)} {outcome.stderr.strip()}", outcome.returncode in (0, 3), True)
+            is_any_out = any(name in self.blinded or not self.mesh.is_alive(name) for name in [*self.gateways, *self.aggregators])
+            self.expect("R7", f"admin {' '.join(words)} {outcome.stderr.strip()}", outcome.returncode in ((0, 3) if is_any_out else (0,)), True)
         return outcome
 
     def add_researcher(self, who):
@@ -222,7 +223,9 @@ class Stage(Control):
         self.step(f"cut {' '.join(nodes)} from the directory")
         with self.faults.cut((nodes, self.replicas), (self.replicas, nodes)):
             time.sleep(0.3)
+            before, self.blinded = self.blinded, (*self.blinded, *nodes)
             yield
+            self.blinded = before
         self.step("the cut ends")
 
     def watch(self, seconds=NOTICE_SECONDS + CALM):

@@ -49,7 +49,8 @@ async fn a_retirement_that_waits_for_the_file_holds_up_no_other_revocation() {
     persist(|| admin.retire_deposit("lab-1", number)).await;
     persist(|| admin.revoke_lab("lab-1")).await;
     let heard = revocations(&gateway).await;
-    let [_level, _member, _other_member, waiting, others @ ..] = &heard[..] else { panic!() };
+    let [level, _member, _other_member, waiting, others @ ..] = &heard[..] else { panic!() };
+    assert!(matches!(level.revocation, Revocation::Level(_)));
     assert_eq!(waiting.revocation, Revocation::Retirement(LabId(0), deposit(5).digest));
     restore(&mut cluster, &backup).await;
 
