@@ -18,6 +18,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
+| Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
+| Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
+| Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -476,6 +479,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J30 | [Decoys whose mark stood before a protein's name were published](J30-decoys-marked-before-a-name-are-saved.md) |
 | J31 | [A filter for `malaria` missed `malaria (ICD10CM:B54)`](J31-unlisted-term-hides-its-name.md) |
 | J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
+| Q8 | [A withdrawal by number got a false 404 after a restore](Q8-withdrawal-of-a-saved-number-gets-404.md) |
+| Q12 | [After two restores, `--after` skipped a deposit of a lab that was cut off](Q12-after-trusts-an-unconfirmed-renumbered-lab.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -13,7 +13,7 @@ use spectra::LabId;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::machine::{DepositName, Refusal};
+use crate::machine::{DepositName, Refusal, Request};
 
 /// For so long after this node's start, a request waits for the word of one that kept running.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -44,10 +44,13 @@ impl BareNumbers {
         Ok(None)
     }
 
-    pub async fn check(&self, DepositName { number, digest }: DepositName) -> Result<(), Refusal> {
-        if digest.is_some() {
+    pub async fn check(&self, name: DepositName, driver: &Arc<Driver>) -> Result<(), Refusal> {
+        let DepositName { number, digest } = name;
+        if digest.is_some() || self.in_doubt().await?.is_none_or(|all| number < all.start) {
             return Ok(());
         }
+        // Until then, a restored directory may lack numbers that the lab has given.
+        driver.request(Request::CatchUp).await?;
         match self.in_doubt().await? {
             Some(all) if all.contains(&number) => Err(Refusal::NumberInDoubt(number)),
             Some(all) if all.end <= number => Err(Refusal::NoSuchDeposit(number)),

@@ -122,7 +122,7 @@ pub(super) async fn deposit_named(
     let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
     let name =
         DepositName { number: number.parse().map_err(wrong)?, digest: expected_digest(headers)? };
-    api.bare_numbers.check(name).await?;
+    api.bare_numbers.check(name, &api.driver).await?;
     Ok(name)
 }
 

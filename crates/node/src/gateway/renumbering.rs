@@ -19,21 +19,23 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Numbering {
     era: Era,
-    /// The labs whose numbers were ever given anew, once they are confirmed in this era. Until then
-    /// an operator may settle a dispute, which lowers their counts of earlier eras.
-    renumbered: BTreeSet<String>,
+    /// The labs whose numbers were ever given anew, and whether each is confirmed in this era. Until
+    /// then an operator may settle a dispute, which lowers their counts of earlier eras.
+    renumbered: BTreeMap<String, bool>,
 }
 
 impl Numbering {
     /// Says whether it has changed. What is `held` includes the page's revocations.
     pub fn note(&mut self, page: &Delta, held: &HeldRevocations) -> bool {
-        let before = (self.era, self.renumbered.len());
-        if std::mem::replace(&mut self.era, page.cursor.era) != page.cursor.era {
-            self.renumbered.clear();
+        let mut has_changed = std::mem::replace(&mut self.era, page.cursor.era) != page.cursor.era;
+        if has_changed {
+            self.renumbered.values_mut().for_each(|is_confirmed| *is_confirmed = false);
         }
-        let labs = page.labs.iter().filter(|lab| lab.is_confirmed && held.is_renumbered(lab.id));
-        self.renumbered.extend(labs.map(|lab| lab.name.clone()));
-        before != (self.era, self.renumbered.len())
+        for lab in page.labs.iter().filter(|lab| held.is_renumbered(lab.id)) {
+            let before = self.renumbered.insert(lab.name.clone(), lab.is_confirmed);
+            has_changed |= before != Some(lab.is_confirmed);
+        }
+        has_changed
     }
 }
 
@@ -71,7 +73,7 @@ impl History {
     fn holds(&self, era: Era, in_doubt: Labs, lab: &str, count: u32) -> bool {
         let has_all = |counts: &BTreeMap<String, u32>| counts.get(lab) >= Some(&count);
         if in_doubt.may_have(lab) {
-            !self.current.renumbered.contains(lab) && self.ends.before(era).is_some_and(has_all)
+            !self.current.renumbered.contains_key(lab) && self.ends.before(era).is_some_and(has_all)
         } else {
             self.ends.of(era).is_none_or(has_all)
         }
@@ -132,7 +134,7 @@ mod tests {
 
     fn renumbered_with(renumbered: &[&str], eras: &[&str]) -> Vec<String> {
         let ends = json!([[10, {"dale": 5, "hill": 2}], [11, {"dale": 5, "hill": 7, "moor": 1}]]);
-        let renumbered = renumbered.iter().map(|&lab| lab.into()).collect();
+        let renumbered = renumbered.iter().map(|&lab| (lab.into(), false)).collect();
         let current = Numbering { era: Era::numbered(12), renumbered };
         let history = History { current, ends: from_value(ends).unwrap() };
         let counts = json!({"dale": 5, "hill": 3, "moor": 1, "new": 0});
