@@ -43,7 +43,7 @@ These are from a mesh of three replicas, six keepers and one lab, in debug build
 | `revoke-certificate` | 0.03 to 0.06 s | 0.14 to 0.35 s |
 
 A removal takes 5 s while a gateway is down. With that as its only limit, `old_tokens_keep_gateways_out.py` once got a 3 from a mesh that was only busy saving a large sheet.
-So the command waits up to 30 s for keepers that still check in.
+So the command waits up to 30 s for keepers that still check in. A debug build on busy cores has exceeded even that, at about 100,000 records.
 
 Aggregators now hold every record, at about 75 bytes on disk for each revoked token. With more than half of the keepers down, a restarted directory takes no deposit.
 

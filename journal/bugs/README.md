@@ -128,6 +128,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K81 | [After a power cut, the directory waited for gateways that had been stopped on purpose](K81-power-cut-waits-for-stopped-gateways.md) |
 | K80 | [Revoked keepers opened a restored directory, and confirmed removals were undone](K80-revoked-keepers-open-a-restored-directory.md) |
 | K83 | [At level 16, the command of 0.3.0 confirmed a removal that no keeper had saved](K83-old-command-confirms-an-unsaved-removal.md) |
+| K86 | [Notices told labs the names of researchers](K86-notices-tell-labs-researchers-names.md) |
 | K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |

@@ -8,14 +8,24 @@ use spectra::LabId;
 
 use super::State;
 use crate::keepers::is_keeper;
-use crate::{Cursor, Notice, RetirementNotice, Revocation};
+use crate::{Cursor, Exclusion, Notice, RetirementNotice, Revocation};
+
+fn names_a_researcher(notice: &Notice) -> bool {
+    let Notice::Removals { records, .. } = notice else { return false };
+    records.iter().any(|one| match &one.revocation {
+        Revocation::Excluded(subject, _) => !matches!(subject, Exclusion::Suspension(_)),
+        _ => false,
+    })
+}
 
 impl State {
     pub(crate) fn all_notices_since(&self, cursor: Cursor, role: Role) -> Vec<Notice> {
         let mut all =
             Vec::from_iter(self.notices_since(cursor, role).into_iter().map(Notice::Retirements));
         if self.has_keepers() {
-            all.extend(self.removals_after(self.noticed_by(cursor, role), role));
+            // A shortened notice would pass for the whole one, so a lab gets none of such a stretch.
+            let removals = self.removals_after(self.noticed_by(cursor, role), role);
+            all.extend(removals.filter(|notice| role != Role::Lab || !names_a_researcher(notice)));
             let is_awaited = is_keeper(role) && self.awaits_keepers();
             all.extend(is_awaited.then_some(Notice::Closed(self.eras.current)));
         }

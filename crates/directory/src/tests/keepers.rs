@@ -354,3 +354,28 @@ async fn the_removal_of_an_old_command_fails_until_the_keepers_have_saved_it() {
     mesh.heal().await;
     assert_eq!(settled(|| old.revoke_certificate(7)).await, Ok(()));
 }
+
+#[tokio::test]
+async fn a_notice_tells_a_keeper_the_name_of_a_researcher_and_no_lab() {
+    let mesh = Mesh::start(1, Duration::ZERO).await;
+    let lab = mesh.cluster.lab(0);
+    record(&lab, 1).await;
+    let names = ["lovelace".to_owned()];
+    let researcher = NewResearcher { name: "lovelace".into(), token_hash: [9; 32] };
+    let admission = Admission { researcher, is_same_person: false, expires: None };
+    persist(|| mesh.admin.admit_researcher(admission.clone())).await;
+    persist(|| mesh.admin.set_group("core", &names, true)).await;
+    persist(|| mesh.admin.set_group("core", &names, false)).await;
+    let gateway = mesh.cluster.client(&Identity::node(Role::Gateway, "other"));
+    for (node, may_know) in [(gateway, true), (lab, false)] {
+        let latest = persist(|| mesh.admin.cursor()).await;
+        let from = Cursor::default();
+        let news = loop {
+            let news = persist(|| node.check_in(NodeStatus::default(), from, Duration::ZERO)).await;
+            if news.cursor.revision >= latest.revision {
+                break news;
+            }
+        };
+        assert_eq!(news.notices.concat().windows(8).any(|it| it == b"lovelace"), may_know);
+    }
+}
