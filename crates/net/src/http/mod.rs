@@ -49,7 +49,7 @@ use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
 use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
-pub use self::timed_write::check_timer;
+pub use self::timed_write::{check_all_timers, check_timer};
 pub use self::unsent::MemoryGuard;
 use self::unsent::limit_unsent_bytes;
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};

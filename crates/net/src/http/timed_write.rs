@@ -16,6 +16,13 @@ pub fn check_timer() -> io::Result<()> {
     Ok(())
 }
 
+/// Fails also while another thread, which has been denied its timer, would be denied it again.
+pub fn check_all_timers() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    alarm::retry_after_denial()?;
+    check_timer()
+}
+
 /// Fails with `TimedOut` if it is too late, or if Linux gives no timer to make sure that it is not.
 pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Moment) -> io::Result<usize> {
     write_after_look(socket, bytes, limit, || {})
@@ -47,7 +54,7 @@ mod alarm {
     use std::cell::RefCell;
     use std::io;
     use std::os::fd::{AsRawFd, BorrowedFd};
-    use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
+    use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering::SeqCst};
     use std::time::Duration;
 
     use nix::libc;
@@ -129,9 +136,19 @@ mod alarm {
     pub fn with_timer(act: impl FnOnce(&mut Timer) -> nix::Result<()>) -> nix::Result<()> {
         TIMER.with_borrow_mut(|kept| {
             // Timers count against a limit that all the user's processes share, so a failure may pass.
-            let timer = kept.take().map_or_else(timer_for_this_thread, Ok)?;
-            act(kept.insert(timer))
+            let timer = kept.take().map_or_else(timer_for_this_thread, Ok);
+            act(kept.insert(timer.inspect_err(|_| WAS_DENIED.store(true, SeqCst))?))
         })
+    }
+
+    static WAS_DENIED: AtomicBool = AtomicBool::new(false);
+
+    pub fn retry_after_denial() -> nix::Result<()> {
+        if WAS_DENIED.load(SeqCst) {
+            timer_for_this_thread()?;
+            WAS_DENIED.store(false, SeqCst);
+        }
+        Ok(())
     }
 }
 

@@ -232,6 +232,11 @@ impl Gateway {
 
 impl Monitored for Gateway {
     fn problem(&self) -> Option<String> {
+        if let Err(error) = net::http::check_all_timers() {
+            return Some(format!(
+                "it refuses searches, since its system gives it no timer ({error}); raise `ulimit -i`"
+            ));
+        }
         let directory_cache = self.directory_cache.read();
         if !directory_cache.is_fresh() {
             return Some("the directory is not answering".to_owned());
