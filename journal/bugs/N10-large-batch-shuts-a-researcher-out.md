@@ -8,11 +8,11 @@ After one open search, all 39 single spectra of a researcher were refused. Anoth
 
 ## Cause
 
-A batch is refused before it is read, so it counts as its researcher's last one. The light quota prefers small batches, and a crowd of those left no room for one that passed for full. Only a batch that is let in could correct that guess.
+A batch is refused before it is read, so it counts as its researcher's last one. The light quota preferred small batches, and a crowd of those left no room for one that passed for full. Only a batch that is let in could correct that guess.
 
 ## Fix
 
-After ten seconds of refusals, a researcher's next batch counts as the smallest. So a crowd of small batches still holds a sender of full ones to one in ten seconds.
+After a full batch and ten seconds of refusals, a researcher's next batch counts as the smallest. That still held a sender of larger batches to one in ten seconds, until [N12](N12-larger-light-batches-starve.md) was fixed.
 
 ## Tests
 

@@ -13,6 +13,7 @@ The leaf shed the excess, and so held the delay at 0.25. The gateway aimed at 0.
 ## Fix
 
 The light quota falls by the share of work that is shed, aims at 0.21 while it refuses, and does not hasten while a queue stands. [The journal](../quota-of-work-in-flight.md#a-light-crowd-on-thin-links) has what failed, and the cost.
+That was not enough for smaller batches, which is [N13](N13-crowd-of-small-batches-is-never-refused.md).
 
 ## Tests
 

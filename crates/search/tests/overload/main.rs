@@ -7,6 +7,7 @@ mod congested_lines;
 mod federation;
 mod full_mesh;
 mod lab;
+mod light_crowds;
 mod long_deadlines;
 mod machine;
 mod mesh;
