@@ -1,6 +1,6 @@
 # F1240: A load that needs much of the mesh still gets 429 for long after a fault
 
-It is fixed. It was what the surge had left of [F1030](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md), and a regression from 0.2.0. No answer is wrong.
+It is fixed for steady loads, and [N14](N14-load-in-bursts-is-refused-after-a-fault.md) is what is left. It was what the surge had left of [F1030](F1030-load-that-begins-with-a-fault-passes-for-a-flood.md), and a regression from 0.2.0. No answer is wrong.
 Somebody who did not write the surge found it, by asking why its test gives the healed labs twenty times the capacity that they need.
 
 ## How it showed

@@ -64,6 +64,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
+| N14 | [A heavy load that comes in bursts is still refused long after a fault](N14-load-in-bursts-is-refused-after-a-fault.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
@@ -665,6 +666,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1033 | [Many runs that begin together shut people out for the first seconds](F1033-runs-that-begin-together-shut-people-out.md) |
 | F1240 | [A load that needs much of the mesh still gets 429 for long after a fault](F1240-busy-labs-get-no-surge.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| N13 | [A full mesh never refused a crowd of small batches](N13-crowd-of-small-batches-is-never-refused.md) |
+| N12 | [In a light crowd, slightly larger batches starved](N12-larger-light-batches-starve.md) |
+| N11 | [A gateway that refused every search for want of a timer passed for well](N11-gateway-without-a-timer-passes-for-well.md) |
 | N10 | [One large batch shut a researcher out while a crowd lasted](N10-large-batch-shuts-a-researcher-out.md) |
 | N9 | [A light crowd on thin links got partial answers in place of refusals](N9-light-crowd-gets-partial-answers.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
