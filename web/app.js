@@ -166,7 +166,8 @@ function showRun() {
     (coverage.isComplete ? "" : ", with partial coverage") +
     (coverage.isUneven ? ", not all against the same deposits" : "") +
     (run.restored > 0 ? `, ${grouped(run.restored)} of them earlier` : "") +
-    (source.leftOut > 0 ? `, ${grouped(source.leftOut)} left out` : "");
+    (source.leftOut > 0 ? `, ${grouped(source.leftOut)} left out` : "") +
+    (run.unchecked.length > 0 ? `. Earlier hits may have been withdrawn since at ${counted(run.unchecked.length, "missing lab")}, such as ${run.unchecked[0]}` : "");
   byId("progress").classList.toggle("warning", isStopped || !coverage.isComplete || source.leftOut > 0);
   byId("stop").hidden = !isWorking;
   byId("go-on").hidden = isWorking || (isFinished && coverage.isComplete);

@@ -21,6 +21,8 @@ export class Run {
   isWorking = false;
   /** How many of the results are from before a reload. */
   restored = 0;
+  /** @type {string[]} The labs with hits from before a stop that were missing when it went on. They make it partial. */
+  unchecked = [];
 
   /**
    * @param {Source} source
@@ -82,17 +84,26 @@ export class Run {
   }
 
   /**
-   * Searches again the batches from before a stop that rest on something which has been taken away since,
-   * or that have hits of a lab which is missing now, and may have withdrawn them.
+   * Searches again the batches from before a stop that rest on something which has been taken away since.
+   * A lab that is only missing keeps its hits.
    * @param {How} how
    */
   async #renew(how) {
     if (this.batches.length === 0) return;
     const now = await currentCoverage(how.token, how.options.deadline_ms, how.signal);
-    const outdated = this.batches.filter(({ answer }) =>
-      isOutdated(answer.coverage, now) || answer.results.some(({ hits }) => hits.some(({ lab }) => !Object.hasOwn(now.covered, lab))));
+    const outdated = this.batches.filter(({ answer }) => isOutdated(answer.coverage, now));
+    const kept = this.batches.filter((batch) => !outdated.includes(batch)).flatMap(({ answer }) => answer.results);
+    const labs = new Set(kept.flatMap(({ hits }) => hits.map(({ lab }) => lab)));
+    this.unchecked = [...labs].filter((lab) => !Object.hasOwn(now.covered, lab)).sort();
+    this.#sumCoverage();
     this.restored = Math.min(this.restored, outdated[0]?.first ?? Infinity);
     await this.#askAgain(outdated, () => 0, how);
+  }
+
+  #sumCoverage() {
+    this.coverage = new RunCoverage();
+    for (const { answer } of this.batches) this.coverage.add(answer, answer.results.length);
+    this.coverage.isComplete &&= this.unchecked.length === 0;
   }
 
   /**
@@ -125,8 +136,7 @@ export class Run {
       if (parts.every((each) => labsOf(each.answer) >= leastLabs(earlier.answer))) {
         this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
         for (const each of parts) this.#keep(each);
-        this.coverage = new RunCoverage();
-        for (const each of this.batches) this.coverage.add(each.answer, each.answer.results.length);
+        this.#sumCoverage();
       }
       batches.shift();
       parts = [];

@@ -86,6 +86,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | L3 | [A resumed run with a filter ignores a corrected context](L3-resumed-run-ignores-a-correction.md) |
 | U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
+| U32 | [Clients can stay at a gateway that reaches the directory but no lab](U32-clients-stay-at-a-gateway-without-aggregators.md) |
+| U34 | [`follow` forgets a rival if its file changes while the rival's lab is down](U34-follow-forgets-rivals-when-a-spectrum-is-added.md) |
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
@@ -646,6 +648,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S12 | [A withdrawal left the context of an unfinished replacement on the disk](S12-withdrawal-leaves-a-replacements-context.md) |
 | L2 | [`identify`, repeated as it advised, lost the matches that it had found](L2-repeated-identify-loses-its-matches.md) |
 | L4, U5, U17 | [`--after` skipped deposits that were never searched, and `--as-of` overlooked another filter](L4-after-skips-deposits.md) |
+| U30 | [The page threw a run's complete batches away when it asked again](U30-asking-again-wipes-a-finished-run.md) |
+| U31 | [An apostrophe against formulas spoiled a file's name and an mzTab's settings](U31-guarded-file-name-fits-no-run.md) |
+| U33 | [An unrelated withdrawal during `--variants` cost a run its matches](U33-strangers-withdrawal-costs-a-run-its-matches.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | L24 | [The page took two conditions for one value, and found nothing](L24-page-takes-two-conditions-for-one.md) |
 | L22 | [`--after` a printed summary skipped what its filter had left out](L22-after-a-printed-summary-skips.md) |

@@ -9,10 +9,10 @@ Found by independent testers of clients (U4) and of the page (W6).
 
 ## Fix
 
-`identify` makes the same check after the search for variants as after the first search, over the batches of both. If either is outdated, it repeats the outdated batches of the first and all of the second, since the first decides which spectra the second tries.
+`identify` makes the same check after the search for variants as after the first search, over the batches of both. If either has lost a hit ([U33](U33-strangers-withdrawal-costs-a-run-its-matches.md)), it repeats the outdated batches of the first and all of the second, since the first decides which spectra the second tries.
 It gives up after two repeats. A lab that is missing from that check is in `unchecked_labs`, and the run is partial.
 
-Whenever the page goes on with answers in hand, it first asks what the mesh holds. It searches a batch again if one of its deposits or labs was taken away, if the era has changed, or if a lab with hits in it is missing.
+Whenever the page goes on with answers in hand, it first asks what the mesh holds. It searches a batch again if one of its deposits or labs was taken away, or if the era has changed. A missing lab keeps its hits ([U30](U30-asking-again-wipes-a-finished-run.md)).
 Repeating every batch that had merely covered a missing lab was written first, and dropped: in a large mesh some lab is always missing, so no run would resume.
 The page's search for variants had U4 too, and now asks for a new search in that case. Python's `variants` warns if its two searches saw different deposits, as `search` does for its batches.
 

@@ -9,7 +9,7 @@ Found by independent testers of the page (W3) and of outside formats (M8).
 
 ## Fix
 
-TSV and mzTab each had one function for a lab's text and another for the researcher's. Each has only the guarding one now, and an mzTab's head goes through it too.
+TSV and mzTab each had one function for a lab's text and another for the researcher's. Each has only the guarding one now, and an mzTab's head goes through it too, apart from settings and locations ([U31](U31-guarded-file-name-fits-no-run.md)).
 So do the names of files and proteins in `psms.pin`, the ids in `results.ssl`, and the page's `file` and `id`.
 
 A table's title with such an apostrophe also finds the spectrum without it, so `deposit --identifications` works as before. A program that joins tables by such an id must take the apostrophe off, or use JSON.

@@ -74,6 +74,19 @@ def test_a_guarded_title_leads_back_to_its_spectrum(mesh, tmp_path):
     assert receipt["spectra"] == 3
 
 
+def test_an_mztabs_settings_and_location_read_back(mesh, tmp_path):
+    (run := tmp_path / "cells,-IFN.mgf").write_text(mgf_entry(spectrum_of(PLAIN, "one")))
+    for command, output in ("search", "hits.mztab"), ("identify", "out"):
+        mesh.run(command, run, "--isotope-errors=0,-1", "-o", tmp_path / output, "--deadline-ms", PATIENT)
+    searched, identified = [path.read_text() for path in sorted(tmp_path.rglob("*.mz[tT]ab"))]
+    for text in searched, identified:
+        assert "isotope_errors = [0,-1]\n" in text
+        assert "/cells,-IFN.mgf\n" in text
+    files = identified.split("\tfiles = ")[1].splitlines()[0]
+    assert json.loads(files) == [str(run)]
+    assert ",-" not in files
+
+
 def test_a_long_sequence_is_not_just_said_to_be_at_no_lab(mesh):
     protein = f"MK{PLAIN}" + "GDEAQSWGILR" * 5
     assert "FASTA" in mesh.run("lookup", protein, "--deadline-ms", PATIENT, status=1).stderr

@@ -41,6 +41,7 @@ pub mod retries;
 pub mod run;
 #[cfg(feature = "native")]
 mod sequences;
+mod sources;
 mod summary;
 mod tables;
 mod text;
@@ -67,6 +68,7 @@ pub use repetition::RepeatedSearch;
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;
+pub use sources::Sources;
 pub use summary::RunSummary;
 pub use text::{inert, printable};
 pub use variants::{Variant, VariantSearch};

@@ -196,9 +196,10 @@ impl Attempt {
 
     /// Fails for the answer of a gateway that is cut off, unless all the others have been tried.
     pub fn check_reach(&self, coverage: &Coverage) -> Result<(), AttemptError> {
-        let mut reasons = coverage.missing.values();
+        let mut reasons =
+            coverage.missing.values().filter(|why| *why != Coverage::EXCLUDED).peekable();
         let has_lost_all =
-            reasons.len() > 0 && reasons.all(|why| why == "unreachable" || why == "stalled");
+            reasons.peek().is_some() && reasons.all(|why| why == "unreachable" || why == "stalled");
         let is_cut_off = coverage.covered.is_empty() && (coverage.stale_members || has_lost_all);
         if is_cut_off && self.has_stand_in { Err(AttemptError::CutOff) } else { Ok(()) }
     }
@@ -269,6 +270,9 @@ mod tests {
         for why in [Coverage::DECLINED, Coverage::OVERLOADED, Coverage::EXCLUDED] {
             assert!(nodes.attempt(&tries).check_reach(&lacking(why)).is_ok());
         }
+        let mut of_one_lab = lacking("unreachable");
+        of_one_lab.missing.insert("dale".into(), Coverage::EXCLUDED.into());
+        assert!(nodes.attempt(&tries).check_reach(&of_one_lab).is_err());
         let failure = nodes.attempt(&tries).check_reach(&lacking("unreachable")).unwrap_err();
         nodes.note_failure(&mut tries, failure, Duration::ZERO).unwrap();
         let second = nodes.attempt(&tries);

@@ -9,7 +9,7 @@ use identify::{Candidate, Proteins, ShiftTrial, sequence_of};
 use serde_json::{Value, json};
 
 use crate::tables::{TableColumn, cell, table};
-use crate::{Batch, RunSummary};
+use crate::{Batch, RunSummary, Sources};
 
 /// A spectrum that may be a variant of a library's peptide.
 #[derive(Clone, Debug)]
@@ -33,6 +33,7 @@ pub struct VariantSearch {
     pub summary: RunSummary,
     /// Those of the batches, without any that is like the one before it.
     pub coverages: Vec<Coverage>,
+    sources: Sources,
 }
 
 /// A spectrum's file and id, its trial, and the spectra that this wants searched.
@@ -56,6 +57,7 @@ impl VariantSearch {
 
     pub fn note(&mut self, answer: SearchAnswer) {
         self.summary.add(&answer);
+        self.sources.note(&answer.results);
         if self.coverages.last() != Some(&answer.coverage) {
             self.coverages.push(answer.coverage);
         }
@@ -72,6 +74,11 @@ impl VariantSearch {
                 shifts_tried,
             }));
         }
+    }
+
+    /// Whether a deposit that gave it a hit may have been taken away by `now`.
+    pub fn has_lost_a_hit(&self, now: &Coverage) -> bool {
+        self.coverages.iter().any(|batch| self.sources.has_lost_one(batch, now))
     }
 
     pub fn confident(&self) -> usize {

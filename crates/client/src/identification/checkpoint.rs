@@ -13,6 +13,8 @@ use api::{Coverage, IdentifyAnswer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::Sources;
+
 /// A batch's file, and how many sound spectra come before it there.
 pub type BatchKey = (usize, u32);
 
@@ -29,6 +31,8 @@ pub struct Checkpoint {
     carried_over: BTreeSet<BatchKey>,
     carried_to: Option<String>,
     is_removed: bool,
+    /// Those of all hits of this try, which the file does not keep.
+    pub sources: Sources,
 }
 
 impl Checkpoint {
@@ -76,6 +80,7 @@ impl Checkpoint {
             carried_over: BTreeSet::new(),
             carried_to: None,
             is_removed: false,
+            sources: Sources::default(),
         })
     }
 
@@ -134,7 +139,23 @@ impl Checkpoint {
     /// Forgets the batches that searched what has been taken away since, and says how many.
     ///
     /// Their best hits alone cannot tell: a rival or a decoy's match may have come from there too.
-    pub fn forget_outdated(&mut self, mut now: Coverage) -> io::Result<usize> {
+    pub fn forget_outdated(&mut self, now: Coverage) -> io::Result<usize> {
+        let outdated = self.outdated(now, is_outdated)?;
+        self.lines.retain(|key, _| outdated.binary_search(key).is_err());
+        Ok(outdated.len())
+    }
+
+    /// Whether any hit may have been taken away. Those of earlier tries may be from any deposit.
+    pub fn has_lost_a_hit(&self, now: Coverage) -> io::Result<bool> {
+        Ok(!self.outdated(now, |batch, now| self.sources.has_lost_one(batch, now))?.is_empty())
+    }
+
+    /// `judge` is asked about the batches of this try.
+    fn outdated(
+        &self,
+        mut now: Coverage,
+        judge: impl Fn(&Coverage, &Coverage) -> bool,
+    ) -> io::Result<Vec<BatchKey>> {
         // A lab that is missing now lists no retirements, but a later batch may have seen them.
         for batch in self.coverages() {
             now.merge_retired(&batch?);
@@ -143,12 +164,14 @@ impl Checkpoint {
         for ((key, place), batch) in self.lines.iter().zip(self.coverages()) {
             let searched = batch?;
             // Within one try, it is only a gateway that lags.
-            let was_restored = place.start < self.resumed_at
-                && (searched.era != now.era || now.has_fewer_than(&searched.covered));
-            outdated.extend((was_restored || is_outdated(&searched, &now)).then_some(*key));
+            let was_restored = searched.era != now.era || now.has_fewer_than(&searched.covered);
+            let is_lost = match place.start < self.resumed_at {
+                true => was_restored || is_outdated(&searched, &now),
+                false => judge(&searched, &now),
+            };
+            outdated.extend(is_lost.then_some(*key));
         }
-        self.lines.retain(|key, _| outdated.binary_search(key).is_err());
-        Ok(outdated.len())
+        Ok(outdated)
     }
 
     /// The labs whose lists `now` omits, and without which some batch would pass for outdated.
@@ -253,7 +276,7 @@ fn has_comparable_lists(batch: &Coverage, now: &Coverage) -> bool {
 }
 
 /// Whether a deposit or a lab that `batch` searched has been taken away by `now`.
-pub fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
+fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
     batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.may_have_lost_deposits(lab, now))
 }
 

@@ -24,7 +24,7 @@ use identify::{Occurrence, Proteins, peptide_key, sequence_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-pub use self::checkpoint::{BatchKey, Checkpoint, is_outdated};
+pub use self::checkpoint::{BatchKey, Checkpoint};
 pub use self::files::FileCounts;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};

@@ -12,9 +12,8 @@ use url::Url;
 
 use super::tsv::{best_peptide_q_value, groups, has_identified_peptide};
 use super::{Identification, Psm};
-use crate::report::mztab::{Modifications, SOFTWARE, or_null, take_apart};
+use crate::report::mztab::{Modifications, SOFTWARE, metadata_line, or_null, setting, take_apart};
 use crate::tables::{TableColumn, table};
-use crate::text::inert;
 
 struct Row<'a> {
     number: usize,
@@ -49,7 +48,7 @@ fn database(run: &Identification) -> String {
 }
 
 fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", inert(value));
+    let mut line = |key: &str, value: &str| metadata_line(out, key, value);
     line("mzTab-version", "1.0.0")?;
     line("mzTab-mode", "Summary")?;
     line("mzTab-type", "Identification")?;
@@ -57,7 +56,7 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     line("description", &format!("Identified spectral library matches. {}", coverage.trim()))?;
     line("software[1]", SOFTWARE)?;
     for ((name, value), number) in run.settings.to_json().iter().zip(1..) {
-        line(&format!("software[1]-setting[{number}]"), &format!("{name} = {value}"))?;
+        line(&format!("software[1]-setting[{number}]"), &setting(name, value))?;
     }
     if has_proteins(run) {
         line("protein_search_engine_score[1]", "[,, best peptide q-value, ]")?;

@@ -20,6 +20,8 @@ pub struct Batch {
     pub decoys: Option<Decoys>,
     /// How much of the run's files had been read when the batch was closed.
     pub bytes_read: u64,
+    /// Those of its hits and its decoys' hits, once it has been assessed.
+    pub sources: crate::Sources,
 }
 
 /// What identifying needs beyond the peaks that the score reads.
@@ -60,6 +62,7 @@ impl Batch {
             all.split_off(kept.min(all.len()))
         }
         Batch {
+            sources: crate::Sources::default(),
             places: rest_of(&mut self.places, kept),
             native_ids: rest_of(&mut self.native_ids, kept),
             spectra: self.spectra.split_off(kept),
@@ -99,6 +102,7 @@ impl AnsweredBatch {
     /// Lets each spectrum compete with its decoy. The batch was made by [`Batch::with_decoys`].
     pub fn assess(mut self, options: &SearchOptions) -> (Batch, IdentifyAnswer) {
         let decoys = self.batch.decoys.take().expect("the batch has decoys");
+        self.batch.sources.note(&self.answer.results);
         (self.batch, identify::assess_prepared(&decoys.prepared, self.answer, options))
     }
 }

@@ -279,8 +279,9 @@ impl Cells<'_> {
             let number = references.iter().find_map(Reference::scan);
             references.extend(number.map(Reference::Ordinal));
         }
-        // Our own tables put an apostrophe before a title that looks like a formula.
+        // Our own tables put an apostrophe before a title or a file that looks like a formula.
         references.extend(crate::formula_guard::unguarded(&spectrum).map(Reference::Title));
+        let run = run.map(|run| crate::formula_guard::unguarded(&run).unwrap_or(run));
         let run = run.map_or_else(|| metadata.only_run.clone(), |run| run_path(&run));
         Match { run, spectrum, references, ..Match::default() }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Coverage, IdentifyAnswer, SearchRequest};
-use client::identification::{Checkpoint, Identification, Settings, is_outdated};
+use client::identification::{Checkpoint, Identification, Settings};
 use client::{Credentials, Gateways, RunPlan};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -242,11 +242,13 @@ fn identify_into_folder(
         let (variants, now) = plan.search(&run, credentials.clone(), &mut checkpoint)?;
         let searched = checkpoint.searched_labs(&variants.coverages).context(UNREADABLE)?;
         run.note_unchecked(now.silent_about(&searched));
-        let variants_stand = !variants.coverages.iter().any(|batch| is_outdated(batch, &now));
-        if checkpoint.forget_outdated(now).context(UNREADABLE)? == 0 && variants_stand {
+        if !variants.has_lost_a_hit(&now)
+            && !checkpoint.has_lost_a_hit(now.clone()).context(UNREADABLE)?
+        {
             run.variants = Some(variants);
             break run;
         }
+        checkpoint.forget_outdated(now).context(UNREADABLE)?;
         pause = pauses.next().context(RESTLESS)?;
         eprintln!(
             "A deposit or a lab was taken away during the search for variants, so it is repeated."
@@ -350,6 +352,7 @@ fn search_files(
                 checkpoint
                     .add((batch.file, batch.places[0]), assessed)
                     .context("cannot keep the results")?;
+                checkpoint.sources.add(batch.sources);
                 spectra += batch.spectra.len();
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());

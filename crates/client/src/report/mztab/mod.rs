@@ -13,7 +13,7 @@ use url::Url;
 pub use self::modifications::{Modifications, take_apart};
 use super::{Layout, Run, missing_labs};
 use crate::AnsweredBatch;
-use crate::text::inert;
+use crate::text::{inert, printable};
 
 pub const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
 #[rustfmt::skip]
@@ -35,7 +35,7 @@ pub struct MzTab {
 
 impl Layout for MzTab {
     fn head(&self, run: &Run, out: &mut dyn Write) -> io::Result<()> {
-        let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", inert(value));
+        let mut line = |key: &str, value: &str| metadata_line(out, key, value);
         let summary = &run.summary;
         line("mzTab-version", "1.0.0")?;
         line("mzTab-mode", "Summary")?;
@@ -44,7 +44,7 @@ impl Layout for MzTab {
         line("description", &format!("{caveat}. {}", summary.to_string().trim()))?;
         line("software[1]", SOFTWARE)?;
         for ((option, value), number) in run.given_options().iter().zip(1..) {
-            line(&format!("software[1]-setting[{number}]"), &format!("{option} = {value}"))?;
+            line(&format!("software[1]-setting[{number}]"), &setting(option, value))?;
         }
         line("psm_search_engine_score[1]", "[,, SpectraMesh cosine, ]")?;
         self.modifications.write(&mut line)?;
@@ -104,6 +104,23 @@ impl Layout for MzTab {
         }
         Ok(())
     }
+}
+
+/// Programs read settings and locations back, so those get no apostrophe.
+pub fn metadata_line(out: &mut dyn Write, key: &str, value: &str) -> io::Result<()> {
+    let is_read_back = key.contains("-setting[") || key.ends_with("-location");
+    writeln!(out, "MTD\t{key}\t{}", if is_read_back { printable(value) } else { inert(value) })
+}
+
+/// JSON's own escapes keep its texts from being formulas. No setting has both text and a sign of a number.
+pub fn setting(name: &str, value: &serde_json::Value) -> String {
+    let mut json = value.to_string();
+    if json.contains('"') && inert(&json) != json {
+        for sign in ['=', '+', '-', '@'] {
+            json = json.replace(sign, &format!("\\u{:04x}", u32::from(sign)));
+        }
+    }
+    format!("{name} = {json}")
 }
 
 /// Any text, which stays text: mzTab is opened in spreadsheets too.
