@@ -9,6 +9,17 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
+| G8 | [A `damaged` lab that has refused a file, and is restarted, no longer takes its lost one](G8-refused-file-blocks-the-lost-one.md) |
+| G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
+| G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
+| G11 | [`identify -o FOLDER` deletes other tools' files](G11-identify-deletes-other-tools-files.md) |
+| G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |
+| G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
+| G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |
+| G15 | [A node that was taken out of `peers` gives `complete` answers with a removed disease](G15-unlisted-node-vouches-for-an-old-context.md) |
+| G16 | [`lab watch` publishes a file that was deleted while the lab was down](G16-watch-sends-a-deleted-file.md) |
+| G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
+| G18 | [An index that outlasts a restore gives another reading's peptides](G18-index-of-another-reading-outlasts-a-restore.md) |
 | P42 | [`lab doctor` calls an unreadable file lost](P42-unreadable-backup-is-called-lost.md) |
 | P41 | [After a change of host, `admin found` does not say to revoke the old key](P41-found-is-silent-about-a-replaced-replica.md) |
 | P37 | [On an old folder, `join` ignores its flags](P37-join-ignores-its-flags-on-an-old-folder.md) |
