@@ -5,6 +5,7 @@ It was found by the lab's simulation and by reading, as what the fixes of [S1](S
 ## How it shows
 
 Two replacements of one deposit are both searched until a curator withdraws one ([Z3](Z3-abandoned-replacement-erases-a-later-one.md)). The lab reports them. If their marks are lost, withdrawing one does not name the other.
+By reading, if an abandoned replacement was made of the same files with other flags, and is withdrawn, those files pass for withdrawn although their first deposit was kept. Reviving them would double the run.
 A replacement that 0.3.0 accepted is searched if it is recorded just after the withdrawal.
 In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement. A node of 0.3.0 obeys no mark. [The design](../lines.md#what-stays-open) lists every case.
 

@@ -14,6 +14,8 @@ The note that keeps a deposit takes every replacement without a number for aband
 
 Such a replacement gets 503 (`lab/curators/saving.rs`). The client sends it again, which overrules the note. That costs a second upload in this race.
 
+The node could have overruled the note without asking. But a node that was paused cannot tell whether its curator gave up long ago, and it would then erase a deposit that has the later receipt.
+
 ## Tests
 
-The probe `replacement_with_a_receipt_leaves_the_old_reading`. There is no quick test.
+The probe `replacement_with_a_receipt_leaves_the_old_reading`. The quick test is `a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_meanwhile` in `cli/tests/custody/racing_copies.rs`.

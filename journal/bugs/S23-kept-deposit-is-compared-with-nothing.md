@@ -12,7 +12,8 @@ The comparison and the tag of removals took any deposit for replaced that some r
 
 ## Fix
 
-A live deposit is compared unless it has a live replacement (`lab/machine/recognition.rs`). The tag counts every deposit whose line a curator has closed. It costs nothing.
+A live deposit is compared unless a live replacement is about to withdraw it (`lab/machine/recognition.rs`). The tag counts every deposit whose line a curator has closed.
+Our first fix left the kept deposit out for as long as the abandoned one was searched too. Now a third reading that replaces either of the two is asked about the other.
 
 ## Tests
 

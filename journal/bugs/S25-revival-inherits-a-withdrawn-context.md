@@ -12,7 +12,10 @@ Only a mark told a withdrawal from a replacement, and 0.3.0 writes none.
 
 ## Fix
 
-Nothing is inherited from a withdrawn deposit, unless a newer node has accepted the replacement (`lab/machine/inheritance.rs`). So a replacement at a node of 0.3.0 can lose its context in a race, as it could in that release.
+Nothing is inherited from a withdrawn deposit (`lab/machine/inheritance.rs`). So a replacement at a node of 0.3.0 can lose its context in a race, as it could in that release.
+A newer node publishes a replacement only with its context, and withdraws the old deposit only then.
+
+Our first fix made an exception for a replacement that a newer node had accepted. But an abandoned upload leaves that mark for the very digest that a revival gets, so the simulation still showed the leak.
 
 ## Tests
 

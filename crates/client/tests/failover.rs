@@ -255,3 +255,14 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         assert!(*node.bodies.lock().unwrap() == [bytes.clone()]);
     }
 }
+
+#[tokio::test]
+async fn silent_nodes_do_not_hide_a_labs_removals() {
+    let paused = Node::following(vec![Step::Hang]).await;
+    let working = Node::following(vec![Step::Reply(json!({"tag": "7", "now": 0}))]).await;
+    let lab = Lab::new(credentials(&[&paused.url, GONE, &paused.url, &working.url])).unwrap();
+    let first = tokio::time::timeout(Duration::from_secs(10), lab.removals_at_once()).await;
+    assert_eq!(first.expect("it waits for no silent node").unwrap().tag, "7");
+    let next = tokio::time::timeout(Duration::from_secs(10), lab.removals()).await;
+    assert_eq!(next.expect("it goes to the node that served").unwrap().tag, "7");
+}

@@ -1,8 +1,8 @@
-//! A watched copy that comes while its original is still being deposited by hand.
+//! A copy that comes while another upload of its run is under way.
 
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::lab::*;
@@ -13,12 +13,16 @@ fn copy_of(seed: u32) -> Vec<u8> {
     [&file(seed)[..], b"\n"].concat()
 }
 
-/// Sends all of a file but its last byte, which is a line break.
 async fn begin_by_hand(lab: &Lab, seed: u32) -> TcpStream {
-    let (Curator { url, token }, bytes) = (lab.curator(LAB), file(seed));
+    begin_upload(lab, "name=original.mgf", &file(seed)).await
+}
+
+/// Sends all of a file but its last byte, which is a line break.
+async fn begin_upload(lab: &Lab, query: &str, bytes: &[u8]) -> TcpStream {
+    let Curator { url, token } = lab.curator(LAB);
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     let head = format!(
-        "POST /v1/deposits?name=original.mgf HTTP/1.1\r\nHost: lab\r\n\
+        "POST /v1/deposits?{query} HTTP/1.1\r\nHost: lab\r\n\
          Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n",
         bytes.len()
     );
@@ -144,4 +148,33 @@ async fn a_copy_with_other_heights_is_known_by_the_order_of_its_peptides() {
         assert_eq!(curator.post(WATCHED, bytes).await.unwrap().status, status);
         copy.reverse();
     }
+}
+
+#[tokio::test]
+async fn a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_meanwhile() {
+    let lab = Lab::of_nodes(3).await;
+    let (first, second) = (lab.curator(LAB), lab.curator(NODES[1]));
+    first.deposit(1).await;
+    for node in NODES {
+        lab.curator(node).await_holding(1).await;
+    }
+    let (query, longer) = ("name=1.mgf&replace=1", [file(1), file(2)].concat());
+    let mut replacing = begin_upload(&lab, query, &longer).await;
+    NODES[1..].iter().for_each(|node| lab.mesh.pause(node));
+    replacing.write_all(b"\n").await.unwrap();
+    let staged = log_file(&lab.data(LAB), &longer);
+    eventually(async || staged.exists().then_some(()).ok_or("not staged".to_owned())).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    lab.mesh.pause(LAB);
+    NODES[1..].iter().for_each(|node| lab.mesh.resume(node));
+    assert_eq!(second.save(query, file(1)).await.deposit, 1);
+    lab.mesh.resume(LAB);
+
+    let mut status = [0; 12];
+    replacing.read_exact(&mut status).await.unwrap();
+    if status.ends_with(b"503") {
+        assert_eq!(first.save(query, longer).await.replaced, Some(1));
+    }
+    let deposits = first.list().await.deposits;
+    assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.withdrawn)), [true, false]);
 }

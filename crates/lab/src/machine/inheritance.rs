@@ -30,12 +30,9 @@ pub fn step(Services { inventory, peers, .. }: &mut Services) {
         let Some(old) = old.map(|it| it.digest) else { continue };
         let is_old_kept = lines.taken_over_by(new).is_none();
         let (new, replaces) = (new.digest, shorten(&old));
-        // 0.3.0 leaves no marks, so its revival looks like a replacement.
-        let may_be_revival =
-            ledger.is_withdrawn(&old) && !ledger.has_mark(LineMark::Meant(new, replaces));
         // 0.3.0 counted the versions of each deposit apart, so a context that it gave must stay.
         let counts_along = ledger.has_mark(LineMark::Inherits(new, replaces))
-            || ledger.contexts().known(&new).is_none() && has_heard && !may_be_revival;
+            || ledger.contexts().known(&new).is_none() && has_heard;
         if !counts_along || ledger.is_withdrawn(&new) || ledger.has_mark(LineMark::Closed(replaces))
         {
             continue;
@@ -48,7 +45,9 @@ pub fn step(Services { inventory, peers, .. }: &mut Services) {
         }
         let sources = if is_published { vec![old] } else { line_from(old, inventory) };
         let own = line_from(new, inventory);
-        let sources = sources.into_iter().filter(|it| !own.contains(it));
+        // A withdrawal by 0.3.0 leaves no mark, and its context is erased only some seconds later.
+        let sources =
+            sources.into_iter().filter(|it| !own.contains(it) && !ledger.is_withdrawn(it));
         if let Some(source) = ledger.contexts().highest(sources) {
             inherit(new, old, source, inventory.ledger_mut());
         }

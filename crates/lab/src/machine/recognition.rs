@@ -126,7 +126,9 @@ impl LabMachine {
         };
         // A deposit may outlive an abandoned replacement.
         let is_replaced = |old: &RecordedDeposit| {
-            lines.replacements(old.digest).any(|new| is_live(new, ledger) || !is_live(old, ledger))
+            lines.replacements(old.digest).any(|new| {
+                is_live(new, ledger) && lines.taken_over_by(new).is_some() || !is_live(old, ledger)
+            })
         };
         let recorded =
             old.filter(|it| !is_replaced(it) || of_same_start.contains(&it.number)).map(listed);

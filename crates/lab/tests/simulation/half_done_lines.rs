@@ -329,6 +329,7 @@ fn a_deposit_that_has_outlived_its_replacement_is_like_any_other() {
         world.save([1]);
         world.keep_first_deposit();
         world.find_replacement(digest(2), None);
+        assert_eq!(world.first_machine().to_compare(true, None).recorded.len(), 2);
         world.withdraw_number(2, None);
         let compared = world.first_machine().to_compare(true, None).recorded;
         assert_eq!(Vec::from_iter(compared.iter().map(|it| it.record.number)), [1]);
@@ -353,10 +354,14 @@ fn an_abandoned_replacement_of_a_kept_deposit_inherits_until_it_is_published() {
 
 #[test]
 fn a_revival_by_030_inherits_no_context() {
-    for mut world in worlds() {
+    let all = [false, true].into_iter().flat_map(|it| worlds().map(move |world| (world, it)));
+    for (mut world, was_one_abandoned) in all {
         world.save([1]);
-        world.give_first_deposit("mouse");
         let next = world.first_machine().recognise(digest(1), None).next;
+        if was_one_abandoned {
+            world.mean_to_replace(next);
+        }
+        world.give_first_deposit("mouse");
         world.promises[0].asked_to_withdraw.insert(digest(1));
         world.send(0, Event::Bars(None, vec![digest(1)]));
         world.send(0, Event::SyncRequested);

@@ -40,7 +40,8 @@ const POLL: Duration = Duration::from_secs(1);
 /// Its whole list is read so often, and whenever it has withdrawn something.
 const HEAR_LAB_EVERY: Duration = Duration::from_secs(600);
 /// Each look asks the lab for withdrawals, since a restore may make it forget them.
-const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(2);
+/// A node itself waits 1.5 s for a silent peer.
+const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
