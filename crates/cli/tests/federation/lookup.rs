@@ -95,23 +95,24 @@ async fn a_lookup_obeys_a_guarded_labs_budget_and_access_list() {
     let options = MeshOptions { labs: 1, guarded: true, ..Default::default() };
     let federation = Federation::with(options).await;
     federation.deposit(0, file(&[(OXIDISED, 309.15, 2)])).await;
-    let researcher = &federation.mesh.file.researchers[0].name;
-    let set =
-        async |it| run(&federation, &format!("policy {it} {researcher} --lab lab-0000")).await;
-    // Otherwise this search would be charged whenever the lab happened to be asked.
-    assert_eq!(set("trust").await.0, Some(0));
     federation.search_through(&request(spectrum(900.0, &[200.0])), &[1]).await;
-    assert_eq!(set("remove").await.0, Some(0));
-    assert_eq!(run(&federation, "policy budget 2 --lab lab-0000").await.0, Some(0));
+    // The searches that waited for the mesh were charged if the lab happened to be asked.
+    let log = run(&federation, "lab log --json --lab lab-0000").await.1;
+    let log: api::SearchLog = serde_json::from_str(&log).expect(&log);
+    let budget = 2 + log.searchers.iter().map(|row| row.budget_used).sum::<u64>();
+    assert_eq!(
+        run(&federation, &format!("policy budget {budget} --lab lab-0000")).await.0,
+        Some(0)
+    );
     let cause = |answer: &LookupAnswer| answer.coverage.declined.first().map(|it| it.cause);
 
     assert_eq!(counts(&lookup(&federation, OXIDISED).await), [("lab-0000", 1)]);
-    let answer = lookup(&federation, "NEVERK").await;
-    assert!(is_complete(&answer), "{answer:?}");
+    assert!(is_complete(&lookup(&federation, "NEVERK").await));
     let answer = lookup(&federation, OXIDISED).await;
     assert_eq!((cause(&answer), counts(&answer)), (Some(DeclineCause::Budget), vec![]));
     assert!(run(&federation, "lab log --lab lab-0000").await.1.contains("lookup"));
 
+    let researcher = &federation.mesh.file.researchers[0].name;
     let (status, text) =
         run(&federation, &format!("policy block {researcher} --lab lab-0000")).await;
     assert_eq!(status, Some(0), "{text}");
