@@ -653,3 +653,25 @@ A tester who wrote none of a fix judged the tests that it changed, mostly by rea
 | `unrecorded_old_upload_is_duplicated` | Two nodes of three may refuse the file while they wait for the third (K3) | Acceptable. That refusal comes before F312's own guard, which `an_old_upload_on_a_node_that_is_down_is_not_doubled` still tests |
 | `Mesh::pause` | It waits for the stop (T13) | As strict |
 | `checks/run --check` | An open bug may name a test, or say why it has none | As strict for every earlier probe. It used to require a probe |
+
+## The fixes that came with level 16
+
+Again a tester who wrote none of a fix judged the tests that it changed. Most probes were run on the code before and after, and the Rust tests were read.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The directory's tests of eras, levels, lost files and paging | A new mesh has a record of its level | As strict |
+| `checks/promises/upgrade.py` | It can begin at 0.3.0 | `--upgrade` is as strict. `--upgrade-from` tries no command of level 16 before the level rises |
+| `gateway_without_a_timer_answers_late` | It takes the refusal, and needs an answer once there are timers (F260) | Sound. It no longer reaches the branch of `timed_write` that has no timer |
+| `frozen_gateway_answers_late` | Its scene was a suspend, and is kept as one. The name now stops all clocks (F31) | As strict |
+| The probes of S14 and S10 | They accept the loss of an unconfirmed removal or a forgotten deposit | Sound. Both fail before their fixes |
+| The tests of Z11 and U15 | They expect the new refusal, and all three names | As strict |
+| The simulation's excuse for lost marks | Only at level 15 | Stricter |
+| Its excuse for lost contexts | It knows new keys and inheritance | **Not as strict.** After any new key it excuses a context that was never sealed anew, and it accepts a rival's outranked contexts |
+| The probes of F515, F516, F580, F581 and F627 | A removal may exit with 3 (K32) | As strict. Notices could now hide a return of the last four |
+| The probes of P5 and Q2 | Aggregators lose their disks too, and half of the keepers keep running | As strict |
+| Four tests of `custody/removals.rs` | They meet the wait for keepers | As strict. Three also require the refusal |
+| The promise check | Exit 3 counts as done | Sound, since it is still held to the promises |
+| The audit's `Stage.admin` | Likewise | **Rejected.** It now takes 3 only while a gateway or aggregator is out. The audit has not been run since |
+| `after_batches`, and the page's tests of W3, W4, W6 and W7 | They pass over a question without peaks, and are no longer expected to fail | Accepted |
+| `a_lookup_obeys_a_guarded_labs_budget_and_access_list` | Its budget is two more than its setup has used | It failed in 9 of 136 runs on busy cores, since a search of the mesh's start was charged whenever the lab was asked. Making the test's own search free changed nothing |
