@@ -12,7 +12,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G8 | [A `damaged` lab that has refused a file, and is restarted, no longer takes its lost one](G8-refused-file-blocks-the-lost-one.md) |
 | G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
 | G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
-| G11 | [`identify -o FOLDER` deletes other tools' files](G11-identify-deletes-other-tools-files.md) |
+| G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
 | G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |
 | G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
 | G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |

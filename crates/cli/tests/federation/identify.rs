@@ -296,3 +296,41 @@ async fn a_command_that_no_lab_answered_fails() {
     }
     assert!(!work.join("out/unfinished.jsonl").exists());
 }
+
+#[tokio::test]
+async fn only_its_own_earlier_tables_are_removed_from_the_folder() {
+    let federation = Federation::of_labs(1).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    federation.deposit(0, library("HELDK", spectrum(500.0, &[200.0])).to_mgf()).await;
+    federation.search_through(&request(spectrum(500.0, &[200.0])), &[1]).await;
+    write_run(work, &spectrum(500.0, &[200.0]), 1);
+    fs::write(work.join("p.fasta"), ">P1\nHELDK\n").unwrap();
+    let identify = async |flags: &str| {
+        let line = format!("identify run.mgf -o . --deadline-ms 30000{flags}");
+        let output = spectramesh(mesh, work, &line).await;
+        assert!(output.status.success(), "{output:?}");
+    };
+
+    identify(" --fasta p.fasta").await;
+    assert!(work.join("proteins.tsv").exists());
+    let of_release_3 = r#"<?xml version="1.0" encoding="UTF-8"?>
+<MzIdentML xmlns="http://psidev.info/psi/pi/mzIdentML/1.2" id="SpectraMesh" version="1.2.0">
+<cvList>"#;
+    fs::write(work.join("results.mzid"), of_release_3).unwrap();
+    identify("").await;
+    assert!(!work.join("proteins.tsv").exists() && !work.join("results.mzid").exists());
+
+    let foreign = [
+        ("proteins.tsv", b"proteins\tdescription\tnotes\nP02768\tAlbumin\t5 \xb5g\n".to_vec()),
+        ("variants.tsv", Vec::new()),
+        ("results.mzid", of_release_3.replace("SpectraMesh", "MS-GF+").into_bytes()),
+    ];
+    for (name, bytes) in &foreign {
+        fs::write(work.join(name), bytes).unwrap();
+    }
+    identify("").await;
+    for (name, bytes) in foreign {
+        assert_eq!(fs::read(work.join(name)).ok(), Some(bytes), "{name}");
+    }
+}

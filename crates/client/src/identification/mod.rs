@@ -4,6 +4,7 @@ mod checkpoint;
 mod files;
 mod histogram;
 pub(crate) mod html;
+mod leftovers;
 mod mzidentml;
 mod mztab;
 mod packed;
@@ -13,7 +14,6 @@ mod ssl;
 mod tsv;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs;
 use std::io::{self, BufRead, BufWriter, Write};
 use std::path::Path;
 
@@ -26,13 +26,11 @@ use serde_json::{Value, json};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
 pub use self::files::FileCounts;
+use self::leftovers::OptionalFile;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
 pub use self::settings::Settings;
 use crate::{RunSummary, VariantSearch};
-
-const PROTEINS_FILE: &str = "proteins.tsv";
-const VARIANTS_FILE: &str = "variants.tsv";
 
 /// What is kept of a query spectrum once it has been searched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -313,13 +311,13 @@ impl Identification {
             ("report.html", html::write),
             ("summary.json", |run, out| writeln!(out, "{}", run.to_json())),
         ];
-        let optional: [(bool, &str, Writer); 3] = [
+        let optional: [(bool, OptionalFile, Writer); 3] = [
             // The format has no way to say that nothing was found.
-            (self.identified().next().is_some(), "results.mzid", mzidentml::write),
-            (self.settings.fasta.is_some(), PROTEINS_FILE, tsv::proteins),
-            (self.variants.is_some(), VARIANTS_FILE, Self::write_variants),
+            (self.identified().next().is_some(), leftovers::MZID, mzidentml::write),
+            (self.settings.fasta.is_some(), leftovers::PROTEINS, tsv::proteins),
+            (self.variants.is_some(), leftovers::VARIANTS, Self::write_variants),
         ];
-        outputs.extend(optional.iter().filter(|it| it.0).map(|&(_, name, write)| (name, write)));
+        outputs.extend(optional.iter().filter(|it| it.0).map(|it| (it.1.name, it.2)));
         let draft = |(name, write): (&str, Writer)| {
             let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(name))?);
             write(self, &mut out)?;
@@ -333,10 +331,9 @@ impl Identification {
             let written = writing.into_iter().map(|it| it.join().expect("writing does not panic"));
             written.collect::<io::Result<_>>()
         })?;
-        // An earlier run's tables would pass for this one's.
-        for (is_written, name, _) in optional {
-            if !is_written && folder.join(name).exists() {
-                fs::remove_file(folder.join(name))?;
+        for (is_written, file, _) in optional {
+            if !is_written {
+                file.remove_if_ours(folder)?;
             }
         }
         drafts.into_iter().try_for_each(AtomicWriteFile::commit)

@@ -25,11 +25,10 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         };
         peptides.entry(psm.target.peptide).or_insert((number, parts));
     }
+    writeln!(out, "{}", super::leftovers::MZID.beginning)?;
     writeln!(
         out,
-        r#"<?xml version="1.0" encoding="UTF-8"?>
-<MzIdentML xmlns="http://psidev.info/psi/pi/mzIdentML/1.2" id="SpectraMesh" version="1.2.0">
-<cvList>
+        r#"<cvList>
 <cv id="PSI-MS" fullName="PSI-MS" uri="http://purl.obolibrary.org/obo/ms/psi-ms.obo"/>
 <cv id="UNIMOD" fullName="UNIMOD" uri="http://www.unimod.org/obo/unimod.obo"/>
 <cv id="UO" fullName="UNIT-ONTOLOGY" uri="http://purl.obolibrary.org/obo/uo.obo"/>
