@@ -4,6 +4,7 @@ These runs compare version 0.3.0 (124c1e1f) with 568d3f81. Each ran three times,
 No run came before them, and none was left out. [cost-of-fixes.md](cost-of-fixes.md) has the cost of earlier fixes.
 
 **No large cost showed, but these runs cannot rule out one of 14% in CPU and 40 ms in the 99th percentile.** The host was busy in two runs of the new code, and in none of the old.
+[A second sitting](#a-second-sitting-at-e03431c2), with later fixes, found slower withdrawals.
 
 ```sh
 cargo build --locked --profile quick -p spectramesh    # at each commit, so without link-time optimisation
@@ -71,3 +72,47 @@ A restart is timed from the start of the last process. Every run of `identify` f
 
 We did not measure the peak rate, overload, 2,000 labs, memory, restarts under load or with a large directory, restores, a mesh of both versions, or `identify --variants`.
 Fixes that came after 568d3f81 are not in these figures. Three runs prove little, and a rate that is held for 30 s misses rare pauses.
+
+## A second sitting, at e03431c2
+
+These runs compare 124c1e1f with e03431c2, on a fresh virtual machine of 32 cores (AMD EPYC, family 25, model 1). Each ran three times, by turns and with 0.3.0 first. No run came before them, and none was left out.
+The commands were those above, but the library and the script were those of e03431c2, and the script had `--labs 3 --restarts 1`. So compare these columns only with each other.
+
+**The slowest withdrawal took longer in every run, and a restarted follower took 0.1 s longer. No cost in CPU showed. We have no figures for the waits of searches.**
+We lost the reports of `bench mesh` by reading its whole output as JSON, which only the last line is. All six runs exited with 0, so none found a wrong answer. That does not say how many batches were good.
+
+Each cell has the three runs in their order, in seconds. A whole run is both commands, with the filling of their labs.
+
+| What was timed | Nodes of a lab | 124c1e1f | e03431c2 |
+|---|---|---|---|
+| A whole run | | 136, 122, 131 | 141, 142, 134 |
+| The machine's CPU time in it | | 1,002, 997, 931 | 945, 980, 1,010 |
+| How long its cores waited for the host, in all | | 2.5, 9.8, 1.3 | 1.5, 18.0, 11.4 |
+| `bench mesh`, from start to exit | | 67, 63, 64 | 63, 65, 64 |
+| A deposit of 100 spectra, median of 6 | 1 | 0.92, 0.46, 1.24 | 1.23, 1.19, 0.55 |
+| | 3 | 1.49, 0.74, 0.63 | 1.48, 0.77, 0.61 |
+| The slowest of those | 1 | 1.40, 0.61, 1.58 | 1.55, 1.57, 1.47 |
+| | 3 | 1.58, 1.26, 0.91 | 1.78, 1.64, 1.62 |
+| A withdrawal, median of 3 | 1 | 1.70, 0.87, 2.37 | 2.77, 2.88, 1.26 |
+| | 3 | 2.78, 1.67, 1.32 | 3.34, 1.79, 1.42 |
+| The slowest of those | 1 | 2.60, 1.09, 2.86 | **3.52, 3.57, 3.26** |
+| | 3 | 3.12, 2.38, 1.76 | **3.48, 3.56, 3.47** |
+| `deposit` of 300,000 spectra | 1 | 1.78, 1.80, 1.80 | 2.09, 1.80, 2.10 |
+| | 3 | 2.25, 2.76, 2.38 | 2.32, 2.39, 2.60 |
+| All nodes restarted, until a complete answer | 1 | 4.18, 4.12, 4.14 | 4.14, 4.63, 4.09 |
+| | 3 | 4.74, 4.31, 4.25 | 4.25, 4.45, 4.32 |
+| The same, until a receipt | 1 | 4.14, 4.19, 4.16 | 4.18, 4.65, 4.09 |
+| | 3 | 4.76, 4.61, 4.79 | 4.23, 4.66, 4.23 |
+| A follower restarted, until its `/healthz` passes | 1 | 1.69, 1.63, 1.70 | 1.80, 1.79, 1.95 |
+| | 3 | 1.82, 1.79, 1.80 | 1.91, 1.86, 1.93 |
+| The same for the leader | 1 | 3.26, 3.13, 3.10 | 3.18, 3.25, 3.20 |
+| | 3 | 3.20, 3.35, 3.11 | 2.89, 3.63, 2.91 |
+| `identify` of 20,000 spectra | 1 | 2.54, 2.81, 2.81 | 2.93, 2.91, 2.67 |
+
+Every run of `identify` found 19,749 spectra and 17,922 peptides.
+
+- **Withdrawals probably cost more.** The slowest took 3.26 to 3.57 s, against 1.09 to 3.12 s. The medians rose too, but their ranges overlap. We did not trace it.
+- **Deposits may.** By the medians, the large one took 16% longer at a lab of one, after 11% in the first sitting, and no longer at a lab of three. There, the slowest small one was slower in every run.
+- **The median CPU time went from 997 to 980 s,** with overlapping ranges. That speaks against the 14% above but does not rule it out, since this time includes filling and starting the meshes.
+
+Three runs prove little, and the host again took more from two runs of the new code. What the first sitting left out is still unmeasured, and so are the fixes after e03431c2.
