@@ -20,7 +20,7 @@ table = lambda name, peptides: "filename\tscan\tpeptide\tcharge\tprecursor_mz\tq
     f"{name}\t{scan}\t{peptide}\t2\t{spectrum_of(peptide)['precursor_mz']}\t0.001\n" for scan, peptide in enumerate(peptides, 1))
 monday, tuesday = peptides(1), peptides(2)
 
-with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 3) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     def wrong_entries(lab):
         """Tuesday's spectra that the lab holds, peak for peak, under another peptide."""
         await_count(mesh, f"lab-{lab:04}", len(listed(mesh, lab)))

@@ -15,7 +15,7 @@ def pepxml(runs):
     return '<?xml version="1.0" encoding="UTF-8"?>\n<msms_pipeline_analysis>\n' + "".join(one(*it) for it in runs.items()) + "</msms_pipeline_analysis>\n"
 
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log, runs = Path(scratch, "log"), {run: peptide_number(number) for number, run in enumerate(["Oelprobe", "Ölprobe", "HeLa_1ug", "HeLa_1µg"])}
     for run, peptide in runs.items():

@@ -10,7 +10,7 @@ from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import WRITERS
 
 deposits = {}
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     for number, name in enumerate(("control", "upgraded")):
         (folder := Path(scratch, name)).mkdir()
         log, put = Path(scratch, name + ".log"), lambda ending: (folder / f"{name}.{ending}").write_text(WRITERS[ending]([peptide_number(number)]))

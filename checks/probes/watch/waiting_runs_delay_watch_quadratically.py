@@ -9,7 +9,7 @@ from checks.harness.verdict import need, within
 from checks.probes.kits.watch_story import WRITERS
 
 written = {}
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     for count in (1000, 4000):
         (folder := Path(scratch, str(count))).mkdir()
         for number in range(count):

@@ -9,7 +9,7 @@ from checks.harness.spectra import library
 from checks.harness.users import answering, listed, start_watch
 from checks.harness.verdict import need, until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log = Path(scratch, "log")
     start_watch(mesh, folder, log, "--settle", 3)

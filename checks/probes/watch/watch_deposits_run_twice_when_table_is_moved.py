@@ -8,7 +8,7 @@ from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import listed, start_watch
 from checks.harness.verdict import need, until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log, peptides = Path(scratch, "log"), [peptide_number(number) for number in range(3)]
     table = lambda count: "scan\tpeptide\tq-value\n" + "".join(f"{scan}\t{peptides[scan]}\t0\n" for scan in range(count))

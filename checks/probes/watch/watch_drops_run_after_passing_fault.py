@@ -8,7 +8,7 @@ from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import listed, start_watch
 from checks.harness.verdict import until, within
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log, temporary = Path(scratch, "log"), Path(scratch, "tmp")
 

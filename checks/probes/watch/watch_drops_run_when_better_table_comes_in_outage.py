@@ -10,7 +10,7 @@ from checks.harness.users import listed, start_watch
 from checks.harness.verdict import until, within
 from checks.probes.kits.watch_story import WRITERS
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "finished")).mkdir()
     log, lab = Path(scratch, "log"), mesh.nodes("lab")[0]
     def put(name, first, count=4):

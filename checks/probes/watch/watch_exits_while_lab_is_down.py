@@ -8,7 +8,7 @@ from checks.harness.spectra import library
 from checks.harness.users import listed, start_watch
 from checks.harness.verdict import until, within
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (node,), log = mesh.nodes("lab"), Path(scratch, "log")
     for name in ("early", "late"):
         Path(scratch, name).mkdir()

@@ -9,7 +9,7 @@ from checks.harness.users import answering, hits_of, listed, start_watch
 from checks.harness.verdict import need
 
 STANDARDS = range(11)
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "folder")).mkdir()
     write = lambda name, *parts: (folder / name).write_text("".join(map(library, parts)))
     start_watch(mesh, folder, Path(scratch, "log"), "--settle", 1)

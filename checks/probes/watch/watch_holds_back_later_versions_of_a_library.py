@@ -9,7 +9,7 @@ from checks.harness.users import answering, hits_of, listed, start_watch
 from checks.harness.verdict import need
 
 SCENES = dict(control=(0, 60, 80, 100), small=(1000, 60, 80, 100), large=(2000, 600, 800, 1000))
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     def write(scene, version):
         numbers = range(SCENES[scene][0], SCENES[scene][0] + SCENES[scene][version])
         Path(scratch, scene, f"{scene}_v{version}.mgf").write_text(library(numbers))

@@ -9,7 +9,7 @@ from checks.harness.users import answering, hits_of, listed, start_watch
 from checks.harness.verdict import need
 
 SIZES = dict(control=90, medium=200, large=1000)
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     def write(scene, name, first, count):
         numbers = [10_000 * SIZES[scene] + it for it in (*range(11), *range(first, first + count))]
         Path(scratch, scene, f"{name}_{scene}.mgf").write_text(library(numbers))

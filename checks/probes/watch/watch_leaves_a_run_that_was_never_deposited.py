@@ -20,7 +20,7 @@ SCENES = dict(
     merged=({"e.mzML": mzml(e), "e.tsv": table(e, e)}, {"ef.mgf": WRITERS["mgf"](e + f), "ef.tsv": table(e + f, f)}, f[0]),
     library=({"g.mzML": mzml(g), "g.tsv": table(g, g)}, {"lib.mgf": library([*range(600, 660), *range(700, 740)])}, h[0]),
 )
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     write = lambda step: [Path(scratch, name, file).write_text(text) for name, scene in SCENES.items() for file, text in scene[step].items()]
     for name in SCENES:
         Path(scratch, name).mkdir()

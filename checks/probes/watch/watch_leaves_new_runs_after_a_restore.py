@@ -9,7 +9,7 @@ from checks.harness.spectra import library
 from checks.harness.users import answering, listed, start_watch
 from checks.harness.verdict import need
 
-with tempfile.TemporaryDirectory() as scratch:
+with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     folder, backup, watched, log = (Path(scratch, name) for name in ("mesh", "backup", "watched", "log"))
     folder.mkdir(), watched.mkdir()
     saved = lambda: {row["name"] for row in listed(mesh)}

@@ -8,7 +8,7 @@ from checks.harness.spectra import library, mgf, peptide_number
 from checks.harness.users import answering, hits_of, listed, start_watch
 from checks.harness.verdict import need, until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log = Path(scratch, "log")
     (folder / "qc.mgf").write_text(mgf(peptide_number(0), SCANS=1))

@@ -10,7 +10,7 @@ from checks.harness.spectra import library
 from checks.harness.users import start_watch
 from checks.harness.verdict import until, within
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "finished")).mkdir()
     (folder / "run7.mgf").write_text(library(range(20)))
     (folder / "run8.mgf").write_text(library(range(20, 40)))

@@ -18,7 +18,7 @@ def mzml(peptides):
     return "<mzML><run><spectrumList>\n" + "".join(one(scan, spectrum_of(it)) for scan, it in enumerate(peptides, 1)) + "</spectrumList></run></mzML>\n"
 
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log = Path(scratch, "log")
     # The control is renamed with its mzML, and so is known by its bytes.

@@ -11,7 +11,7 @@ from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import answering, hits_of, start_watch
 from checks.harness.verdict import need, until, within
 
-with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     lab, log = mesh.layout["labs"][0], Path(scratch, "log")
     start_watch(mesh, folder, log, "--settle", 1)

@@ -9,7 +9,7 @@ from checks.harness.spectra import library, peptide_number
 from checks.harness.users import hits_of, listed, start_watch
 from checks.harness.verdict import need, until, within
 
-with tempfile.TemporaryDirectory() as scratch:
+with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     folder, backup, log, runs = Path(scratch, "mesh"), Path(scratch, "backup"), Path(scratch, "log"), ("control", "run7")
     folder.mkdir()
     watch = lambda name: start_watch(mesh, Path(scratch, name), log, "--settle", 1)

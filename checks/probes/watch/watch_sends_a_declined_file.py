@@ -14,7 +14,7 @@ from checks.harness.spectra import library, peptide_number
 from checks.harness.users import await_count, held, hits_of, listed, start_watch
 from checks.harness.verdict import need, until, within
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "finished")).mkdir()
     need("a run is deposited", mesh.deposit(0, library(range(50)).encode(), "patient7.mgf") == 201)
     await_count(mesh, "lab-0000", 1)

@@ -9,7 +9,7 @@ from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import answering, hits_of, listed, start_watch
 from checks.harness.verdict import need, until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     def is_deposited_again(first, is_late, is_withdrawn):
         (folder := Path(scratch, f"runs{first}")).mkdir()
         log, away, before = Path(scratch, f"log{first}"), Path(scratch, f"away{first}"), len(listed(mesh))

@@ -16,7 +16,7 @@ def without_peaks(number):
 
 
 SCENES = dict(control=(0, 39), balanced=(1000, 40))
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     for scene, (first, empty) in SCENES.items():
         (folder := Path(scratch, scene)).mkdir()
         run = [peptide_number(first + it) for it in range(100)]

@@ -24,7 +24,7 @@ def write(path, peptides):
     path.write_text({".mzML": mzml(peptides), ".mgf": spectra, ".tsv": table}[path.suffix])
 
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log = Path(scratch, "log")
     monday, tuesday, control = ([peptide_number(10 * day + number) for number in range(4)] for day in range(3))

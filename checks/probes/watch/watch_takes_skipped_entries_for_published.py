@@ -10,7 +10,7 @@ from checks.harness.verdict import need
 from checks.probes.kits.watch_story import WRITERS
 
 SCENES = dict(control=0, skipped=1000)
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     for scene, first in SCENES.items():
         (folder := Path(scratch, scene)).mkdir()
         run = [peptide_number(first + it) for it in range(100)]
