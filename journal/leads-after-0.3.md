@@ -62,3 +62,13 @@ The first column gives the subject of the report that had the lead. A verdict "b
 
 On earlier schedules, the lab's simulation `no_confirmed_context_is_undone_or_lost` failed on about one seed in 3,000, with "a run has no deposit" or "a recorded deposit is on no disk".
 Those failures did not show again in 45,000 later seeds. Nobody has traced them, so we do not know that their cause is gone.
+
+## From the work on level 16
+
+None of these has been staged.
+
+- A node that is paused between staging and the second `MeanToReplace` in `save` may overrule a later keep, and erase a deposit with a receipt.
+- Retiring a kept deposit, or withdrawing it at a node of 0.3.0, may leave the lab's tag of removals as it was.
+- A lab's clock that leaps ahead during a withdrawal may make the watcher hold new runs until that date.
+- K36's fix weakens the probes `replacement_joins_as_a_second_lone_node` and `replace_with_a_wrong_name_adds_a_node`.
+- In one of the first upgrades from 0.3.0 under load, on very busy cores, a lab of three was `behind` for about ten seconds. It was not traced.

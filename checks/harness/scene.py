@@ -74,7 +74,7 @@ class Scene:
 @contextmanager
 def staged(*flags: object, folder: Path | str | None = None, binary: str = BINARY) -> Iterator[Scene]:
     """The flags are those of `spectramesh up`."""
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         home, scene = Path(folder or scratch), None
         up = subprocess.Popen(up_command(home, flags, binary), **QUIET)
         try:
