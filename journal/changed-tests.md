@@ -672,6 +672,11 @@ Again a tester who wrote none of a fix judged the tests that it changed. Most pr
 | The probes of P5 and Q2 | Aggregators lose their disks too, and half of the keepers keep running | As strict |
 | Four tests of `custody/removals.rs` | They meet the wait for keepers | As strict. Three also require the refusal |
 | The promise check | Exit 3 counts as done | Sound, since it is still held to the promises |
-| The audit's `Stage.admin` | Likewise | **Rejected.** It now takes 3 only while a gateway or aggregator is out. The audit has not been run since |
+| The audit's `Stage.admin` | Likewise | **Rejected.** It now takes 3 only while a gateway or aggregator is out. A second reader found that still loose, since one aggregator is enough. The audit has not been run since |
 | `after_batches`, and the page's tests of W3, W4, W6 and W7 | They pass over a question without peaks, and are no longer expected to fail | Accepted |
 | `a_lookup_obeys_a_guarded_labs_budget_and_access_list` | Its budget is two more than its setup has used | It failed in 9 of 136 runs on busy cores, since a search of the mesh's start was charged whenever the lab was asked. Making the test's own search free changed nothing |
+| The probe of K80 | It fails only if a removal that exited with 0 is undone | Sound. It fails before its fix |
+| The probe of V9 | It takes exit 3 | **Rejected,** since level 16 hid the bug. Its mesh is now founded by 0.3.0, with which the tester saw it fail before the fix |
+| `heal` in the keepers' tests | It waits for the exact keys | Stricter |
+| The probes of P26 and P14, and three that found their mesh with 0.3.0 | Level 16 had hidden their scenes | Sound. None now shows P14 at level 16 |
+| The simulation's contexts, twice more | A context whose every copy is lost is given again. One counts as lost if a stale copy outranks it | The first is sound. **The second is weaker,** and excuses H14 and S32 |

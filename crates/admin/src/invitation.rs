@@ -114,10 +114,10 @@ impl Invitation {
 }
 
 impl AdminFolder {
-    /// Whether it is one of this mesh's, and can still be used.
+    /// Whether it may still be waiting to be used. A restored folder may have no record of it.
     pub fn awaits(&self, invitation: &Invitation) -> anyhow::Result<bool> {
         let record = self.invitation_record(&Identity::from_pem(&invitation.guest.certificate)?)?;
-        Ok(record.is_some_and(|stub| stub.redeemed.is_none() && !stub.has_expired()))
+        Ok(record.is_none_or(|stub| stub.redeemed.is_none() && !stub.has_expired()))
     }
 
     /// `registrar` defaults to the settings', and so do `leaves` unless a `region` is given.
