@@ -42,6 +42,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [keepers.md](keepers.md) | Whom a restored directory waits for |
+| [level-of-a-new-mesh.md](level-of-a-new-mesh.md) | How a new mesh gets the newest level, and an old one does not |
 | [labs-that-go-back.md](labs-that-go-back.md) | Whom a lab waits for after a restore, and who keeps what it has lost |
 | [two-histories.md](two-histories.md) | Whose record keeps a number that was given twice, and when an operator must say |
 | [one-reading-for-a-number.md](one-reading-for-a-number.md) | How nodes tell two readings of a run apart, although these have one digest |

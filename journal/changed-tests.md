@@ -674,7 +674,7 @@ Again a tester who wrote none of a fix judged the tests that it changed. Most pr
 | The promise check | Exit 3 counts as done | Sound, since it is still held to the promises |
 | The audit's `Stage.admin` | Likewise | **Rejected.** It now takes 3 only while a gateway or aggregator is out. A second reader found that still loose, since one aggregator is enough. The audit has not been run since |
 | `after_batches`, and the page's tests of W3, W4, W6 and W7 | They pass over a question without peaks, and are no longer expected to fail | Accepted |
-| `a_lookup_obeys_a_guarded_labs_budget_and_access_list` | Its budget is two more than its setup has used | It failed in 9 of 136 runs on busy cores, since a search of the mesh's start was charged whenever the lab was asked. Making the test's own search free changed nothing |
+| `a_lookup_obeys_a_guarded_labs_budget_and_access_list` | Its budget is two more than its setup has used | As strict for look-ups, but **the old one was not shown to be wrong.** It failed in 9 of 136 runs on busy cores, and the charge that caused that is now [Q13](bugs/Q13-search-outside-a-labs-precursors-is-charged.md) |
 | The probe of K80 | It fails only if a removal that exited with 0 is undone | Sound. It fails before its fix |
 | The probe of V9 | It takes exit 3 | **Rejected,** since level 16 hid the bug. Its mesh is now founded by 0.3.0, with which the tester saw it fail before the fix |
 | `heal` in the keepers' tests | It waits for the exact keys | Stricter |

@@ -1,0 +1,17 @@
+# Q13: A search outside a lab's precursors is sometimes charged
+
+A test that failed now and then showed it, and an independent reader of that test's repair named it. It is open.
+
+## How it shows
+
+The access guide says that a batch costs nothing at a lab that has no precursor in its windows. In a new mesh on very busy cores, the lab's log showed such a search charged for its one spectrum, in about 6% of runs. We did not run that on 0.3.0.
+
+## Suspected cause
+
+`admit` in `search/lab/leaf_link.rs` charges whenever any spectrum reaches the lab. So the promise holds only while a gateway or a leaf can rule the lab out.
+
+## Tests
+
+None shows it at will. Searches just after each of 100 deposits, and searches while the directory was paused, were not charged.
+`a_lookup_obeys_a_guarded_labs_budget_and_access_list` showed it when 16 copies ran on three cores, until it [allowed for what its setup had used](../changed-tests.md#the-fixes-that-came-with-level-16).
+Trusting the researcher during that search did not end the failures, and we do not know why.
