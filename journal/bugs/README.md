@@ -507,6 +507,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q8 | [A withdrawal by number got a false 404 after a restore](Q8-withdrawal-of-a-saved-number-gets-404.md) |
 | Q12 | [After two restores, `--after` skipped a deposit of a lab that was cut off](Q12-after-trusts-an-unconfirmed-renumbered-lab.md) |
 | K94 | [`admin invite` overwrote an invitation that a restored folder had forgotten](K94-invite-overwrites-a-forgotten-invitation.md) |
+| V12 | [An administrator's command gave up at a replica of a minority](V12-command-gives-up-at-a-minority.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

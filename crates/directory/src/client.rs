@@ -44,6 +44,7 @@ const ASK_NEXT_AFTER: Duration = Duration::from_secs(3);
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
 /// until that fails. A call that gets no reply tries for 5 to 8 s before it returns `Unavailable`.
+/// An administrator's first tries a majority of the replicas.
 #[derive(Clone)]
 pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 
@@ -372,10 +373,15 @@ impl DirectoryClient {
 
     async fn call(&self, request: Request) -> Response {
         let started = Instant::now();
+        // A replica of a minority can use up all the time. A node's next call goes to another, but
+        // a command has no next call.
+        let is_command = self.0.endpoint.identity().role == net::Role::Admin;
+        let mut spare_tries = 0..if is_command { self.replicas().len() / 2 } else { 0 };
+        let mut may_go_on = || spare_tries.next().is_some() || started.elapsed() < GIVE_UP;
         loop {
             for _ in 0..self.replicas().len().max(1) {
                 match self.ask_preferred(&request).await {
-                    Err(failure) if failure.is_transient() && started.elapsed() < GIVE_UP => {}
+                    Err(failure) if failure.is_transient() && may_go_on() => {}
                     settled => return settled,
                 }
             }
