@@ -43,6 +43,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K95 | [Revoking a gateway can fail in a mesh that has just begun](K95-revocation-fails-in-a-new-mesh.md) |
+| K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
