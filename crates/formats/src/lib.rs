@@ -22,6 +22,7 @@
 mod acquisition;
 mod advice;
 mod decimal;
+mod expansion;
 mod fields;
 mod format;
 mod formula_guard;

@@ -2,6 +2,7 @@
 
 use std::io::{self, Cursor, Read};
 
+use crate::expansion::Expansion;
 use crate::input::{self, Input};
 use crate::problem::{Fault, FileError, Finding};
 
@@ -13,6 +14,7 @@ pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// Splits at LF, CRLF or a lone CR. It goes no further than a zero byte, which may hide any number of lines.
 pub(crate) struct Lines<'a> {
     input: Input<'a>,
+    pub expansion: Expansion,
     buffer: Vec<u8>,
     /// `buffer[start..end]` has been read from the input but not handed out.
     start: usize,
@@ -37,9 +39,12 @@ pub(crate) struct Line<'a> {
 
 impl<'a> Lines<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
-        let input = input::open(source).map_err(|fault| FileError::unreadable(file, fault))?;
+        let expansion = Expansion::default();
+        let input = input::open(source, expansion.clone())
+            .map_err(|fault| FileError::unreadable(file, fault))?;
         Ok(Self {
             input,
+            expansion,
             buffer: vec![0; BUFFER_BYTES],
             start: 0,
             end: 0,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use crate::acquisition::measure;
+use crate::expansion::Expansion;
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::mzml::Array;
@@ -38,6 +39,7 @@ impl<'a> MzXml<'a> {
 
     /// A scan is complete at its end tag, or where a scan inside it begins.
     fn next_scan(&mut self) -> Result<Option<Scan>, Fault> {
+        let expansion = self.elements.expansion.clone();
         loop {
             let complete = match (self.elements.next()?, &mut self.scan) {
                 (Step::Open(element), scan) if element.name() == "scan" => {
@@ -51,7 +53,7 @@ impl<'a> MzXml<'a> {
                     None
                 }
                 (Step::Close(_), Some(scan)) => {
-                    scan.close_element();
+                    scan.close_element(&expansion);
                     None
                 }
                 (Step::End, _) => return Ok(None),
@@ -182,7 +184,7 @@ impl Scan {
         }
     }
 
-    fn close_element(&mut self) {
+    fn close_element(&mut self, expansion: &Expansion) {
         let Record { precursor_mz, peaks, .. } = &mut self.record;
         let outcome = match self.content.take() {
             None => return,
@@ -191,13 +193,13 @@ impl Scan {
             }
             // ReAdW writes one pair of zeros for a scan without peaks.
             Some(_) if self.announced == Some(0) => Ok(()),
-            Some(Content::Pairs(array)) => array.decode().map(|pairs| {
+            Some(Content::Pairs(array)) => array.decode(expansion).map(|pairs| {
                 peaks.mz = pairs.iter().copied().step_by(2).collect();
                 peaks.intensity = pairs.iter().copied().skip(1).step_by(2).collect();
             }),
-            Some(Content::Mz(array)) => array.decode().map(|values| peaks.mz = values),
+            Some(Content::Mz(array)) => array.decode(expansion).map(|values| peaks.mz = values),
             Some(Content::Intensity(array)) => {
-                array.decode().map(|values| peaks.intensity = values)
+                array.decode(expansion).map(|values| peaks.intensity = values)
             }
         };
         self.record.note(outcome, None);

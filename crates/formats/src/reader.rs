@@ -167,7 +167,7 @@ impl<'a> Records<'a> {
             Format::MzMl => Box::new(mzml::MzMl::new(lines)),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines)),
             Format::Blib | Format::Dlib => {
-                let library = sqlite::Library::open(lines.into_input(), file, scratch, readers)?;
+                let library = sqlite::Library::open(lines, file, scratch, readers)?;
                 format = library.format();
                 Box::new(library)
             }

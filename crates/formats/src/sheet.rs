@@ -14,6 +14,8 @@ use crate::transcoding::decode;
 /// Room for a title and remarks.
 const MAX_LINES_ABOVE_HEADER: usize = 100;
 const MAX_ROW_BYTES: usize = 8 << 20;
+/// Each takes up to 50 bytes, even if it is empty. A spreadsheet has 16,384.
+const MAX_CELLS: usize = 100_000;
 const MAX_ROUGH_CELLS: usize = 1000;
 const DELIMITERS: [u8; 3] = *b"\t,;";
 const BLANKS: [&str; 7] = ["", "null", "NULL", "NA", "nan", "NaN", "#N/A"];
@@ -32,7 +34,8 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn of(line: &[u8], delimiter: u8) -> Self {
-        let cells = builder(delimiter).from_reader(line).into_byte_records().next();
+        let end = memchr::memchr_iter(delimiter, line).nth(MAX_CELLS).unwrap_or(line.len());
+        let cells = builder(delimiter).from_reader(&line[..end]).into_byte_records().next();
         Self::of_cells(&cells.and_then(Result::ok).unwrap_or_default())
     }
 
@@ -107,6 +110,8 @@ impl<'a> Sheet<'a> {
             for delimiter in DELIMITERS {
                 let header = Header::of(text, delimiter);
                 if is_header(&header) {
+                    let stop = |fault| Finding::between_entries(fault, Some(line.number));
+                    add_cells(0, text, delimiter).map_err(stop)?;
                     // Percolator's list of proteins runs on past the last column.
                     let last = header.folded.last();
                     let runs_on = last.is_some_and(|it| it.starts_with("protein"));
@@ -115,7 +120,9 @@ impl<'a> Sheet<'a> {
                     let feed = Feed {
                         lines,
                         line: Cursor::default(),
+                        delimiter,
                         row_bytes: 0,
+                        row_cells: 0,
                         is_cut: false,
                         bare_width: None,
                     };
@@ -162,7 +169,8 @@ impl<'a> Sheet<'a> {
     /// Any other header is fatal, since the rows below it would be read by the wrong columns.
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Finding> {
         loop {
-            self.reader.get_mut().row_bytes = 0;
+            let feed = self.reader.get_mut();
+            (feed.row_bytes, feed.row_cells) = (0, 0);
             let outcome = self.reader.read_byte_record(&mut self.record);
             let line = self.reader.get_ref().lines.number();
             let stop = |fault| Finding::between_entries(fault, Some(line));
@@ -277,11 +285,22 @@ fn builder(delimiter: u8) -> ReaderBuilder {
     builder
 }
 
+/// The most cells that a row can have once this line is added to the `earlier` ones.
+fn add_cells(earlier: usize, line: &[u8], delimiter: u8) -> Result<usize, Fault> {
+    match earlier + memchr::memchr_iter(delimiter, line).count() + 1 {
+        cells @ ..=MAX_CELLS => Ok(cells),
+        _ if earlier > 0 => Err(Fault::Io(UNCLOSED_QUOTE.into())),
+        _ => Err(Fault::Excess(format!("there is a row of over {MAX_CELLS} cells"))),
+    }
+}
+
 /// Hands over one line at a time, so that a row's line is known and its length bounded.
 struct Feed<'a> {
     lines: Lines<'a>,
     line: Cursor<Vec<u8>>,
+    delimiter: u8,
     row_bytes: usize,
+    row_cells: usize,
     is_cut: bool,
     /// The header's, if a line that is as wide is a whole row whatever its quotes.
     bare_width: Option<usize>,
@@ -309,6 +328,8 @@ impl Read for Feed<'_> {
         if self.line.fill_buf()?.is_empty() {
             let line = self.lines.next().map_err(|stop| io::Error::other(stop.fault))?;
             let Some(line) = line else { return Ok(0) };
+            self.row_cells = add_cells(self.row_cells, line.untrimmed, self.delimiter)
+                .map_err(io::Error::other)?;
             let width = self.bare_width.filter(|_| self.row_bytes == 0);
             let mended = width.and_then(|width| with_stray_quotes_as_text(line.untrimmed, width));
             self.row_bytes += line.untrimmed.len();

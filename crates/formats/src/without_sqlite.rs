@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use crate::Format;
-use crate::input::Input;
+use crate::lines::Lines;
 use crate::problem::{FileError, Finding};
 use crate::readers::Readers;
 use crate::record::{Parser, Record};
@@ -11,7 +11,7 @@ use crate::record::{Parser, Record};
 pub(crate) enum Library {}
 
 impl Library {
-    pub fn open(_: Input<'_>, file: &str, _: Option<&Path>, _: Readers) -> Result<Self, FileError> {
+    pub fn open(_: Lines<'_>, file: &str, _: Option<&Path>, _: Readers) -> Result<Self, FileError> {
         let reason = "the page cannot read an SQLite library; use `spectramesh search`".to_owned();
         Err(FileError::Unreadable { file: file.to_owned(), reason })
     }

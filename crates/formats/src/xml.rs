@@ -7,6 +7,7 @@ use std::str::FromStr;
 use quick_xml::events::{BytesEnd, BytesStart, Event};
 use quick_xml::{Error, Reader, XmlVersion};
 
+use crate::expansion::Expansion;
 use crate::input::Input;
 use crate::lines::Lines;
 use crate::problem::Fault;
@@ -21,6 +22,7 @@ const MAX_NAME_BYTES: usize = 256;
 
 pub(crate) struct Elements<'a> {
     reader: Reader<BufReader<Tracked<'a>>>,
+    pub expansion: Expansion,
     buffer: Vec<u8>,
     depth: usize,
     /// Of the last document, where several were joined.
@@ -41,7 +43,7 @@ pub(crate) struct Closing<'a>(BytesEnd<'a>);
 
 impl<'a> Elements<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        let input = lines.into_input();
+        let (expansion, input) = (lines.expansion.clone(), lines.into_input());
         let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false };
         // The parser insists on UTF-8, but many files are Latin-1.
         let text = Tracked { text: Transcoded::new(rationed), offset: 0, last_end_tag: 0 };
@@ -49,10 +51,11 @@ impl<'a> Elements<'a> {
         reader.config_mut().expand_empty_elements = true;
         // Some converters leave the `&` of a file's path unescaped.
         reader.config_mut().allow_dangling_amp = true;
-        Self { reader, buffer: Vec::new(), depth: 0, has_root: false }
+        Self { reader, expansion, buffer: Vec::new(), depth: 0, has_root: false }
     }
 
     pub fn next(&mut self) -> Result<Step<'_>, Fault> {
+        self.expansion.check_decoded()?;
         self.buffer.clear();
         self.reader.get_mut().get_mut().text.input.allowance = MAX_EVENT_BYTES;
         match self.reader.read_event_into(&mut self.buffer) {

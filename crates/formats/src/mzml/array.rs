@@ -6,6 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 
 use super::numpress::Numpress;
+use crate::expansion::Expansion;
 use crate::problem::{Fault, MAX_PEAKS};
 
 const MAX_BYTES: usize = MAX_PEAKS * size_of::<f64>();
@@ -92,15 +93,15 @@ impl Array {
         Ok(())
     }
 
-    pub fn decode(mut self) -> Result<Vec<f64>, Fault> {
+    pub fn decode(mut self, expansion: &Expansion) -> Result<Vec<f64>, Fault> {
         while self.base64.pop_if(|byte| *byte == b'=').is_some() {}
         let bytes = STANDARD_NO_PAD.decode(&self.base64).or_else(|_| {
             // Rarely, it is wrapped into lines.
             self.base64.retain(|byte| !byte.is_ascii_whitespace());
             STANDARD_NO_PAD.decode(&self.base64)
         });
-        let mut bytes =
-            self.decompress(bytes.map_err(|error| damaged(format!("base64: {error}")))?)?;
+        let mut bytes = self
+            .decompress(bytes.map_err(|error| damaged(format!("base64: {error}")))?, expansion)?;
         if self.big_endian {
             bytes.chunks_exact_mut(self.width()).for_each(<[u8]>::reverse);
         }
@@ -121,13 +122,17 @@ impl Array {
         if matches!(self.number, Some(Number::F32 | Number::I32)) { 4 } else { 8 }
     }
 
-    fn decompress(&self, bytes: Vec<u8>) -> Result<Vec<u8>, Fault> {
+    fn decompress(&self, bytes: Vec<u8>, expansion: &Expansion) -> Result<Vec<u8>, Fault> {
         match self.compression {
             _ if bytes.is_empty() => Ok(bytes),
             None => Ok(bytes),
-            Some(Compression::Zlib) => expand(flate2::bufread::ZlibDecoder::new(&bytes[..])),
-            Some(Compression::Zstd) => expand_zstd(&bytes),
-            Some(Compression::ShuffledZstd) => Ok(unshuffle(&expand_zstd(&bytes)?, self.width())),
+            Some(Compression::Zlib) => {
+                expand(flate2::bufread::ZlibDecoder::new(&bytes[..]), expansion)
+            }
+            Some(Compression::Zstd) => expand_zstd(&bytes, expansion),
+            Some(Compression::ShuffledZstd) => {
+                Ok(unshuffle(&expand_zstd(&bytes, expansion)?, self.width()))
+            }
             Some(Compression::Unsupported) => {
                 Err(damaged("its compression is not supported; convert the file with zlib"))
             }
@@ -139,16 +144,18 @@ fn damaged(reason: impl ToString) -> Fault {
     Fault::Array(reason.to_string())
 }
 
-fn expand(decoder: impl Read) -> Result<Vec<u8>, Fault> {
+fn expand(decoder: impl Read, expansion: &Expansion) -> Result<Vec<u8>, Fault> {
     let mut bytes = Vec::new();
-    decoder.take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(damaged)?;
+    let outcome = decoder.take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes);
+    expansion.add_decoded(bytes.len());
+    outcome.map_err(damaged)?;
     if bytes.len() > MAX_BYTES { Err(Fault::TooManyPeaks) } else { Ok(bytes) }
 }
 
-fn expand_zstd(bytes: &[u8]) -> Result<Vec<u8>, Fault> {
+fn expand_zstd(bytes: &[u8], expansion: &Expansion) -> Result<Vec<u8>, Fault> {
     let mut decoder = zstd::Decoder::with_buffer(bytes).map_err(damaged)?;
     decoder.window_log_max(MAX_BYTES.ilog2() + 2).map_err(damaged)?;
-    expand(decoder)
+    expand(decoder, expansion)
 }
 
 fn unshuffle(bytes: &[u8], width: usize) -> Vec<u8> {

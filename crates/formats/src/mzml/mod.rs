@@ -11,6 +11,7 @@ pub(crate) use self::array::Array;
 use self::array::Quantity;
 use self::instruments::Instruments;
 use crate::acquisition::measure;
+use crate::expansion::Expansion;
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::problem::{Fault, Finding};
@@ -78,12 +79,13 @@ impl<'a> MzMl<'a> {
     }
 
     fn read_spectrum(&mut self, scan: &mut Scan) -> Result<(), Fault> {
+        let expansion = self.elements.expansion.clone();
         loop {
             match self.elements.next()? {
                 Step::Open(element) => scan.open_element(&element, &self.groups)?,
                 Step::Text(text) => scan.add_text(&text),
                 Step::Close(end) if end.name() == "spectrum" => return Ok(()),
-                Step::Close(end) => scan.close_element(end.name()),
+                Step::Close(end) => scan.close_element(end.name(), &expansion),
                 Step::Other => {}
                 Step::End => return Err(Fault::CutOff),
             }
@@ -227,7 +229,7 @@ impl Scan {
         }
     }
 
-    fn close_element(&mut self, name: &str) {
+    fn close_element(&mut self, name: &str, expansion: &Expansion) {
         self.in_selected_ion &= name != "selectedIon";
         let Some(array) = self.array.take_if(|_| name == "binaryDataArray") else { return };
         let values = match array.quantity {
@@ -235,7 +237,7 @@ impl Scan {
             Some(Quantity::Intensity) => &mut self.record.peaks.intensity,
             None => return,
         };
-        let outcome = array.decode().map(|decoded| *values = decoded);
+        let outcome = array.decode(expansion).map(|decoded| *values = decoded);
         self.record.note(outcome, None);
     }
 

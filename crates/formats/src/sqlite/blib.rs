@@ -1,9 +1,9 @@
 //! BiblioSpec's libraries, which Skyline builds.
 
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OptionalExtension, Row};
+use rusqlite::{Connection, Row};
 
-use super::{Peaks, Plain, Schema, begin_record, least, numbers, text};
+use super::{Database, Peaks, Plain, Schema, begin_record, least, numbers, text};
 use crate::Format;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
@@ -30,7 +30,7 @@ pub(super) const SCHEMA: Schema = Schema {
 };
 
 fn read(
-    database: &Connection,
+    database: &Database,
     tables: &[&str],
     row: &Row<'_>,
     readers: Readers,
@@ -65,28 +65,26 @@ pub(super) fn has_other_proteins(database: &Connection, table: &str) -> bool {
     database.prepare(&format!("SELECT {columns} FROM {table}")).is_err()
 }
 
-fn proteins(database: &Connection, id: i64) -> rusqlite::Result<Proteins> {
-    let mut listed = database.prepare_cached(
+fn proteins(database: &Database, id: i64) -> rusqlite::Result<Proteins> {
+    let listed =
         "SELECT accession FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins
          LEFT JOIN Proteins INDEXED BY by_spectrum_Proteins ON Proteins.id = +ProteinId
-         WHERE RefSpectraId = ?1 LIMIT 1024",
-    )?;
-    least(listed.query_map([id], |row| {
-        Ok(Proteins::in_library(text(row, 0)?.as_bytes(), Readers::Current))
-    })?)
+         WHERE RefSpectraId = ?1 LIMIT 1024";
+    let verdict =
+        |row: &Row<'_>| Ok(Proteins::in_library(text(row, 0)?.as_bytes(), Readers::Current));
+    database.rows(listed, [id], verdict).map(least)
 }
 
 /// BiblioSpec compresses an array only where that shrinks it, but other writers always do.
 fn peaks(
-    database: &Connection,
+    database: &Database,
     id: i64,
     count: Option<usize>,
     plain: Plain,
 ) -> rusqlite::Result<Result<Peaks, Fault>> {
-    let mut arrays = database.prepare_cached(
+    let arrays =
         "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
-         WHERE RefSpectraID = ?1",
-    )?;
+         WHERE RefSpectraID = ?1 LIMIT 1";
     let decode = |row: &Row<'_>| {
         let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
         if has_zeroed_page(mz) || has_zeroed_page(intensity) {
@@ -96,22 +94,20 @@ fn peaks(
         }
         Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
             let single = |bytes| f32::from_le_bytes(bytes).into();
-            numbers(mz, count, plain, f64::from_le_bytes)
-                .zip(numbers(intensity, count, plain, single))
+            numbers(mz, count, plain, &database.expansion, f64::from_le_bytes)
+                .zip(numbers(intensity, count, plain, &database.expansion, single))
                 .map(Ok)
         }))
     };
-    let peaks = arrays.query_row([id], decode).optional()?.flatten();
+    let peaks = database.rows(arrays, [id], decode)?.pop().flatten();
     Ok(peaks.unwrap_or_else(|| Err(Fault::Array("it is missing, or does not fit numPeaks".into()))))
 }
 
 /// `peptideModSeq` may round a mass to one decimal. This table has it in full.
-fn modifications(database: &Connection, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
-    let mut listed = database.prepare_cached(
-        "SELECT position, mass FROM Modifications INDEXED BY by_spectrum_Modifications
-         WHERE RefSpectraID = ?1 LIMIT 1024",
-    )?;
-    listed.query_map([id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))?.collect()
+fn modifications(database: &Database, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
+    let listed = "SELECT position, mass FROM Modifications INDEXED BY by_spectrum_Modifications
+         WHERE RefSpectraID = ?1 LIMIT 1024";
+    database.rows(listed, [id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))
 }
 
 /// BiblioSpec would have compressed an array that really had so many zeros.

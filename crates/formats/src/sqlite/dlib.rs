@@ -1,8 +1,9 @@
 //! EncyclopeDIA's libraries, `.dlib` and `.elib` alike.
 
-use rusqlite::{Connection, Row};
+use rusqlite::Row;
 
-use super::{Peaks, Plain, Schema, begin_record, least, numbers, text};
+use super::{Database, Peaks, Plain, Schema, begin_record, least, numbers, text};
+use crate::expansion::Expansion;
 use crate::peptide::{Peptide, PeptideError, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
 use crate::proteins::Proteins;
@@ -21,13 +22,14 @@ pub(super) const SCHEMA: Schema = Schema {
 };
 
 fn read(
-    database: &Connection,
+    database: &Database,
     tables: &[&str],
     row: &Row<'_>,
     readers: Readers,
 ) -> rusqlite::Result<Record> {
     let (mut record, notation) = begin_record(row)?;
-    let outcome = peaks(row)?.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
+    let outcome = peaks(row, &database.expansion)?
+        .map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
     let misfit = || Fault::Array("it is damaged, or does not fit MassEncodedLength".into());
     record.note(outcome.ok_or_else(misfit), None);
     if !notation.is_empty() {
@@ -50,15 +52,16 @@ fn peptide(notation: &str) -> Result<Peptide, PeptideError> {
     }
 }
 
-fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
+fn peaks(row: &Row<'_>, expansion: &Expansion) -> rusqlite::Result<Option<Peaks>> {
     let count = text(row, 5)?.parse().ok().map(|bytes: usize| bytes / size_of::<f64>());
     let (mz, intensity) = (row.get_ref(6)?, row.get_ref(7)?);
     Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
         let single = |bytes| f32::from_be_bytes(bytes).into();
-        numbers(mz, count, Plain::Never, f64::from_be_bytes).zip(numbers(
+        numbers(mz, count, Plain::Never, expansion, f64::from_be_bytes).zip(numbers(
             intensity,
             count,
             Plain::Never,
+            expansion,
             single,
         ))
     }))
@@ -66,19 +69,19 @@ fn peaks(row: &Row<'_>) -> rusqlite::Result<Option<Peaks>> {
 
 /// Predictors leave `isDecoy` false for every protein, so the accession counts too.
 fn proteins(
-    database: &Connection,
+    database: &Database,
     sequence: &str,
     readers: Readers,
     unclear_mark: &mut Option<Fault>,
 ) -> rusqlite::Result<Proteins> {
-    let mut listed = database.prepare_cached(
-        "SELECT * FROM peptidetoprotein INDEXED BY by_spectrum_peptidetoprotein
-         WHERE PeptideSeq = ?1 LIMIT 1024",
-    )?;
+    let query = "SELECT * FROM peptidetoprotein INDEXED BY by_spectrum_peptidetoprotein
+         WHERE PeptideSeq = ?1 LIMIT 1024";
+    let listed = database.connection.prepare_cached(query)?;
     let mark = listed.column_index("isDecoy")?;
     let accession =
         listed.column_index("ProteinAccession").ok().filter(|_| readers == Readers::Current);
-    let verdicts = listed.query_map([sequence], |row| {
+    drop(listed);
+    let verdicts = database.rows(query, [sequence], |row| {
         let is_marked = fields::marks_a_decoy(text(row, mark)?.as_bytes(), readers);
         let is_marked = is_marked.map_err(|fault| *unclear_mark = Some(fault));
         Ok(match accession {
@@ -87,5 +90,5 @@ fn proteins(
             None => Proteins::Target,
         })
     })?;
-    least(verdicts)
+    Ok(least(verdicts))
 }

@@ -5,6 +5,7 @@
 
 mod blib;
 mod dlib;
+mod metered;
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -16,10 +17,13 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, Row};
 use tempfile::{TempDir, TempPath};
 
+use self::metered::Database;
 use crate::Format;
 use crate::advice::SQLITE_MAGIC;
+use crate::expansion::Expansion;
 use crate::fields::{self, Charge};
 use crate::input::Input;
+use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::proteins::Proteins;
 use crate::readers::Readers;
@@ -32,6 +36,10 @@ const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
 /// Enough to load a schema of thousands of tables. One whose pages run in a circle has no end.
 const MAX_SCHEMA_STEPS: i32 = 50_000;
 const MAX_STATEMENT_BYTES: i32 = 64 << 10;
+/// A library's has a few kilobytes. Parsed, it may take 34 times as much.
+const MAX_SCHEMA_BYTES: i32 = 1 << 20;
+/// Enough for the statements that read the schema as text.
+const SHORT_STATEMENT_BYTES: i32 = 200;
 
 /// How one kind of library lays out its entries.
 struct Schema {
@@ -43,11 +51,11 @@ struct Schema {
     /// The row after a given one. It begins with the columns that [`begin_record`] reads.
     next_row: &'static str,
     /// It is told which of `looked_up` exist.
-    read: fn(&Connection, &[&str], &Row<'_>, Readers) -> rusqlite::Result<Record>,
+    read: fn(&Database, &[&str], &Row<'_>, Readers) -> rusqlite::Result<Record>,
 }
 
 pub(crate) struct Library {
-    database: Connection,
+    database: Database,
     schema: &'static Schema,
     tables: Vec<&'static str>,
     last_row: i64,
@@ -84,7 +92,7 @@ fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Locat
 
 impl Library {
     pub fn open(
-        input: Input<'_>,
+        lines: Lines<'_>,
         file: &str,
         scratch: Option<&Path>,
         readers: Readers,
@@ -95,10 +103,12 @@ impl Library {
             FileError::Disk { file: file.to_owned(), reason }
         };
         let (copy, mut database, location) = empty_database(scratch).map_err(no_room)?;
-        copy_whole(input, &copy, readers).map_err(|fault| FileError::unreadable(file, fault))?;
+        let expansion = lines.expansion.clone();
+        copy_whole(lines.into_input(), &copy, readers)
+            .map_err(|fault| FileError::unreadable(file, fault))?;
 
         let unreadable = |error| FileError::unreadable(file, damaged(error));
-        distrust(&mut database).map_err(unreadable)?;
+        distrust(&mut database).map_err(|fault| FileError::unreadable(file, fault))?;
         let has = |table| is_plain_table(&database, table).map_err(unreadable);
         for schema in [&blib::SCHEMA, &dlib::SCHEMA] {
             if !schema
@@ -125,7 +135,7 @@ impl Library {
                 }
             }
             return Ok(Self {
-                database,
+                database: Database { connection: database, expansion },
                 schema,
                 tables,
                 last_row: i64::MIN,
@@ -141,18 +151,16 @@ impl Library {
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
-        let mut spectra = self.database.prepare_cached(self.schema.next_row)?;
-        let mut rows = spectra.query([self.last_row])?;
-        let Some(row) = rows.next()? else { return Ok(None) };
-        let row_number = row.get(0)?;
-        // In a damaged tree the rows may run in a circle.
-        if row_number <= std::mem::replace(&mut self.last_row, row_number) {
-            return Err(rusqlite::Error::InvalidQuery);
-        }
-        Ok(Some(Record {
-            index,
-            ..(self.schema.read)(&self.database, &self.tables, row, self.readers)?
-        }))
+        let Self { database, schema, tables, last_row, readers, .. } = self;
+        let mut records = database.rows(schema.next_row, [*last_row], |row| {
+            let row_number = row.get(0)?;
+            // In a damaged tree the rows may run in a circle.
+            if row_number <= std::mem::replace(last_row, row_number) {
+                return Err(rusqlite::Error::InvalidQuery);
+            }
+            Ok(Record { index, ..(schema.read)(database, tables, row, *readers)? })
+        })?;
+        Ok(records.pop())
     }
 }
 
@@ -173,15 +181,17 @@ fn begin_record(row: &Row<'_>) -> rusqlite::Result<(Record, String)> {
 }
 
 /// What all the proteins of an entry make it.
-fn least(verdicts: impl Iterator<Item = rusqlite::Result<Proteins>>) -> rusqlite::Result<Proteins> {
-    Ok(verdicts.collect::<Result<Vec<_>, _>>()?.into_iter().min().unwrap_or(Proteins::Target))
+fn least(verdicts: Vec<Proteins>) -> Proteins {
+    verdicts.into_iter().min().unwrap_or(Proteins::Target)
 }
 
 type Peaks = (Vec<f64>, Vec<f64>);
 
 impl Parser for Library {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
-        self.read_record(index).map_err(|error| Finding::between_entries(damaged(error), None))
+        let record = self.read_record(index).map_err(damaged);
+        let record = self.database.expansion.check_decoded().and(record);
+        record.map_err(|fault| Finding::between_entries(fault, None))
     }
 }
 
@@ -227,8 +237,30 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result
     }
 }
 
-/// What SQLite advises for a database from an unknown source.
-fn distrust(database: &mut Connection) -> rusqlite::Result<()> {
+/// Loads the schema within bounds of time and memory.
+fn distrust(database: &mut Connection) -> Result<(), Fault> {
+    database.progress_handler(MAX_SCHEMA_STEPS, Some(|| true)).map_err(damaged)?;
+    if schema_bytes(database).map_err(damaged)? > MAX_SCHEMA_BYTES.into() {
+        let most = MAX_SCHEMA_BYTES >> 20;
+        return Err(Fault::Excess(format!("the database's schema has over {most} MiB")));
+    }
+    load_schema(database).map_err(damaged)?;
+    database.progress_handler(0, None::<fn() -> bool>).map_err(damaged)
+}
+
+/// SQLite parses the whole schema before any query. Here it passes over all but the shortest
+/// statements, and then forgets those.
+fn schema_bytes(database: &Connection) -> rusqlite::Result<f64> {
+    database.set_limit(Limit::SQLITE_LIMIT_LENGTH, 2 * MAX_STATEMENT_BYTES)?;
+    database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, SHORT_STATEMENT_BYTES)?;
+    database.execute_batch("PRAGMA cell_size_check = ON; PRAGMA writable_schema = ON")?;
+    let query = "SELECT total(octet_length(sql)) FROM sqlite_schema";
+    let bytes = database.query_row(query, [], |row| row.get(0))?;
+    database.execute_batch("PRAGMA writable_schema = RESET").map(|()| bytes)
+}
+
+/// With what SQLite advises for a database from an unknown source.
+fn load_schema(database: &Connection) -> rusqlite::Result<()> {
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false)?;
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
@@ -237,13 +269,11 @@ fn distrust(database: &mut Connection) -> rusqlite::Result<()> {
     database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_STATEMENT_BYTES)?;
     // The check opens every index, also one that its writer sorted in a way of its own.
     database.collation_needed(|database, name| database.create_collation(name, str::cmp))?;
-    database.progress_handler(MAX_SCHEMA_STEPS, Some(|| true))?;
     database.execute_batch(
-        "PRAGMA cell_size_check = ON; PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
+        "PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
          PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY;
          PRAGMA ignore_check_constraints = ON; SELECT 1 FROM sqlite_schema WHERE 0",
-    )?;
-    database.progress_handler(0, None::<fn() -> bool>)
+    )
 }
 
 /// Asks SQLite's own check. A query passes over the rows that a damaged page has lost.
@@ -307,12 +337,14 @@ fn numbers<const WIDTH: usize>(
     array: ValueRef<'_>,
     count: usize,
     plain: Plain,
+    expansion: &Expansion,
     read: fn([u8; WIDTH]) -> f64,
 ) -> Option<Vec<f64>> {
     let stored = array.as_bytes_or_null().ok()?.unwrap_or_default();
     let mut expanded = Vec::new();
     let decoder = flate2::bufread::ZlibDecoder::new(stored);
     let outcome = decoder.take((count * WIDTH) as u64 + 1).read_to_end(&mut expanded);
+    expansion.add_decoded(expanded.len());
     let fits = expanded.len() == count * WIDTH || plain == Plain::IfNotZlib;
     let bytes = if outcome.is_ok() && !stored.is_empty() && fits {
         &expanded

@@ -12,6 +12,7 @@ mod decoys;
 mod dialects;
 mod doubtful_readings;
 mod engines;
+mod expansion;
 mod false_matches;
 mod identifications;
 mod invariants;
