@@ -46,10 +46,10 @@ impl Leaf {
 }
 
 fn costly_request(id: u64) -> Down {
-    request(id, 500.0)
+    request(id, 500.0, 200)
 }
 
-fn request(id: u64, precursor_da: f64) -> Down {
+fn request(id: u64, precursor_da: f64, spectra: usize) -> Down {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     let options =
         SearchOptions { precursor: PrecursorTolerance::Da(precursor_da), ..Default::default() };
@@ -60,14 +60,15 @@ fn request(id: u64, precursor_da: f64) -> Down {
         word: Default::default(),
         params: BatchParams { options, researcher: "r".into(), ..BatchParams::default() }.into(),
         targets: [Target::new(LabId(0), 0, Pin { deposits: 1, retired: 0, after: 0 })].into(),
-        entries: QuerySubset::all(Arc::new(PackedBatch::new(&vec![query; 200]))),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&vec![query; spectra]))),
     })
 }
 
 #[test]
 fn only_the_cancelled_request_is_cancelled_at_the_lab() {
     let mut leaf = Leaf::new();
-    let [_, second] = [7, 8].map(|id| leaf.hear(costly_request(id))[0].1);
+    // Both fit the lab's window.
+    let [_, second] = [7, 8].map(|id| leaf.hear(request(id, 500.0, 100))[0].1);
     assert_eq!(leaf.hear(Down::Cancel(8)), [("cancel", second)]);
 }
 
@@ -93,5 +94,5 @@ fn costly_requests_leave_a_lab_room_for_an_ordinary_one() {
     (0..1100)
         .for_each(|id| leaf.relay.handle_parent_message(leaf.parent, costly_request(id), leaf.now));
     leaf.sent_to_lab();
-    assert!(matches!(leaf.hear(request(2000, 0.01))[..], [("ask", _)]));
+    assert!(matches!(leaf.hear(request(2000, 0.01, 200))[..], [("ask", _)]));
 }
