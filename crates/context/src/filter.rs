@@ -1,6 +1,6 @@
 //! Which deposits a researcher wants searched.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,25 +37,24 @@ impl ContextFilter {
         self.0.is_empty()
     }
 
-    /// Says of each context whether the filter keeps it. A lab has few distinct values, and each is
-    /// judged once.
-    pub fn test<'a>(&self) -> impl FnMut(&'a DepositContext) -> bool {
-        let mut fields =
-            Vec::from_iter(self.0.chunk_by(|one, next| one.0 == next.0).map(|values| {
-                let wanted = Vec::from_iter(values.iter().flat_map(|(field, it)| keys(*field, it)));
-                (values[0].0, wanted, HashMap::new())
-            }));
+    pub fn byte_count(&self) -> usize {
+        self.0.iter().map(|(_, value)| value.len()).sum()
+    }
+
+    /// Each named field, with the keys of which a deposit needs one.
+    pub(crate) fn wanted(&self) -> impl Iterator<Item = (Field, HashSet<String>)> {
+        self.0.chunk_by(|one, next| one.0 == next.0).map(|values| {
+            (values[0].0, values.iter().flat_map(|(field, it)| keys(*field, it)).collect())
+        })
+    }
+
+    /// Says of each context whether the filter keeps it.
+    pub fn test(&self) -> impl Fn(&DepositContext) -> bool {
+        let fields = Vec::from_iter(self.wanted());
         move |context| {
-            fields.iter_mut().all(|(field, wanted, verdicts)| {
-                let is_wanted = |key: &String| {
-                    let year = key.get(..4).filter(|_| *field == Field::Collected);
-                    wanted.iter().any(|it| it == key || Some(it.as_str()) == year)
-                };
-                context.get(*field).is_some_and(|value| {
-                    *verdicts
-                        .entry(value)
-                        .or_insert_with(|| keys_of_deposit(*field, value).iter().any(is_wanted))
-                })
+            fields.iter().all(|(field, wanted)| {
+                let keys = context.get(*field).map(|value| keys_of_deposit(*field, value));
+                keys.iter().flatten().any(|key| wanted.contains(key))
             })
         }
     }

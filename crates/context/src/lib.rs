@@ -3,6 +3,7 @@
 mod deposit_context;
 mod field;
 mod filter;
+mod keys;
 mod place;
 mod table;
 mod vocabulary;

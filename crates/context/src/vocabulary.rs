@@ -108,13 +108,16 @@ pub(crate) fn keys(field: Field, value: &str) -> Vec<String> {
 }
 
 /// A deposit's `malaria (UMLS:C0024530)` is found by its name even if that ontology is not known.
+/// A month is found by its year.
 /// A filter is not widened so, since the bracket may hold a setting that it means.
 pub(crate) fn keys_of_deposit(field: Field, value: &str) -> Vec<String> {
     let names = alternatives(value).filter_map(|one| {
         let (name, bracket) = one.strip_suffix(')')?.rsplit_once('(')?;
         bracket.contains(':').then_some(name)
     });
-    names.chain([value]).flat_map(|it| keys(field, it)).collect()
+    let years =
+        alternatives(value).filter_map(|it| it.get(..4).filter(|_| field == Field::Collected));
+    names.chain(years).chain([value]).flat_map(|it| keys(field, it)).collect()
 }
 
 /// A warning for each bare term that no name finds, and each country that no code finds.
