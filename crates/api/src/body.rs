@@ -5,6 +5,19 @@ use std::fmt::Display;
 use crate::peak_lists::PeakLists;
 use crate::{MAX_BATCH_SPECTRA, MAX_SEARCH_BODY_BYTES, Problem, SearchRequest};
 
+/// Enough to name every lab of the largest mesh in three options.
+const MAX_TEXTS: usize = 200_000;
+
+/// Parsed, the shortest text takes over ten times its bytes. So they are counted before that.
+pub fn check_texts(body: &[u8]) -> Result<(), Problem> {
+    if body.len() <= 2 * MAX_TEXTS || memchr::memchr_iter(b'"', body).count() <= 2 * MAX_TEXTS {
+        return Ok(());
+    }
+    Err(Problem::too_large(format!(
+        "the body has over {MAX_TEXTS} names and other texts; split it, or name fewer labs"
+    )))
+}
+
 /// Reads the body of `POST /v1/search`. Its values are checked by [`SearchRequest::options`] and
 /// [`SearchRequest::queries`].
 pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
@@ -14,6 +27,7 @@ pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
             "the body is over {limit} MiB; split the batch (--batch-size)"
         )));
     }
+    check_texts(body)?;
     let complaint = |what: &dyn Display| {
         // An error may quote the input, which may be huge.
         let what: String = what.to_string().chars().take(500).collect();
@@ -74,6 +88,13 @@ mod tests {
             ));
             prop_assert_eq!(usual, plain);
         }
+    }
+
+    #[test]
+    fn a_body_may_name_every_lab_but_not_have_any_number_of_texts() {
+        let body = |names| format!(r#"{{"spectra":[],"labs":[{}"a"]}}"#, r#""a","#.repeat(names));
+        assert!(parse_search(body(3 << 16).as_bytes()).is_ok());
+        assert!(parse_search(body(MAX_TEXTS).as_bytes()).is_err());
     }
 
     #[test]

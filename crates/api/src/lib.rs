@@ -24,7 +24,7 @@ mod search_log;
 pub use answer::{
     Coverage, DeclineCause, Declined, Hit, OmittedList, SearchAnswer, SpectrumResult, Status,
 };
-pub use body::parse_search;
+pub use body::{check_texts, parse_search};
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, CONTEXT_VERSION, ContextRecord, Departure, DepositList, DepositReceipt,

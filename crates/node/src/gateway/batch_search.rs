@@ -20,8 +20,6 @@ use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
-/// What a name takes in a [`Selection`].
-const SELECTED_LAB_BYTES: usize = 64;
 
 /// A request, with its spectra prepared and packed.
 pub(super) struct Search {
@@ -74,6 +72,8 @@ pub(super) async fn search(
     let cut_off =
         deadline.cut_off(packed.len().max(work.sequences().len()) * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
+    // Before any wait, since names take far more once they are parsed than in their body.
+    let selection_bytes = selection::claim_memory(&selection, &mut caller.memory)?;
     let pacing = &gateway.shares.pacing;
     let turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
@@ -91,7 +91,6 @@ pub(super) async fn search(
     check_level(&params, gateway.endpoint.level().in_force())?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = keeps_all && selection == Selection::default();
-    let selection_bytes = selection.names().count() * SELECTED_LAB_BYTES;
     let pinning = Pinning::new(params, packed, selection, cut_off, Instant::now());
     let mut pinner = Pinner::new(gateway, pinning);
     let (batch, footing) = pinner.next_pins().await?;

@@ -69,6 +69,12 @@ impl Claim {
         self.resize_sparing(amount, 0)
     }
 
+    pub fn amount(&self) -> usize {
+        let accounts = self.accounts.lock();
+        let account = accounts.by_researcher.get(&self.researcher);
+        account.and_then(|it| it.claims.get(&self.number)).map_or(0, |(amount, _)| *amount)
+    }
+
     /// Leaves `spare` of the researcher's own part for their other requests.
     pub fn resize_sparing(&mut self, amount: usize, spare: usize) -> Result<(), Shortage> {
         let mut accounts = self.accounts.lock();

@@ -6,17 +6,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest};
+use api::{MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest, Winner};
 use axum::extract::{Request, State};
 use axum::response::Response;
 use identify::PreparedBatch;
 
 use super::batch_search::{self, Search, Searched};
 use super::deadline::Deadline;
+use super::resource_shares::out_of_memory;
 use super::{Gateway, answer, caller};
 
 /// The search ends this much sooner, or a tenth of the deadline, so that its hits can be weighed.
 const WEIGHING: Duration = Duration::from_millis(50);
+/// The q-values of so many take no longer than parsing a large batch.
+const FEW_WINNERS: usize = 50_000;
+/// More than the largest body holds, if its winners name their fields.
+const MAX_WINNERS: usize = 900_000;
 
 pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
@@ -29,10 +34,10 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
             batch_search::search(gateway, &mut caller, search, for_search).await?;
         let assess = || {
             let answer = answer::to_api(&answer, ids, view);
-            to_json(&identify::assess_prepared(&prepared, answer, &options))
+            Ok(to_json(&identify::assess_prepared(&prepared, answer, &options)))
         };
         // The hits are few, so this is like parsing a small body.
-        let json = gateway.shares.parse(&caller.researcher, 0, assess).await;
+        let json = gateway.shares.parse(&caller.researcher, 0, assess).await?;
         caller.reply_by(deadline, json)
     });
     gateway.batches.count(answering.await)
@@ -64,13 +69,21 @@ pub(super) async fn q_values(
 ) -> Result<Response, Problem> {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let json = caller.read(gateway, body, count_decoys).await?;
+        let (winners, fdr) = caller.read(gateway, body, read_winners).await?;
+        let bytes = caller.memory.amount() + size_of_val(&winners[..]);
+        caller.memory.resize(bytes).map_err(out_of_memory)?;
+        let count = || Ok(to_json(&QValuesAnswer { results: identify::q_values(&winners, fdr) }));
+        let json = match winners.len() {
+            ..=FEW_WINNERS => gateway.shares.parse(&caller.researcher, bytes, count).await?,
+            _ => gateway.shares.at_leisure(&caller.researcher, count).await?,
+        };
         caller.reply(json)
     });
     answering.await
 }
 
-fn count_decoys(body: &[u8]) -> Result<Vec<u8>, Problem> {
+/// The winners, and the false discovery rate.
+fn read_winners(body: &[u8]) -> Result<(Vec<Winner>, f64), Problem> {
     let QValuesRequest { winners, fdr } = serde_json::from_slice(body).map_err(|error| {
         Problem::bad_request(format!(
             "the body is not a list of winners: {:.500}",
@@ -81,7 +94,12 @@ fn count_decoys(body: &[u8]) -> Result<Vec<u8>, Problem> {
     if !(fdr > 0.0 && fdr < 1.0) {
         return Err(Problem::bad_request("fdr must lie between 0 and 1; 0.01 is 1%"));
     }
-    Ok(to_json(&QValuesAnswer { results: identify::q_values(&winners, fdr) }))
+    if winners.len() > MAX_WINNERS {
+        return Err(Problem::too_large(format!(
+            "a request may have {MAX_WINNERS} winners; send those of one file at a time"
+        )));
+    }
+    Ok((winners, fdr))
 }
 
 fn to_json(value: &impl serde::Serialize) -> Vec<u8> {

@@ -121,7 +121,8 @@ pub(super) async fn digest(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let request = caller.read(gateway, body, read_digest_request).await?;
-        let json = gateway.shares.digest(&caller.researcher, || digest_to_json(&request)).await?;
+        let json =
+            gateway.shares.at_leisure(&caller.researcher, || digest_to_json(&request)).await?;
         caller.reply(json)
     });
     answering.await
@@ -187,6 +188,7 @@ fn read_body(body: &[u8]) -> Result<(Vec<String>, Search, Duration), Problem> {
             "the body is over 4 MiB; ask for fewer sequences at a time",
         ));
     }
+    api::check_texts(body)?;
     let request: SequencesRequest = serde_json::from_slice(body).map_err(|error| {
         Problem::bad_request(format!(
             r#"the body is not like {{"sequences": ["LVNELTEFAK"]}}: {:.500}"#,

@@ -6,7 +6,12 @@ use api::{Problem, Refusal, SearchRequest};
 use search::Selection;
 use tokio::time::timeout_at;
 
+use super::fair_share::Claim;
+use super::resource_shares::out_of_memory;
 use super::{Gateway, directory_reads};
+
+/// What a name takes in a [`Selection`], beside its letters.
+const NAME_BYTES: usize = 64;
 
 /// Moves those options out of the request.
 pub fn take(request: &mut SearchRequest) -> Selection {
@@ -16,6 +21,13 @@ pub fn take(request: &mut SearchRequest) -> Selection {
         as_of: request.as_of.take(),
         after: request.after.take().unwrap_or_default(),
     }
+}
+
+/// Raises the claim to what the names take, and returns that.
+pub fn claim_memory(selection: &Selection, memory: &mut Claim) -> Result<usize, Problem> {
+    let bytes = selection.names().map(|(_, lab)| NAME_BYTES + lab.len()).sum();
+    memory.resize(memory.amount().max(bytes)).map_err(out_of_memory)?;
+    Ok(bytes)
 }
 
 /// A misspelt name would silently search a lab that was to be left out, or the reverse. A lab that
@@ -46,4 +58,19 @@ pub async fn check(
          try again or use another gateway"
     ))
     .because(Refusal::Directory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fair_share::FairShare;
+    use super::*;
+
+    #[test]
+    fn names_count_as_they_are_parsed_and_not_as_they_were_sent() {
+        let exclude_labs = (0..10_000).map(|number| number.to_string()).collect();
+        let selection = Selection { exclude_labs, ..Selection::default() };
+        let memory = FairShare::new(1 << 20, 1 << 20);
+        let mut claims = [(); 2].map(|()| memory.claim(&"ada".into(), &Default::default()));
+        assert_eq!(claims.each_mut().map(|it| claim_memory(&selection, it).is_ok()), [true, false]);
+    }
 }
