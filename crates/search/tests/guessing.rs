@@ -187,7 +187,8 @@ fn mesh_whose_wave_gives_much_more() -> Mesh {
 
 #[test]
 fn among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab() {
-    let seen = Mesh::new([200_000, 300_000]).search_often(200);
+    let mut mesh = Mesh::new([200_000, 300_000]);
+    let seen = Vec::from_iter((0..200).map(|_| mesh.search("ada", &Selection::default())));
     let at_once = seen[0].asked.values().filter(|&&(after, _)| after == 0);
     assert_eq!((seen[0].guess, at_once.count(), seen[0].took_ms), (0, 4, 440));
     assert!(seen[100..].iter().all(|it| it.guess > 100_000 && it.took_ms == 340));
@@ -247,12 +248,28 @@ fn guesses_stop_costing_repairs_when_the_scores_fall_and_come_back_later() {
 }
 
 #[test]
-fn nothing_is_guessed_from_one_researchers_batches_or_from_those_that_spare_a_lab() {
+fn nothing_is_guessed_from_anothers_batches_or_from_those_that_spare_a_lab() {
     let mut mesh = Mesh::new([200_000, 300_000]);
     let without_one = Selection { exclude_labs: ["lab-01".into()].into(), ..Selection::default() };
     for _ in 0..100 {
         mesh.search("ada", &Selection::default());
         mesh.search("bo", &without_one);
     }
-    assert_eq!(mesh.search("cy", &Selection::default()).guess, 0);
+    assert_eq!(["bo", "cy"].map(|it| mesh.search(it, &Selection::default()).guess), [0, 0]);
+}
+
+#[test]
+fn no_guess_depends_on_another_researchers_scores() {
+    let guesses_beside = |other_scores: [[u32; 2]; 2]| {
+        let mut mesh = Mesh::new([0, 0]);
+        Vec::from_iter((0..100).map(|turn| {
+            mesh.scores = other_scores[turn / 50];
+            mesh.search("bo", &Selection::default());
+            mesh.scores = [200_000, 300_000];
+            mesh.search("ada", &Selection::default()).guess
+        }))
+    };
+    let guesses = guesses_beside([[500_000, 600_000]; 2]);
+    assert!(guesses[99] > 100_000);
+    assert_eq!(guesses, guesses_beside([[200_000, 250_000], [60_000, 90_000]]));
 }

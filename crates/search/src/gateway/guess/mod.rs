@@ -3,6 +3,8 @@
 //! No guess can change an answer, since the gateway [verifies](super::findings) every threshold. It is
 //! about as good as the threshold that a twentieth of the labs would give, so a
 //! [first wave](super::wave) still helps the labs that can wait for it.
+//!
+//! Labs see the guesses, so each researcher's are learnt from that researcher's answers alone.
 
 mod features;
 mod model;
@@ -11,6 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use compact_str::CompactString;
+use rustc_hash::FxHashMap;
 use spectra::SearchOptions;
 
 use self::features::{Features, Traffic};
@@ -34,18 +37,31 @@ const LEAST_GUESSED_SHARE: f32 = 0.5;
 const SPECTRA_REMEMBERED: f32 = 100.0;
 /// Few spectra have k hits that reach this.
 const GUESS_OF_A_DRILL: u32 = 300_000;
+/// For all researchers' models. The largest takes about 6 MB.
+const MOST_BYTES: usize = 128 << 20;
+/// They are weighed once in so many forecasts.
+const WEIGH_EVERY: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Guesser {
     /// It takes some megabytes, so it is made when it is needed.
     traffic: Option<Box<Traffic>>,
+    lessons: FxHashMap<CompactString, Lessons>,
+    forecasts: u64,
+    since_drill: u32,
+    pub counts: GuessCounts,
+}
+
+/// All that follows from one researcher's scores. It shapes no other researcher's guesses.
+#[derive(Default)]
+struct Lessons {
     model: Model,
     /// What repairs have cost, or would have, beyond what has been earned.
     debt: f32,
     /// Of the latest spectra, the share that had a guess.
     guessed_share: f32,
-    since_drill: u32,
-    pub counts: GuessCounts,
+    /// The number of their latest forecast.
+    used: u64,
 }
 
 /// Batches since the gateway started.
@@ -86,22 +102,44 @@ impl Guesser {
         }
         let traffic = self.traffic.get_or_insert_default();
         let features = Vec::from_iter(batch.packed.iter().map(|it| traffic.describe(it.query)));
-        let known = features.iter().take_while(|_| self.model.is_ready());
+        let own = self.lessons_for_forecast(&params.researcher);
+        let known = features.iter().take_while(|_| own.model.is_ready());
         let [least, most] = MARGINS;
         let margin = least
-            + (most - least)
-                * patience.div_duration_f32(MOST_PATIENCE).max(self.debt / MOST_CREDIT);
-        let guesses = known.map(|it| self.model.guess(it, margin)).collect();
+            + (most - least) * patience.div_duration_f32(MOST_PATIENCE).max(own.debt / MOST_CREDIT);
+        let guesses = known.map(|it| own.model.guess(it, margin)).collect();
         Some(Forecast { researcher: params.researcher.clone(), features, guesses, is_used: false })
+    }
+
+    /// Those who have not searched for longest make room.
+    fn lessons_for_forecast(&mut self, researcher: &CompactString) -> &Lessons {
+        self.forecasts += 1;
+        if self.forecasts.is_multiple_of(WEIGH_EVERY) {
+            let mut all =
+                Vec::from_iter(self.lessons.values().map(|it| (it.used, it.model.byte_count())));
+            all.sort_unstable();
+            let mut bytes = 0;
+            let first_too_many = all.iter().rev().find(|(_, more)| {
+                bytes += more;
+                bytes > MOST_BYTES
+            });
+            if let Some(&(used, _)) = first_too_many {
+                self.lessons.retain(|_, lessons| lessons.used > used);
+            }
+        }
+        let own = self.lessons.entry(researcher.clone()).or_default();
+        own.used = self.forecasts;
+        own
     }
 
     /// The guesses, if they are to be used.
     pub fn plan(&mut self, forecast: &mut Forecast, budget: Duration) -> Option<Vec<u32>> {
+        let own = self.lessons.get_mut(&forecast.researcher)?;
         for &guess in &forecast.guesses {
-            self.guessed_share += (f32::from(guess > 0) - self.guessed_share) / SPECTRA_REMEMBERED;
+            own.guessed_share += (f32::from(guess > 0) - own.guessed_share) / SPECTRA_REMEMBERED;
         }
-        let is_of_use = self.guessed_share > LEAST_GUESSED_SHARE;
-        forecast.is_used = is_of_use && self.debt <= MOST_CREDIT && BUDGETS.contains(&budget);
+        let is_of_use = own.guessed_share > LEAST_GUESSED_SHARE;
+        forecast.is_used = is_of_use && own.debt <= MOST_CREDIT && BUDGETS.contains(&budget);
         forecast.is_used.then(|| forecast.guesses.clone())
     }
 
@@ -123,6 +161,7 @@ impl Guesser {
     ) {
         let Forecast { researcher, features, guesses, is_used } = forecast;
         let Hindsight { repaired_share, has_lost_labs, is_nearly_whole } = hindsight;
+        let Some(own) = self.lessons.get_mut(&researcher) else { return };
         let scores = hits.thresholds(features.len(), &SearchOptions::default());
         let was_too_high = guesses.iter().zip(&scores).any(|(guess, score)| guess > score);
         if is_used || is_nearly_whole {
@@ -131,7 +170,7 @@ impl Guesser {
                 true if is_nearly_whole => PRICE_OF_A_REPAIR,
                 _ => PRICE_OF_A_REPAIR * repaired_share,
             };
-            self.debt = (self.debt + price - 1.0).clamp(0.0, MOST_CREDIT + PRICE_OF_A_LOSS);
+            own.debt = (own.debt + price - 1.0).clamp(0.0, MOST_CREDIT + PRICE_OF_A_LOSS);
         }
         let mut may_teach = vec![is_nearly_whole; scores.len()];
         for (number, hit) in hits.iter() {
@@ -140,7 +179,7 @@ impl Guesser {
         for ((features, score), _) in
             features.into_iter().zip(scores).zip(may_teach).filter(|it| it.1)
         {
-            self.model.learn(&researcher, features, score);
+            own.model.learn(features, score);
         }
     }
 }

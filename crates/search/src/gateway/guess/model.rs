@@ -2,9 +2,6 @@
 
 use std::collections::VecDeque;
 
-use compact_str::CompactString;
-use rustc_hash::FxHashMap;
-
 use super::features::{CLASSES, Features, TERMS};
 
 const SHORTEST_LESSON: usize = 1000;
@@ -43,11 +40,9 @@ impl Tail {
     }
 }
 
-/// It changes only by whole lessons, of which no researcher has more than half.
+/// It changes only by whole lessons.
 pub(super) struct Model {
     samples: VecDeque<(Features, f32)>,
-    /// How many of the samples each researcher has given since the last fit.
-    lesson: FxHashMap<CompactString, usize>,
     unfitted: usize,
     lesson_length: usize,
     weights: [f32; TERMS],
@@ -56,19 +51,16 @@ pub(super) struct Model {
 
 impl Default for Model {
     fn default() -> Model {
-        let (samples, lesson, unfitted, tails) = Default::default();
-        Model {
-            samples,
-            lesson,
-            unfitted,
-            lesson_length: SHORTEST_LESSON,
-            weights: [0.0; _],
-            tails,
-        }
+        let (samples, unfitted, tails) = Default::default();
+        Model { samples, unfitted, lesson_length: SHORTEST_LESSON, weights: [0.0; _], tails }
     }
 }
 
 impl Model {
+    pub fn byte_count(&self) -> usize {
+        size_of::<Model>() + self.samples.capacity() * size_of::<(Features, f32)>()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.samples.len() >= LEAST_SAMPLES
     }
@@ -80,19 +72,14 @@ impl Model {
         if guess < LEAST_GUESS { 0 } else { guess / STEP * STEP }
     }
 
-    pub fn learn(&mut self, researcher: &CompactString, features: Features, kth_score: u32) {
-        let given = self.lesson.entry(researcher.clone()).or_default();
-        if *given >= self.lesson_length.div_ceil(2) {
-            return;
-        }
-        *given += 1;
+    pub fn learn(&mut self, features: Features, kth_score: u32) {
         self.samples.truncate(MOST_SAMPLES - 1);
         self.samples.push_front((features, (kth_score / STEP * STEP) as f32 / 1e6));
         self.unfitted += 1;
         if self.unfitted == self.lesson_length {
             (0..(LONGEST_LESSON / self.samples.len()).max(1)).for_each(|_| self.fit());
             self.measure_tails();
-            (self.lesson, self.unfitted) = Default::default();
+            self.unfitted = 0;
             self.lesson_length = (self.samples.len() / 2).clamp(SHORTEST_LESSON, LONGEST_LESSON);
         }
     }
