@@ -1,6 +1,7 @@
 //! Work that gives way to searches, this lab's or those of others on the same machine.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -8,6 +9,41 @@ use rustix::time::{ClockId, clock_gettime};
 /// which the lab answers nobody: niceness 19 leaves 1.4%, and the idle policy 0.3%.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
+
+/// A thread that [paces](pace) itself looks this often whether others want its core,
+const STRETCH: Duration = Duration::from_millis(2);
+/// and then rests so many times as long as it was kept from that,
+const REST_PER_WAIT: u32 = 16;
+/// but keeps one part in this many of a core.
+const LEAST_SHARE: u32 = 20;
+
+thread_local! {
+    /// When the thread's stretch of work began, by the wall clock and by its own.
+    static STRETCH_BEGAN: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// Linux weighs niceness only within one scheduling group, and each daemon or container has its own.
+/// So from now on this thread also rests in [`give_way`]. Call it anew after waiting for work.
+pub fn pace() {
+    STRETCH_BEGAN.set(Some((Instant::now(), thread_cpu_time())));
+}
+
+/// Rests, if this thread paces itself and has lately had to wait for a core.
+pub fn give_way(now: Instant) {
+    if let Some((began, cpu_before)) = STRETCH_BEGAN.get()
+        && now >= began + STRETCH
+    {
+        let used = thread_cpu_time() - cpu_before;
+        std::thread::sleep(rest(used, (now - began).saturating_sub(used)));
+        pace();
+    }
+}
+
+/// Interrupts and the two clocks make for short waits on an idle machine too.
+fn rest(used: Duration, waited: Duration) -> Duration {
+    let most = (used * (LEAST_SHARE - 1)).saturating_sub(waited);
+    (waited.saturating_sub(used / 20) * REST_PER_WAIT).min(most)
+}
 
 /// Holds for the calling thread and those that it starts, and cannot be undone.
 pub fn adopt() {
@@ -33,6 +69,13 @@ pub fn thread_cpu_time() -> Duration {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_rests_only_on_a_busy_core_and_keeps_a_share_of_that() {
+        let micros = Duration::from_micros;
+        let rests = [0, 50, 600, 6000, 90_000].map(|waited| rest(micros(2000), micros(waited)));
+        assert_eq!(rests, [0, 0, 8000, 32_000, 0].map(micros));
+    }
 
     #[test]
     fn the_work_and_its_threads_give_way_and_the_caller_does_not() {

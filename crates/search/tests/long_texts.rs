@@ -22,6 +22,16 @@ const NOTHING: (u32, u32, usize) = (0, 0, 0);
 /// Puts so many batches to a leaf at once. Returns what its parent reads about each batch: every
 /// lab's outcome, and how many hits came with it.
 fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
+    let shared = UplinkRation::default();
+    relay_with(|| shared.clone(), labs, batches, behaviour)
+}
+
+fn relay_with(
+    ration: impl Fn() -> UplinkRation,
+    labs: u16,
+    batches: u64,
+    behaviour: Behaviour,
+) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
     let (now, mut leaf) = (Instant::now(), Aggregator::new(Tuning::default()));
     let parent = leaf.add_parent(now);
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
@@ -54,19 +64,34 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
         leaf.handle_parent_message(parent, Down::Request(request), now);
     }
 
-    let now = now + Duration::from_millis(50);
-    let mut limits = HashMap::new();
-    for command in leaf.poll(now) {
-        let Command::SendDown(child, messages) = command else { continue };
-        let limit = limits.entry(child).or_insert_with(|| InboundLimit::new(now));
-        for message in messages {
-            let Down::Request(request) = message else { continue };
-            let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);
-            assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
-            let mut sent: Vec<_> = wire::decode_up(&frame).map(Result::unwrap).collect();
-            limit.admit_frame(frame.len(), &mut sent, now);
-            sent.into_iter().for_each(|up| leaf.handle_child_message(child, up, now));
+    // The labs read all the requests, and then reply at once.
+    let (mut now, mut requests) = (now, Vec::new());
+    for _ in 0..5 {
+        now += Duration::from_millis(50);
+        for command in leaf.poll(now) {
+            let Command::SendDown(child, messages) = command else { continue };
+            for message in messages {
+                match message {
+                    Down::Request(request) => requests.push((child, request)),
+                    Down::Timestamp { micros, is_ping: true } => {
+                        leaf.handle_child_message(child, Up::Pong(micros), now);
+                    }
+                    _ => {}
+                }
+            }
         }
+        if requests.len() as u64 == u64::from(labs) * batches {
+            break;
+        }
+    }
+    let mut limits = HashMap::new();
+    for (child, request) in requests {
+        let limit = limits.entry(child).or_insert_with(|| InboundLimit::new(ration(), now));
+        let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);
+        assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
+        let mut sent: Vec<_> = wire::decode_up(&frame).map(Result::unwrap).collect();
+        limit.admit_frame(frame.len(), &mut sent, now);
+        sent.into_iter().for_each(|up| leaf.handle_child_message(child, up, now));
     }
 
     let mut read = vec![BTreeMap::new(); batches as usize];
@@ -130,10 +155,12 @@ fn a_lab_cannot_spread_the_same_bulk_over_many_batches() {
     assert_eq!(read.iter().filter(|batch| batch[&0].0 == Outcome::Covered).count(), 1);
 }
 
+/// The labs share no ration, as when they reply seconds apart, or through several leaves.
 #[test]
 fn long_texts_of_many_labs_go_up_in_several_frames() {
-    let read =
-        relay(5, 1, |lab, entry| if u16::from(entry % 5) == lab { LONG_WINDED } else { NOTHING });
+    let read = relay_with(UplinkRation::default, 5, 1, |lab, entry| {
+        if u16::from(entry % 5) == lab { LONG_WINDED } else { NOTHING }
+    });
     assert_eq!(read[0].values().collect::<Vec<_>>(), [&(Outcome::Covered, 4000); 5]);
 }
 
@@ -143,13 +170,13 @@ fn many_full_replies_go_up_in_several_frames() {
     assert!(read.iter().all(|batch| batch[&0] == (Outcome::Covered, 20_000)));
 }
 
-/// K40, which is open: each lab keeps to its ration, and together they pass what a link may queue.
+/// Each lab keeps to its own ration, and together they would pass what a link may queue.
 #[test]
-#[should_panic(expected = "bytes of texts go up at once")]
 fn labs_that_spend_their_rations_together_do_not_fill_the_uplink() {
     const LINK_QUEUE_BYTES: usize = 32 << 20;
     let read =
         relay(10, 1, |lab, entry| if u16::from(entry % 10) == lab { LONG_WINDED } else { NOTHING });
     let bytes: usize = read[0].values().map(|(_, hits)| hits * 2 * LONGEST.len()).sum();
     assert!(bytes <= LINK_QUEUE_BYTES, "{bytes} bytes of texts go up at once");
+    assert_eq!(read[0].values().filter(|it| **it == (Outcome::Covered, 2000)).count(), 7);
 }

@@ -38,11 +38,15 @@ impl Limit {
         (self.bytes - self.working()) / TABLES_SHARE * (TABLES_SHARE - 1)
     }
 
-    /// What is free beyond a `margin`, which grows with the limit.
-    fn spare(&self, margin: Range<u64>) -> u64 {
+    /// A margin grows with the limit.
+    fn margin(&self, range: Range<u64>) -> u64 {
         let working = self.working();
-        let margin = (margin.end * working / WORKING_BYTES).max(margin.start).min(working);
-        self.bytes.saturating_sub(self.used + margin)
+        (range.end * working / WORKING_BYTES).max(range.start).min(working)
+    }
+
+    /// What is free beyond a `margin`.
+    fn spare(&self, margin: Range<u64>) -> u64 {
+        self.bytes.saturating_sub(self.used + self.margin(margin))
     }
 
     pub fn describe(&self) -> String {
@@ -54,6 +58,12 @@ impl Limit {
 impl Budget {
     pub fn capacity(&self) -> u64 {
         self.limits.iter().map(Limit::capacity).min().unwrap_or(u64::MAX)
+    }
+
+    /// Searches that wait may take half of what the last deposit has to leave free.
+    pub fn for_searches(&self) -> u64 {
+        let margins = self.limits.iter().map(|limit| limit.margin(FREE_AFTER_NEW));
+        margins.min().unwrap_or(FREE_AFTER_NEW.end) / 2
     }
 
     /// The limit that is nearest to refusing deposits, and how near. From 1 on, it does.

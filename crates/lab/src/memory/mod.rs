@@ -4,6 +4,7 @@
 
 mod budget;
 mod limits;
+mod searches;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::budget::Budget;
+pub use self::searches::{Claim, SearchMemory};
 
 /// The warning begins at the first share, and ends below the second, so that no merge repeats it.
 const WARN_FROM: (f64, f64) = (0.7, 0.6);
@@ -28,6 +30,7 @@ const ADVICE: &str = "give the node more memory, or withdraw deposits";
 
 pub struct MemoryWatch {
     setting: Option<u64>,
+    pub searches: SearchMemory,
     /// As of the last review.
     capacity: AtomicU64,
     full_share: Mutex<f64>,
@@ -45,8 +48,8 @@ struct Fullness {
 impl MemoryWatch {
     pub fn new(memory_mb: Option<u64>) -> Arc<MemoryWatch> {
         let setting = memory_mb.map(|megabytes| megabytes.saturating_mul(1_000_000));
-        let (capacity, full_share, peers, warning) = Default::default();
-        let own = MemoryWatch { setting, capacity, full_share, peers, warning };
+        let (searches, capacity, full_share, peers, warning) = Default::default();
+        let own = MemoryWatch { setting, searches, capacity, full_share, peers, warning };
         own.review();
         Arc::new(own)
     }
@@ -119,6 +122,7 @@ impl MemoryWatch {
     pub fn review(&self) {
         let budget = self.budget();
         self.capacity.store(budget.capacity(), Relaxed);
+        self.searches.set_capacity(budget.for_searches() as usize);
         let Fullness { share, reason } = self.fullness(&budget);
         *self.full_share.lock() = share;
         self.warning.send_if_modified(|warning| {

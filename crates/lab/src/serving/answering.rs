@@ -158,6 +158,7 @@ impl Answerer {
             replies: replies.clone(),
             notices: Arc::new(move |notices| for_notices.send_or_close(wire::encode_up(notices))),
             long_replies: long_replies.clone(),
+            memory: lab.driver.storage().memory.searches.clone(),
             effort: lab.load.effort(),
             queue_delay: link.queue_delay(),
         };

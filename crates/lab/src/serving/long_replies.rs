@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use search::{BatchParams, pieces};
 
 use super::turns::send_to_the_back;
+use crate::memory::Claim;
 
 /// The window grows while pieces queue on the link for less than this, and shrinks otherwise.
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
@@ -27,6 +28,8 @@ pub struct LongReply {
     pub params: Arc<BatchParams>,
     pub expires: Instant,
     pub cancelled: Option<Arc<AtomicBool>>,
+    /// For as long as it waits.
+    pub _memory: Claim,
 }
 
 pub struct LongReplies {
@@ -107,6 +110,7 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use super::*;
+    use crate::memory::SearchMemory;
 
     /// A piece takes so long on a link of 20 Mbit/s.
     const PIECE_TIME: Duration = Duration::from_millis(13);
@@ -121,6 +125,7 @@ mod tests {
                 params: BatchParams { researcher: researcher.into(), ..Default::default() }.into(),
                 expires: now + Duration::from_secs(60),
                 cancelled: Some(Arc::new((researcher == "gone").into())),
+                _memory: SearchMemory::default().claim(researcher, 0).unwrap(),
             };
             replies.add(reply, now);
         }

@@ -135,6 +135,7 @@ impl WorkerPool {
             SearchCost::Ordinary => queue.jobs.iter().find(is_ahead).is_some_and(is_late),
             SearchCost::Costly => {
                 queue.jobs.iter().filter(is_theirs).count() >= MAX_COSTLY_JOBS_OF_ONE_RESEARCHER
+                    || !search_job.claim_memory()
             }
         };
         if is_behind || queue.jobs.iter().filter(is_ahead).count() >= MAX_QUEUED_JOBS {
@@ -191,6 +192,7 @@ impl WorkerPool {
     fn work(self: Arc<Self>) {
         if self.cost == SearchCost::Costly {
             niceness::adopt();
+            niceness::pace();
         }
         let mut searcher = Searcher::default();
         while let Some((search_job, part)) = self.next_part() {
@@ -220,6 +222,9 @@ impl WorkerPool {
                     return None;
                 }
                 queue.awake += 1;
+            }
+            if self.cost == SearchCost::Costly {
+                niceness::pace();
             }
         };
         let search_job = job.search_job.clone();

@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{Aggregator, ChildId, InboundLimit, Up, notice_frame, pieces};
+use search::{Aggregator, ChildId, InboundLimit, Up, UplinkRation, notice_frame, pieces};
 use spectra::LabId;
 use tokio::sync::watch;
 
@@ -28,6 +28,7 @@ pub struct LabLinks {
     are_accepted: watch::Sender<bool>,
     /// By the lab and the name on the certificate, so only the authority can make it grow.
     shares: Mutex<HashMap<(LabId, String), Arc<NodeShare>>>,
+    uplink: UplinkRation,
 }
 
 /// What all the links of one lab's node have together.
@@ -40,7 +41,13 @@ struct NodeShare {
 impl LabLinks {
     pub fn new(driver: Arc<Driver<Aggregator>>, setting: Option<bool>) -> LabLinks {
         let are_accepted = watch::Sender::new(setting.unwrap_or(true));
-        LabLinks { driver, setting, are_accepted, shares: Mutex::default() }
+        LabLinks {
+            driver,
+            setting,
+            are_accepted,
+            shares: Mutex::default(),
+            uplink: UplinkRation::default(),
+        }
     }
 
     /// Another aggregator has dialled this one, which is therefore no leaf.
@@ -55,8 +62,12 @@ impl LabLinks {
     /// Serves the link until it fails.
     pub async fn serve(&self, lab: LabId, connection: Connection) -> anyhow::Result<()> {
         let (peer, now) = (connection.peer().clone(), Instant::now());
-        let new_share =
-            || Arc::new(NodeShare { limit: InboundLimit::new(now).into(), turn: ().into() });
+        let new_share = || {
+            Arc::new(NodeShare {
+                limit: InboundLimit::new(self.uplink.clone(), now).into(),
+                turn: ().into(),
+            })
+        };
         let share =
             self.shares.lock().entry((lab, peer.name.clone())).or_insert_with(new_share).clone();
         ensure!(share.limit.lock().admit_connection(now), "it has sent too much lately");

@@ -8,7 +8,9 @@
 //! The longest peptides and USIs make a hit forty times its usual size. With top scores, one lab's
 //! would fill the links that all labs share, and a pause afterwards would come too late. So they
 //! are paid for in advance, out of smaller savings, and hits that the node cannot afford are dropped.
+//! All the leaf's labs together have such savings too, which are less than its uplink may queue.
 
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crate::protocol::count::form_bytes;
@@ -32,6 +34,12 @@ const ORDINARY_HIT_BYTES: usize = 300;
 const REPLY_HEAD_BYTES: usize = 64;
 const LONG_TEXT_BYTES_A_SECOND: f64 = (8 << 20) as f64;
 const MAX_SAVINGS_FOR_LONG_TEXTS: Duration = Duration::from_secs(1);
+/// All nodes together may send the long texts of so many.
+const RATIONS_OF_A_LEAF: u32 = 3;
+
+/// When the savings that all of a leaf's labs share will be full again. Its clones share them.
+#[derive(Clone, Default)]
+pub struct UplinkRation(Arc<Mutex<Option<Instant>>>);
 
 /// What one node may still send. It outlives the node's connections, so that dialling again gains
 /// nothing.
@@ -39,11 +47,12 @@ pub struct InboundLimit {
     /// When the savings will be full again.
     full_at: Instant,
     long_texts_full_at: Instant,
+    uplink: UplinkRation,
 }
 
 impl InboundLimit {
-    pub fn new(now: Instant) -> InboundLimit {
-        InboundLimit { full_at: now, long_texts_full_at: now }
+    pub fn new(uplink: UplinkRation, now: Instant) -> InboundLimit {
+        InboundLimit { full_at: now, long_texts_full_at: now, uplink }
     }
 
     /// How long nothing may be read from the node, if it is in debt.
@@ -92,21 +101,20 @@ impl InboundLimit {
     }
 
     /// Whether a leaf could take these hits at all, with its savings full.
-    pub fn could_take(hits: &Hits, now: Instant) -> bool {
+    pub fn could_take(hits: &Hits) -> bool {
         hits.byte_count() < FULL_FRAME_BYTES - REPLY_HEAD_BYTES
-            && InboundLimit::new(now).pay_for_long_texts(hits, now)
+            && price_of_long_texts(hits) <= Some(MAX_SAVINGS_FOR_LONG_TEXTS)
     }
 
     /// Returns false, and charges nothing, if too little is left.
     fn pay_for_long_texts(&mut self, hits: &Hits, now: Instant) -> bool {
-        let Some(bytes) = hits.byte_count().checked_sub(hits.len() * ORDINARY_HIT_BYTES) else {
-            return true;
-        };
-        let price = Duration::from_secs_f64(bytes as f64 / LONG_TEXT_BYTES_A_SECOND);
-        let full_at = self.long_texts_full_at.max(now) + price;
-        let is_affordable = full_at <= now + MAX_SAVINGS_FOR_LONG_TEXTS;
+        let Some(price) = price_of_long_texts(hits) else { return true };
+        let mut shared = self.uplink.0.lock().expect("nothing panics with it");
+        let own = self.long_texts_full_at.max(now) + price;
+        let of_all = shared.map_or(now, |full_at| full_at.max(now)) + price / RATIONS_OF_A_LEAF;
+        let is_affordable = own.max(of_all) <= now + MAX_SAVINGS_FOR_LONG_TEXTS;
         if is_affordable {
-            self.long_texts_full_at = full_at;
+            (self.long_texts_full_at, *shared) = (own, Some(of_all));
         }
         is_affordable
     }
@@ -135,6 +143,11 @@ impl InboundLimit {
     }
 }
 
+fn price_of_long_texts(hits: &Hits) -> Option<Duration> {
+    let bytes = hits.byte_count().saturating_sub(hits.len() * ORDINARY_HIT_BYTES);
+    (bytes > 0).then(|| Duration::from_secs_f64(bytes as f64 / LONG_TEXT_BYTES_A_SECOND))
+}
+
 #[cfg(test)]
 mod tests {
     use spectra::Hit;
@@ -145,7 +158,8 @@ mod tests {
     #[test]
     fn a_flood_is_held_to_its_rate_and_dialling_again_does_not_help() {
         let start = Instant::now();
-        let (mut limit, mut now, mut sent) = (InboundLimit::new(start), start, 0);
+        let (mut limit, mut now, mut sent) =
+            (InboundLimit::new(UplinkRation::default(), start), start, 0);
         while now < start + Duration::from_secs(100) {
             limit.charge(InboundLimit::price(1_000_000, &[]), now);
             sent += 1;
@@ -176,7 +190,7 @@ mod tests {
         let price = InboundLimit::price(wire::encode_up(&frame).len(), &frame);
         // 2,500 replies a second, each in a frame of its own, beside outlines without a break.
         let (mut now, gap, outline_bytes) = (Instant::now(), Duration::from_micros(400), 27 << 20);
-        let (mut limit, mut next_outline) = (InboundLimit::new(now), now);
+        let (mut limit, mut next_outline) = (InboundLimit::new(UplinkRation::default(), now), now);
         for _ in 0..250_000 {
             if next_outline <= now {
                 limit.charge(OUTLINE + InboundLimit::price(outline_bytes, &[]), now);

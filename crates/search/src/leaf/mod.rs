@@ -36,6 +36,8 @@ use crate::{
 
 /// A request with less time than this cannot afford a whole tick.
 const SHORT_BUDGET: Duration = ms(150);
+/// In spectra. A costly request with a short deadline need not wait for the window if it is no larger.
+const LIGHT_REQUEST: usize = 2;
 
 pub(crate) struct Leaf {
     pub outlines: Outlines,
@@ -125,11 +127,15 @@ impl Tier for Leaf {
             Work::LeaseRefresh => budget,
             _ => self.company.bearable(&params.researcher, budget, now),
         };
+        // A researcher's costly requests have a queue of their own.
+        let is_costly = params.is_costly();
+        let researcher = FxBuildHasher.hash_one(&params.researcher) ^ u64::from(is_costly);
+        let terms =
+            Offer { id: fanout.id, researcher, priority: params.priority, budget: bearable };
         let offer = fanout.may_be_shed().then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
             self.shedder.note_work(params.priority, work, now);
-            let researcher = FxBuildHasher.hash_one(&params.researcher);
-            Offer { id: fanout.id, researcher, priority: params.priority, budget: bearable }
+            terms
         });
 
         let is_long = budget >= LONG_BUDGET;
@@ -189,14 +195,20 @@ impl Tier for Leaf {
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
             }
-            if let Some(offer) = offer.filter(|_| is_long) {
+            let weight = params.weight_with(entries.len());
+            // No cut sheds a costly request, so only the window keeps a flood of them off the link.
+            let is_held = match is_costly {
+                true => is_long || weight > LIGHT_REQUEST,
+                false => is_long && offer.is_some(),
+            };
+            if is_held {
                 let request = child.expect(fanout, smallvec![target], entries, tick);
-                child.link.holding.add(offer, request, tick);
+                child.link.holding.add(terms, request, tick);
                 child.send_at =
                     earlier(child.send_at, child.link.holding.wants_frame(now).then_some(tick));
                 continue;
             }
-            child.link.holding.window.pass_by(entries.len());
+            child.link.holding.window.pass_by(weight);
             child.link.pings.note_request();
             child.ask(fanout, smallvec![target], entries, tick);
         }
@@ -290,6 +302,10 @@ impl Tier for Leaf {
         let hopeless = child.link.holding.take_hopeless(now);
         hopeless.iter().for_each(|request| child.link.shed.add(request.entries.len()));
         hopeless.iter().map(|request| Reply::refusing(request, Reason::Overloaded)).collect()
+    }
+
+    fn withdraw(link: &mut LabLink, fanout: u64) {
+        link.holding.withdraw(fanout);
     }
 
     fn discount_own_pause(link: &mut LabLink, pause: Duration) {

@@ -54,6 +54,8 @@ pub(super) struct Window {
 
 struct Flight {
     offer: Offer,
+    /// Its reply is not expected at any time.
+    is_costly: bool,
     spectra: usize,
     /// The spectra that were on their way once it had left.
     load: usize,
@@ -93,15 +95,24 @@ impl Window {
         }
     }
 
-    pub fn has_room(&self, now: Instant) -> bool {
+    /// Costly requests take no room from ordinary ones, and one of them may always be on its way.
+    pub fn has_room(&self, is_costly: bool, now: Instant) -> bool {
+        let alike = || self.on_the_way.iter().filter(|flight| flight.is_costly == is_costly);
+        let load = if is_costly { self.load() } else { alike().map(|it| it.spectra).sum() };
         // A lab can widen its window at will, and then withhold its pongs.
-        let has_room_behind = |oldest: &Flight| {
-            now < oldest.left + LONGEST_BUDGET && (self.load() as f64) < self.size
-        };
-        !self.is_draining(now) && self.on_the_way.front().is_none_or(has_room_behind)
+        let has_room_behind =
+            |oldest: &Flight| now < oldest.left + LONGEST_BUDGET && (load as f64) < self.size;
+        !self.is_draining(now) && alike().next().is_none_or(has_room_behind)
     }
 
-    pub fn add(&mut self, offer: Offer, spectra: usize, round_trip: Duration, now: Instant) {
+    pub fn add(
+        &mut self,
+        offer: Offer,
+        spectra: usize,
+        is_costly: bool,
+        round_trip: Duration,
+        now: Instant,
+    ) {
         // The size follows the load, so requests that weighed nothing would keep it at zero.
         let spectra = spectra.max(1);
         let (load, round_trip) = (self.load() + spectra, round_trip.min(self.drained_trip));
@@ -111,7 +122,15 @@ impl Window {
         }
         self.let_out += spectra;
         let paused = Duration::ZERO;
-        self.on_the_way.push_back(Flight { offer, spectra, load, left: now, paused, round_trip });
+        self.on_the_way.push_back(Flight {
+            offer,
+            is_costly,
+            spectra,
+            load,
+            left: now,
+            paused,
+            round_trip,
+        });
     }
 
     /// The lab's word may have been waiting in the socket while the leaf was paused.
@@ -174,7 +193,11 @@ impl Window {
         }
         // A pause that came after the ping is part of the ping's trip already.
         let due = |it: &Flight| it.left + it.paused.min(left - it.left) + (now - left);
-        self.on_the_way.drain(..count).map(|it| (it.offer, due(&it))).collect()
+        self.on_the_way
+            .drain(..count)
+            .filter(|it| !it.is_costly)
+            .map(|it| (it.offer, due(&it)))
+            .collect()
     }
 
     /// The same, for a word on the request `id`.
@@ -189,7 +212,9 @@ impl Window {
             false => _ = self.slowness.get_or_insert_default(),
         }
         let read = self.on_the_way.drain(..=place);
-        read.map(|it| (it.offer, it.left + it.paused + it.round_trip)).collect()
+        read.filter(|it| !it.is_costly)
+            .map(|it| (it.offer, it.left + it.paused + it.round_trip))
+            .collect()
     }
 
     fn resize(&mut self, place: usize, now: Instant) {

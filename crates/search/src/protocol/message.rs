@@ -16,6 +16,7 @@ use crate::{
 
 /// Ordinals are 16 bits wide.
 pub const MAX_LABS: usize = 1 << 16;
+const USUAL_SPECTRUM_BYTES: usize = 150;
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -277,6 +278,12 @@ impl BatchParams {
     pub fn is_costly(&self) -> bool {
         self.work.is_lookup() || is_costly(&self.options)
     }
+
+    /// The bytes of a request with so many `entries`, in spectra of the usual size.
+    pub(crate) fn weight_with(&self, entries: usize) -> usize {
+        let filter = self.context.as_ref().map_or(0, |filter| filter.byte_count());
+        entries + (size_of_val(self.work.sequences()) + filter) / USUAL_SPECTRUM_BYTES
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -293,6 +300,13 @@ pub struct Request {
     pub entries: QuerySubset,
     /// Empty until the request has reached its lab.
     pub word: Word,
+}
+
+impl Request {
+    /// About what it takes on a lab's link.
+    pub fn rough_bytes(&self) -> usize {
+        self.params.weight_with(self.entries.len()) * USUAL_SPECTRUM_BYTES
+    }
 }
 
 /// Results for some of a request's targets. A request may get several replies.

@@ -30,6 +30,9 @@ impl<T: Tier> Relay<T> {
         at_work.sort_unstable();
         at_work.dedup();
         for id in at_work {
+            if let Some(child) = self.children.get_mut(id) {
+                T::withdraw(&mut child.link, ended.id);
+            }
             self.children.post(id, Down::Cancel(ended.id), now);
         }
     }

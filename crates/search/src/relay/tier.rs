@@ -108,6 +108,9 @@ pub(crate) trait Tier {
         Vec::new()
     }
 
+    /// Drops the request of a costly fan-out that has ended, if it is still held back from the child.
+    fn withdraw(_link: &mut Self::Link, _fanout: u64) {}
+
     /// This node has lost so much time, which is no delay of the child's.
     fn discount_own_pause(_link: &mut Self::Link, _pause: Duration) {}
 

@@ -9,7 +9,7 @@ use spectra::SequenceKey;
 
 use super::SearchJob;
 
-/// A reply with fewer bytes of forms holds up no other.
+/// A reply with fewer bytes of forms and contexts holds up no other.
 const SHORT_REPLY_BYTES: usize = 4096;
 
 /// Sorts the deposits that a look-up meets by their contexts.
@@ -95,8 +95,8 @@ impl SearchJob {
     }
 
     pub(super) fn reply_with_count(&self, count: Count) {
-        let (request, bytes) = (&self.requests[0], count.forms.byte_count());
-        if bytes > Forms::MAX_BYTES {
+        let (request, bytes) = (&self.requests[0], count.byte_count());
+        if count.forms.byte_count() > Forms::MAX_BYTES {
             return self.refuse(Reason::Overloaded);
         }
         let counts =

@@ -1,5 +1,6 @@
 //! The requests of one frame that are alike, searched together and answered together.
 
+mod claiming;
 mod giving_way;
 mod lookup;
 
@@ -13,14 +14,16 @@ use context::ContextTable;
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{
-    Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, relative_cost, wire,
+    Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, relative_cost,
 };
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;
 use super::capacity_report::Effort;
-use super::long_replies::{LongReplies, LongReply};
+use super::long_replies::LongReplies;
 use super::overruns::{CpuStopwatch, allowance};
+use crate::memory::{Claim, SearchMemory};
+use crate::niceness;
 
 /// The way up. Each unfinished job holds a reference, so their count says whether any is left.
 pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
@@ -37,6 +40,7 @@ pub struct JobContext {
     pub replies: Replies,
     pub notices: Notices,
     pub long_replies: Arc<LongReplies>,
+    pub memory: SearchMemory,
     pub effort: Arc<Effort>,
     /// How long the frame waited before it was read.
     pub queue_delay: Duration,
@@ -91,6 +95,20 @@ struct Progress {
     found: Vec<MixedHits>,
     /// The requests of which an entry was not searched in time.
     too_late: BTreeSet<u32>,
+    /// Only a costly job that was queued has this.
+    memory: Option<Claim>,
+    found_bytes: usize,
+    /// Its hits have outgrown the memory, and were dropped.
+    is_refused: bool,
+}
+
+impl Progress {
+    /// Returns false if the hits of one more part find no room.
+    fn keep(&mut self, found: MixedHits) -> bool {
+        self.found_bytes += found.memory_bytes();
+        self.found.push(found);
+        self.memory.as_mut().is_none_or(|claim| claim.resize(claim.bytes().max(self.found_bytes)))
+    }
 }
 
 impl SearchJob {
@@ -222,7 +240,10 @@ impl SearchJob {
         }
 
         let is_out_of_time = |now| time_limit.is_some_and(|limit| cpu.has_passed(limit, now));
-        let may_go_on = |now| now < last_expiry && !self.is_cancelled() && !is_out_of_time(now);
+        let may_go_on = |now| {
+            niceness::give_way(now);
+            now < last_expiry && !self.is_cancelled() && !is_out_of_time(now)
+        };
         let pin = self.requests[0].targets[0].pin;
         let without = &self.context.retired.first_ascending(pin.retired as usize);
         let (filter, contexts) = (&self.requests[0].params.context, &self.context.contexts);
@@ -275,18 +296,28 @@ impl SearchJob {
         }
 
         let mut progress = self.progress.lock();
+        if progress.is_refused {
+            return Ok(());
+        }
+        if !progress.keep(found) {
+            *progress = Progress { is_refused: true, ..Progress::default() };
+            self.cancelled.iter().for_each(|flag| flag.store(true, Relaxed));
+            self.refuse(Reason::Overloaded);
+            return Ok(());
+        }
         for &JobQuery { owner, .. } in &self.entries[part.clone()] {
             if outcome.is_err() || self.expiries[owner as usize] <= started {
                 progress.too_late.insert(owner);
             }
         }
-        progress.found.push(found);
         progress.entries_done += part.len();
         if progress.entries_done == self.entries.len() {
             let hits =
                 MixedHits::sort_out(&std::mem::take(&mut progress.found), self.requests.len());
+            let too_late = std::mem::take(&mut progress.too_late);
+            drop(progress);
             self.reply(hits.into_iter().zip(0..).map(|(hits, owner)| {
-                if progress.too_late.contains(&owner) { Err(Reason::Deadline) } else { Ok(hits) }
+                if too_late.contains(&owner) { Err(Reason::Deadline) } else { Ok(hits) }
             }));
         }
         Ok(())
@@ -297,10 +328,10 @@ impl SearchJob {
     }
 
     fn reply(&self, results: impl Iterator<Item = Result<Hits, Reason>>) {
-        let (mut short, now) = (Vec::with_capacity(self.requests.len()), Instant::now());
+        let mut short = Vec::with_capacity(self.requests.len());
         for ((request, &expires), result) in self.requests.iter().zip(&self.expiries).zip(results) {
             let reply = match result {
-                Ok(hits) if InboundLimit::could_take(&hits, now) => {
+                Ok(hits) if InboundLimit::could_take(&hits) => {
                     Reply { hits, ..Reply::covering(request) }
                 }
                 Ok(_) => Reply::refusing(request, Reason::Overloaded),
@@ -317,13 +348,6 @@ impl SearchJob {
         if !short.is_empty() {
             (self.context.replies)(short);
         }
-    }
-
-    fn reply_at_length(&self, request: &Request, reply: Reply, expires: Instant) {
-        let (params, cancelled) = (request.params.clone(), self.cancelled.clone());
-        let frame = wire::encode_up(&[Up::Reply(reply)]);
-        let reply = LongReply { frame, params, expires, cancelled };
-        self.context.long_replies.add(reply, Instant::now());
     }
 }
 

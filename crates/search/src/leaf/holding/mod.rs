@@ -3,6 +3,8 @@
 //! Here they hold up no request with the usual deadline, and their researchers take turns. So each
 //! may wait for most of its own time, and is shed only then. A cut would answer so long a queue
 //! slowly, and overshoot.
+//!
+//! Costly requests wait here too. Their delay says nothing of the lab's room for ordinary ones.
 
 #[cfg(test)]
 mod tests;
@@ -62,7 +64,14 @@ impl Holding {
 
     /// Whether a request could leave, or waits for a ping that has not been sent.
     pub fn wants_frame(&self, now: Instant) -> bool {
-        !self.queues.is_empty() && (self.window.has_room(now) || self.wants_ping(now))
+        !self.queues.is_empty() && (self.next_queue(now).is_some() || self.wants_ping(now))
+    }
+
+    /// The place of the first queue for which the window has room.
+    fn next_queue(&self, now: Instant) -> Option<usize> {
+        self.queues.front()?;
+        let has_room = [false, true].map(|is_costly| self.window.has_room(is_costly, now));
+        self.queues.iter().position(|it| has_room[usize::from(it[0].request.params.is_costly())])
     }
 
     pub fn wants_ping(&self, now: Instant) -> bool {
@@ -75,22 +84,33 @@ impl Holding {
 
     /// The request whose turn it is, with the time that it has left, if it may leave `now`.
     pub fn release(&mut self, round_trip: Duration, now: Instant) -> Option<Request> {
-        let mut queue = self.queues.pop_front_if(|_| self.window.has_room(now))?;
+        let mut queue = self.queues.remove(self.next_queue(now)?)?;
         let delay = queue[0].delay(now);
         // Gateways must refuse a flood as promptly as if it stood at the labs. So the rest of a
         // queue is measured against what the company can bear.
         let beyond_few =
             queue.get(FEW).map_or(0.0, |held| held.offer.delay(held.since + held.paused, now));
-        self.delay.note(queue[0].delay(now - queue[0].paused).max(beyond_few), now);
+        let is_costly = queue[0].request.params.is_costly();
+        if !is_costly {
+            self.delay.note(queue[0].delay(now - queue[0].paused).max(beyond_few), now);
+        }
         let place = match delay < IN_ORDER_UNTIL {
             true => 0,
             false => (0..queue.len()).max_by_key(|&place| queue[place].offer.priority)?,
         };
         let held = queue.remove(place)?;
         self.queues.extend((!queue.is_empty()).then_some(queue));
-        self.window.add(held.offer, held.request.entries.len(), round_trip, now);
+        let weight = held.request.params.weight_with(held.request.entries.len());
+        self.window.add(held.offer, weight, is_costly, round_trip, now);
         let budget_ms = held.budget().saturating_sub(held.waited(now)).as_millis() as u32;
         Some(Request { budget_ms, ..held.request })
+    }
+
+    pub fn withdraw(&mut self, id: u64) {
+        self.queues.retain_mut(|queue| {
+            queue.retain(|held| held.offer.id != id);
+            !queue.is_empty()
+        });
     }
 
     /// Removes the requests that have waited for too long.

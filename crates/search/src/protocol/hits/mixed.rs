@@ -23,6 +23,10 @@ impl MixedHits {
         MixedHits { hits: Hits::with_capacity(hits), runs: Vec::with_capacity(hits / 4) }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.hits.bytes.capacity() + self.runs.capacity() * size_of::<Run>()
+    }
+
     /// The list to which the next hit of `request` is to be pushed.
     #[inline]
     pub fn of(&mut self, request: usize) -> &mut Hits {

@@ -55,7 +55,9 @@ fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
     assert_eq!(replies[1].outcomes[..], [(0, Outcome::Covered)]);
     // Without a time limit, since a costly thread gives way to all else on the machine.
     let frame = pieces::Joiner::default().add(&long.recv().unwrap()).unwrap().unwrap();
-    let Some(Ok(Up::Reply(reply))) = wire::decode_up(&frame).next() else { panic!("no reply") };
+    let Some(Ok(Up::Reply(reply))) = search::wire::decode_up(&frame).next() else {
+        panic!("no reply")
+    };
     assert_eq!((reply.id, reply.hits.len()), (1, 2));
 }
 

@@ -10,6 +10,7 @@ use crate::serving::search_threads::SearchThreads;
 use crate::serving::worker_pool::{SearchCost, WorkerPool};
 
 mod fairness;
+mod waiting;
 
 const LONG_ENOUGH_MS: u32 = 600_000;
 
@@ -31,6 +32,7 @@ fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
         contexts: Arc::default(),
         long_replies: LongReplies::new(drop),
         notices: Arc::new(|_| ()),
+        memory: SearchMemory::default(),
         effort: Arc::default(),
         snapshot: index.snapshot(),
         retired: Default::default(),
