@@ -61,11 +61,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
-| K38 | [Guessed thresholds give away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
-| X8, X11 | [A small upload takes a lab past its memory, or fills its disk](X8-small-upload-exhausts-a-lab.md) |
-| K42, X10 | [Searches take a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
-| X5 | [One token's bodies leave others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
-| X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
@@ -579,6 +574,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | R1 | [Decoys of predicted libraries were saved as targets](R1-decoys-of-predicted-libraries-are-saved.md) |
 | R2 | [Prosit's modifications were lost](R2-bare-labeled-peptide-hides-modifications.md) |
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
+| X8, X11 | [A small upload took a lab past its memory, or filled its disk](X8-small-upload-exhausts-a-lab.md) |
+| K42, X10 | [Searches took a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
+| X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
+| X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
+| K38 | [Guessed thresholds gave away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
 | X7 | [A database of 40 KB stopped all of a node's deposits, or filled its disk](X7-looping-database-stops-all-deposits.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
 | J1, J2, J12 | [Decoys and targets were confused](J1-decoys-and-targets-are-confused.md) |

@@ -1,19 +1,30 @@
-# X8, X11: A small upload takes a lab past its memory, or fills its disk
+# X8, X11: A small upload took a lab past its memory, or filled its disk
 
-They were found by an independent tester of stress and bad input. They are open.
+They were found by an independent tester of stress and bad input.
 
-## How it shows
+## How it showed
 
-- X8: a lab with 1 GiB is killed by two tables of 16 KB in gzip, whose header and row end in 8 MiB of tabs. In 0.3.0, a blib of 126 KB with large views did the same.
-- X11: a blib of 101 KB, whose rows all name one row of peaks, takes 345 MB of the log.
+- X8: a lab with 1 GiB was killed by two tables of 16 KB in gzip, whose header and row end in 8 MiB of tabs. In 0.3.0, a blib of 126 KB with large views did the same.
+- X11: a blib of 101 KB, whose rows all name one row of peaks, took 345 MB of the log.
 
-## Suspected cause
+## Cause
 
-`formats/sheet.rs` keeps two strings for each of any number of columns. Only gzip is held to the limit on expansion, and `formats/sqlite/blib.rs` reads the same arrays for each row.
+Each limit was on one thing, such as a line, an array or a statement, and only gzip was held against the size of the file. `formats/sheet.rs` kept two strings for each of any number of columns.
+The same mistake was in three more places. Packed arrays of mzML, mzXML and both databases multiplied gzip's ratio by their own. Entries could share rows of proteins or modifications.
+And [the limit on a statement](X7-looping-database-stops-all-deposits.md) stopped 60 large views, but not thousands that were each just within it.
+
+## Fix
+
+`formats/expansion.rs` keeps one account for a file. All that its entries unpack, or read from a database (`sqlite/metered.rs`), is held to the ratio that gzip has, against the file's own bytes.
+A row may have 100,000 cells. A schema may have 1 MiB, which is measured before SQLite parses it.
+
+We first meant to count the peaks of finished entries. A faulty entry has none and costs as much, so the decoders count. SQLite's `hard_heap_limit` was rejected, since it holds for the whole process, and one file could make another fail.
 
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
+`formats/tests/formats/expansion.rs`, and the probes `small_upload_kills_a_lab.py` and `libraries_expand_without_bound.py`. The tests on real files are unchanged.
 
-- `floods/small_upload_kills_a_lab.py`
-- `floods/libraries_expand_without_bound.py`
+## Cost
+
+A file beyond these limits is refused. The time of the counting was not measured. An upload may still become 500 times its size, and 64 MiB more.
+SQLite's time to pass over a long column that we do not read is not counted.
