@@ -1,12 +1,13 @@
 // The search of a whole file, in batches. It can stop at any batch, and go on from there.
 // All of its answers belong to one token and one set of settings.
 
+import { checkFilter } from "./corrections.js";
 import { currentCoverage, qValuesOf } from "./gateway.js";
 import { isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { forgetSavedRun, SavedRun } from "./saved-run.js";
 import { batchesOf, searchBatches } from "./searching.js";
 
-/** @import { Answer, Options, Result, Source } from "./types.js" */
+/** @import { Answer, Marks, Options, Result, Source } from "./types.js" */
 /** @typedef {{first: number, answer: Answer}} Batch */
 /** @typedef {{options: Options, token: string, signal: AbortSignal, onProgress: () => void}} How */
 
@@ -23,6 +24,10 @@ export class Run {
   restored = 0;
   /** @type {string[]} The labs with hits from before a stop that were missing when it went on. They make it partial. */
   unchecked = [];
+  /** @type {Marks} What the labs said of the filter before the latest batches. */
+  #marks = {};
+  /** The filter may have kept other deposits for some batches than for others. */
+  #mayBeCorrected = false;
 
   /**
    * @param {Source} source
@@ -61,6 +66,8 @@ export class Run {
     // A batch keeps its earlier answer if that covered more labs.
     if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), labsOf, how);
     else await this.#searchRest(saved, how);
+    this.#mayBeCorrected ||= (await this.#checkFilter(how)).corrected.size > 0;
+    this.#sumCoverage();
     const competed = this.results.filter((result) => result.assessment?.winner);
     if (competed.length > 0) {
       const qValues = await qValuesOf(token, competed.map((result) => result.assessment?.winner), signal);
@@ -84,14 +91,16 @@ export class Run {
   }
 
   /**
-   * Searches again the batches from before a stop that rest on something which has been taken away since.
+   * Searches again the batches from before a stop that rest on something which has been taken away or corrected since.
    * A lab that is only missing keeps its hits.
    * @param {How} how
    */
   async #renew(how) {
+    const { marks, corrected, isInDoubt } = await this.#checkFilter(how);
+    [this.#marks, this.#mayBeCorrected] = [marks, isInDoubt];
     if (this.batches.length === 0) return;
     const now = await currentCoverage(how.token, how.options.deadline_ms, how.signal);
-    const outdated = this.batches.filter(({ answer }) => isOutdated(answer.coverage, now));
+    const outdated = this.batches.filter(({ answer }) => corrected.has(answer) || isOutdated(answer.coverage, now));
     const kept = this.batches.filter((batch) => !outdated.includes(batch)).flatMap(({ answer }) => answer.results);
     const labs = new Set(kept.flatMap(({ hits }) => hits.map(({ lab }) => lab)));
     this.unchecked = [...labs].filter((lab) => !Object.hasOwn(now.covered, lab)).sort();
@@ -100,10 +109,16 @@ export class Run {
     await this.#askAgain(outdated, () => 0, how);
   }
 
+  /** @param {How} how */
+  #checkFilter(how) {
+    return checkFilter(this.batches.map(({ answer }) => answer), how);
+  }
+
   #sumCoverage() {
     this.coverage = new RunCoverage();
     for (const { answer } of this.batches) this.coverage.add(answer, answer.results.length);
     this.coverage.isComplete &&= this.unchecked.length === 0;
+    this.coverage.isUneven ||= this.#mayBeCorrected;
   }
 
   /**
@@ -113,6 +128,7 @@ export class Run {
   async #searchRest(saved, how) {
     const { spectra } = this.source;
     await searchBatches(batchesOf(spectra.slice(this.results.length)), how, (answer) => {
+      answer.marks = this.#marks;
       saved.keep(this.results.length, answer);
       this.#append(answer, how);
       const isHopeless = labsOf(answer) === 0 && Object.values(answer.coverage.missing).every((why) => why === "declined" || why === "outdated");
@@ -129,6 +145,7 @@ export class Run {
     /** @type {Batch[]} The new answers for the first of `batches`. */
     let parts = [];
     await searchBatches(batches.map((batch) => this.source.spectra.slice(batch.first, endOf(batch))), how, (answer) => {
+      answer.marks = this.#marks;
       const [earlier, last] = [batches[0], parts.at(-1)];
       const part = { first: last ? endOf(last) : earlier.first, answer };
       parts.push(part);

@@ -26,7 +26,9 @@
  * @typedef {{status: string, coverage: Coverage, contacts?: Record<string, string>,
  *   deposits?: Record<string, Record<number, Context>>}} Covering
  *
- * @typedef {Covering & {results: {hits: Hit[]}[], assessments?: Assessment[]}} Answer
+ * @typedef {Record<string, {deposits: number, mark: string}>} Marks
+ *
+ * @typedef {Covering & {results: {hits: Hit[]}[], assessments?: Assessment[], marks?: Marks}} Answer
  *
  * @typedef {{k: number, distinct: string, isotope_errors: number[], min_score: number, deadline_ms: number,
  *   precursor_ppm?: number, precursor_da?: number, fragment_da?: number, fragment_ppm?: number, where?: Where}} Options

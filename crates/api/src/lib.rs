@@ -6,6 +6,7 @@ mod body;
 mod contexts;
 mod deposit;
 mod digest;
+mod filter_marks;
 mod identification;
 mod lookup;
 mod mesh_file;
@@ -32,6 +33,7 @@ pub use deposit::{
     Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
+pub use filter_marks::{FilterMark, FilterMarks};
 pub use identification::{
     Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,
     QValuesAnswer, QValuesRequest, Verdict, Winner,

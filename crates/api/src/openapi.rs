@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -134,6 +134,15 @@ fn retired() {}
     (status = 503, description = "The gateway has not heard yet; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn renumbered() {}
+
+/// Ask each lab for a mark of the deposits that a search's filter keeps. The request has no spectra.
+#[utoipa::path(post, path = "/v1/filter-marks", tag = "gateway", request_body = SearchRequest, responses(
+    (status = 200, description = "The marks of the labs that answered.", body = crate::FilterMarks),
+    (status = 400, description = "The request is wrong, or the mesh is below level 16.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Refused for now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn filter_marks() {}
 
 /// Deposit a spectral library.
 ///

@@ -13,6 +13,7 @@
 //! ```
 
 mod contexts;
+mod corrections;
 #[cfg(feature = "native")]
 mod credentials;
 mod error;
@@ -55,6 +56,7 @@ pub use contexts::{
     FILTER_HINT, context_of, describe_context, describe_context_of, describe_shares, list_shares,
     shares_cell,
 };
+pub use corrections::{FilterNews, FilterWatch};
 #[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
 pub use error::Error;

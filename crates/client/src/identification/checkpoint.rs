@@ -1,7 +1,7 @@
 //! The batches of an unfinished run, so that it can go on without spending labs' budgets again.
 //!
-//! The first line says which search it is, and each further line is a batch. Nothing is synced: a
-//! line that a crash tore is dropped, and its batch is searched again.
+//! The first line says which search it is, and each further line is a batch or a check of the filter.
+//! Nothing is synced: a line that a crash tore is dropped, and its batch is searched again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use api::{Coverage, IdentifyAnswer};
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 
-use crate::Sources;
+use crate::{FilterNews, FilterWatch, Sources};
 
 /// A batch's file, and how many sound spectra come before it there.
 pub type BatchKey = (usize, u32);
@@ -33,6 +33,14 @@ pub struct Checkpoint {
     is_removed: bool,
     /// Those of all hits of this try, which the file does not keep.
     pub sources: Sources,
+    filter: FilterWatch,
+}
+
+/// The batches of earlier lines that are `outdated` no longer count.
+#[derive(Serialize, Deserialize)]
+struct FilterCheck {
+    watch: FilterWatch,
+    outdated: BTreeSet<BatchKey>,
 }
 
 impl Checkpoint {
@@ -54,12 +62,19 @@ impl Checkpoint {
         let (head, mut lines, mut end) = (format!("{search}\n"), BTreeMap::new(), 0);
         let (mut reader, mut line) = (BufReader::new(&file), Vec::new());
         reader.read_until(b'\n', &mut line)?;
-        let mut sizes = BTreeMap::new();
+        let (mut sizes, mut filter) = (BTreeMap::new(), FilterWatch::default());
         let mut is_sound = line == head.as_bytes();
         while is_sound {
             end += line.len() as u64;
             line.clear();
             reader.read_until(b'\n', &mut line)?;
+            if line.ends_with(b"}\n")
+                && let Ok(FilterCheck { watch, outdated }) = serde_json::from_slice(&line)
+            {
+                lines.retain(|key, _| !outdated.contains(key));
+                filter = watch;
+                continue;
+            }
             let batch = parse(&line).ok().filter(|_| line.ends_with(b"\n"));
             is_sound = batch.is_some();
             if let Some((key, answer)) = batch.filter(|(_, answer)| is_kept(answer)) {
@@ -71,7 +86,7 @@ impl Checkpoint {
         if end == 0 {
             file.write_all(head.as_bytes())?;
         }
-        Ok(Checkpoint {
+        let mut checkpoint = Checkpoint {
             path,
             file,
             lines,
@@ -81,7 +96,28 @@ impl Checkpoint {
             carried_to: None,
             is_removed: false,
             sources: Sources::default(),
-        })
+            filter,
+        };
+        checkpoint.filter.resume(checkpoint.most_covered(&[])?);
+        Ok(checkpoint)
+    }
+
+    /// It means nothing for a run without a filter.
+    pub fn filter(&self) -> &FilterWatch {
+        &self.filter
+    }
+
+    /// Forgets the batches that searched a lab at which the filter now keeps other deposits, and says
+    /// how many. Call it before the first batch of each try, and after the last.
+    pub fn forget_corrected(&mut self, news: FilterNews) -> io::Result<usize> {
+        let (corrected, mut outdated) = (self.filter.note(news), BTreeSet::new());
+        for (key, batch) in self.lines.keys().zip(self.coverages()) {
+            outdated.extend(batch?.covered.keys().any(|lab| corrected.contains(lab)).then_some(*key));
+        }
+        self.lines.retain(|key, _| !outdated.contains(key));
+        let check = FilterCheck { watch: self.filter.clone(), outdated };
+        self.file.write_all(format!("{}\n", serde_json::to_string(&check)?).as_bytes())?;
+        Ok(check.outdated.len())
     }
 
     pub fn done(&self) -> BTreeSet<BatchKey> {
@@ -192,10 +228,17 @@ impl Checkpoint {
 
     /// The labs of which some batch, here or among the `other`, has searched a deposit.
     pub fn searched_labs(&self, other: &[Coverage]) -> io::Result<BTreeSet<String>> {
-        let mut labs = BTreeSet::new();
+        Ok(self.most_covered(other)?.into_keys().collect())
+    }
+
+    /// The same labs, each with the most deposits that a batch has covered.
+    fn most_covered(&self, other: &[Coverage]) -> io::Result<BTreeMap<String, u32>> {
+        let mut labs = BTreeMap::new();
         for batch in self.coverages().chain(other.iter().cloned().map(Ok)) {
-            let covered = batch?.covered.into_iter();
-            labs.extend(covered.filter(|(_, deposits)| *deposits > 0).map(|(lab, _)| lab));
+            for (lab, deposits) in batch?.covered.into_iter().filter(|(_, deposits)| *deposits > 0) {
+                let most = labs.entry(lab).or_default();
+                *most = deposits.max(*most);
+            }
         }
         Ok(labs)
     }

@@ -13,6 +13,7 @@ mod directory_cache;
 mod directory_reads;
 mod era_name;
 mod fair_share;
+mod filter_marks;
 mod freshness;
 mod gzip;
 mod identify_endpoints;
@@ -165,6 +166,7 @@ pub async fn run(
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/v1/retired", get(retired::list))
         .route("/v1/renumbered", post(renumbering::answer))
+        .route("/v1/filter-marks", post(filter_marks::answer))
         .route("/web/searches", post(bundle_endpoint::search))
         .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))

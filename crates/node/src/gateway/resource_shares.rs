@@ -73,7 +73,7 @@ impl ResourceShares {
         taken_back: &CancellationToken,
     ) -> Result<Claim, Problem> {
         let cost = match batch.params.work {
-            Work::Lookup(_) | Work::Sequences(_) => search::LOOKUP_COST,
+            Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks => search::LOOKUP_COST,
             Work::Search | Work::LeaseRefresh => {
                 search::batch_cost(&batch.params.options, batch.packed.len())
             }

@@ -38,6 +38,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "style.css",
         "app.js",
         "context.js",
+        "corrections.js",
         "coverage.js",
         "dom.js",
         "download.js",

@@ -216,12 +216,15 @@ pub enum Work {
     /// Which forms of these sequences each lab holds. They are sorted, and each costs one spectrum
     /// of the budget. The batch carries one query entry, as for one peptide.
     Sequences(Arc<[SequenceKey]>),
+    /// Which deposits the batch's filter keeps. It travels as a look-up of one peptide does, and a lab
+    /// gives a hash of their numbers in place of its count of spectra. Since level 16.
+    FilterMarks,
 }
 
 impl Work {
     /// Whether the labs reply with counts, and not with hits.
     pub fn is_lookup(&self) -> bool {
-        matches!(self, Work::Lookup(_) | Work::Sequences(_))
+        matches!(self, Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks)
     }
 
     /// Empty for any other work.
@@ -265,7 +268,7 @@ impl BatchParams {
     /// The latest level that has brought one of the batch's options. Nothing if all releases have
     /// them. A gateway takes the batch only at that level, and no lab below it is asked.
     pub fn level(&self) -> Option<u16> {
-        None
+        (self.work == Work::FilterMarks).then_some(16)
     }
 
     /// Whether the pins are from a read of the directory that began after the batch came.

@@ -1,6 +1,7 @@
 //! `spectramesh identify`: from a run to peptides and proteins, with q-values.
 
 mod copies;
+mod corrections;
 mod reading;
 mod variants;
 
@@ -21,6 +22,7 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
+use self::corrections::forget_corrected;
 use self::reading::RunReader;
 use self::variants::VariantPlan;
 use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
@@ -32,7 +34,7 @@ use crate::run_flags::RunFlags;
 use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
-const RESTLESS: &str = "deposits keep being withdrawn while the run is searched";
+const RESTLESS: &str = "deposits keep being withdrawn or corrected while the run is searched";
 const UNREADABLE: &str = "cannot read the results";
 /// The pauses before batches are searched again because something was taken away meanwhile. The
 /// second is for a gateway that had not heard of it yet.
@@ -242,7 +244,8 @@ fn identify_into_folder(
         let (variants, now) = plan.search(&run, credentials.clone(), &mut checkpoint)?;
         let searched = checkpoint.searched_labs(&variants.coverages).context(UNREADABLE)?;
         run.note_unchecked(now.silent_about(&searched));
-        if !variants.has_lost_a_hit(&now)
+        if !forget_corrected(&request, &credentials, &mut checkpoint)?
+            && !variants.has_lost_a_hit(&now)
             && !checkpoint.has_lost_a_hit(now.clone()).context(UNREADABLE)?
         {
             run.variants = Some(variants);
@@ -254,6 +257,7 @@ fn identify_into_folder(
             "A deposit or a lab was taken away during the search for variants, so it is repeated."
         );
     };
+    corrections::note_doubts(&request, &checkpoint, &mut run);
     if let Some(after) = after {
         let of_variants = run.variants.as_ref().map(|it| &it.summary).filter(|it| it.spectra > 0);
         for summary in of_variants.into_iter().chain([&run.summary]) {
@@ -306,19 +310,22 @@ fn search_until_current(
     mut pause: Duration,
 ) -> anyhow::Result<(RunReader, BTreeMap<String, String>)> {
     let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
+    forget_corrected(&settings.request, credentials, checkpoint)?;
     loop {
         let (reader, now) =
             search_files(arguments, settings, credentials.clone(), checkpoint, pause)?;
         let unchecked_labs = now.silent_about(&checkpoint.searched_labs(&[]).context(UNREADABLE)?);
         let outdated = checkpoint.forget_outdated(now).context(UNREADABLE)?;
-        if outdated == 0 {
+        if !forget_corrected(&settings.request, credentials, checkpoint)? && outdated == 0 {
             return Ok((reader, unchecked_labs));
         }
         pause = pauses.next().context(RESTLESS)?;
-        eprintln!(
-            "{outdated} batches are searched again, because a deposit or a lab that they covered \
-             has been taken away."
-        );
+        if outdated > 0 {
+            eprintln!(
+                "{outdated} batches are searched again, because a deposit or a lab that they \
+                 covered has been taken away."
+            );
+        }
     }
 }
 
@@ -338,7 +345,6 @@ fn search_files(
     credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
     let gateways = Gateways::new(credentials)?;
 
-    let runtime = client::runtime()?;
     let now = std::thread::scope(|threads| {
         let (sender, mut batches) = mpsc::channel(client::BATCHES_READ_AHEAD);
         let reading = threads.spawn(|| reader.read(&arguments.files, sender, &progress));
@@ -359,13 +365,7 @@ fn search_files(
             }
             coverage_now(&gateways, &plan, checkpoint, &[]).await
         };
-        let now = runtime.block_on(async {
-            tokio::select! {
-                biased;
-                caught = interruption() => caught.map(|()| bail!("interrupted"))?,
-                searched = searching => searched,
-            }
-        })?;
+        let now = unless_interrupted(searching)?;
         reading.join().expect("reading does not panic").map(|()| now)
     })?;
     progress.finish_and_clear();
@@ -392,6 +392,16 @@ async fn coverage_now(
     // A lab that is missing now lists no retirements, but a batch may have seen them.
     other.iter().for_each(|batch| now.merge_retired(batch));
     Ok(now)
+}
+
+fn unless_interrupted<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    client::runtime()?.block_on(async {
+        tokio::select! {
+            biased;
+            caught = interruption() => caught.map(|()| bail!("interrupted"))?,
+            done = work => done,
+        }
+    })
 }
 
 /// The handlers stay once the search is over, so no signal cuts the writing of the files short.

@@ -56,6 +56,16 @@ impl<'a> Shares<'a> {
     }
 }
 
+/// A hash of the numbers of the deposits in `scope`, or 0 if it has none. Clients store it, so it must
+/// not change from one release to the next.
+fn mark_of(scope: Scope<'_>) -> u64 {
+    let hash_of = |deposit: u32| {
+        let hash = blake3::hash(&deposit.to_le_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+    };
+    (1..=scope.through).filter(|&it| scope.holds(it)).map(hash_of).fold(0, u64::wrapping_add)
+}
+
 impl SearchJob {
     pub(super) fn count(
         &self,
@@ -63,6 +73,9 @@ impl SearchJob {
         keep_going: impl FnMut() -> bool,
     ) -> Result<Count, Stopped> {
         let (snapshot, params) = (&self.context.snapshot, &self.requests[0].params);
+        if params.work == Work::FilterMarks {
+            return Ok(Count { through: scope.through, ..mark_of(scope).into() });
+        }
         let lone = if let Work::Lookup(peptide) = &params.work { Some(peptide) } else { None };
         let key = lone.map(|peptide| [SequenceKey::of(peptide.as_bytes())]);
         let sequences = key.as_ref().map_or(params.work.sequences(), |key| key);

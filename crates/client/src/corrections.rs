@@ -1,0 +1,131 @@
+//! Noticing that a corrected context has changed which deposits a run's filter keeps.
+//!
+//! An answer's coverage does not show that. So a run asks the labs for their *marks* before it searches
+//! and after, and a lab whose mark has changed is searched again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::FilterMark;
+use serde::{Deserialize, Serialize};
+
+type Marks = BTreeMap<String, FilterMark>;
+
+/// What the labs have said during one run, in all its tries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FilterWatch {
+    marks: Marks,
+    /// A try that was interrupted has searched deposits of these labs for which it had no mark.
+    unmarked: BTreeSet<String>,
+    /// These have given no mark since the run was resumed.
+    #[serde(skip)]
+    unheard: BTreeSet<String>,
+}
+
+/// What the labs say now.
+#[derive(Clone, Debug, Default)]
+pub struct FilterNews {
+    latest: Marks,
+    /// For the labs that have more deposits than at their last marks: the marks at those counts.
+    as_before: Marks,
+}
+
+impl FilterWatch {
+    /// `searched` has the most deposits that the earlier tries have covered of each lab.
+    pub fn resume(&mut self, searched: BTreeMap<String, u32>) {
+        for (lab, deposits) in searched {
+            match self.marks.get(&lab).is_some_and(|it| it.deposits >= deposits) {
+                true => self.unheard.insert(lab),
+                false => self.unmarked.insert(lab),
+            };
+        }
+    }
+
+    /// Returns the labs whose earlier answers no longer hold.
+    pub fn note(&mut self, news: FilterNews) -> BTreeSet<String> {
+        let mut corrected = BTreeSet::new();
+        for (lab, latest) in news.latest {
+            if let Some(then) = self.marks.get(&lab) {
+                let now = news.as_before.get(&lab).unwrap_or(&latest);
+                if now.deposits != then.deposits {
+                    continue;
+                }
+                if now != then {
+                    self.unmarked.remove(&lab);
+                    corrected.insert(lab.clone());
+                }
+            }
+            self.unheard.remove(&lab);
+            self.marks.insert(lab, latest);
+        }
+        corrected
+    }
+
+    /// The labs at which a correction between two tries may have gone unnoticed.
+    pub fn labs_in_doubt(&self) -> impl Iterator<Item = &String> {
+        self.unmarked.union(&self.unheard)
+    }
+}
+
+#[cfg(feature = "native")]
+impl crate::Gateways {
+    /// It costs one spectrum of each lab's budget, or two if the lab has new deposits. `options` has a filter.
+    pub async fn filter_news(
+        &self,
+        options: &api::SearchRequest,
+        watch: &FilterWatch,
+    ) -> Result<FilterNews, crate::Error> {
+        let ask = async |request: &api::SearchRequest| {
+            let timeout = request.deadline() + std::time::Duration::from_secs(5);
+            match self.post::<api::FilterMarks>("filter-marks", request, timeout).await {
+                // The mesh is below level 16, or the gateway is of 0.3.0.
+                Err(crate::Error::Rejected(it)) if matches!(it.status, 400 | 404 | 405) => {
+                    Ok(Marks::new())
+                }
+                answer => answer.map(|it| it.labs),
+            }
+        };
+        let mut news = FilterNews { latest: ask(options).await?, as_before: Marks::new() };
+        let counts = watch.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));
+        let grown = BTreeMap::from_iter(counts.filter(|(lab, then)| {
+            news.latest.get(lab).is_some_and(|now| now.deposits > *then)
+        }));
+        if !grown.is_empty() {
+            news.as_before =
+                ask(&api::SearchRequest { as_of: Some(grown), ..options.clone() }).await?;
+        }
+        Ok(news)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hill(deposits: u32, mark: &str) -> Marks {
+        [("hill".to_owned(), FilterMark { deposits, mark: mark.to_owned() })].into()
+    }
+
+    fn is_corrected(watch: &mut FilterWatch, latest: Marks, as_before: Marks) -> bool {
+        !watch.note(FilterNews { latest, as_before }).is_empty()
+    }
+
+    #[test]
+    fn a_new_deposit_is_no_correction_and_hides_none() {
+        let watch = &mut FilterWatch::default();
+        assert!(!is_corrected(watch, hill(1, "a"), Marks::new()));
+        assert!(!is_corrected(watch, hill(2, "b"), hill(1, "a")));
+        assert!(!is_corrected(watch, hill(3, "c"), Marks::new()));
+        assert!(is_corrected(watch, hill(3, "c"), hill(2, "a")));
+    }
+
+    #[test]
+    fn a_resumed_run_doubts_a_lab_unless_it_has_its_marks_from_before_and_after() {
+        for (searched, stays_in_doubt) in [(1, false), (2, true)] {
+            let watch = &mut FilterWatch { marks: hill(1, "a"), ..FilterWatch::default() };
+            watch.resume([("hill".to_owned(), searched)].into());
+            assert_eq!(watch.labs_in_doubt().count(), 1);
+            assert!(!is_corrected(watch, hill(2, "b"), hill(1, "a")));
+            assert_eq!(watch.labs_in_doubt().count() == 1, stays_in_doubt);
+        }
+    }
+}
