@@ -70,10 +70,15 @@ enum Subject {
 }
 
 impl Subject {
-    fn has_batch(&self, key: &str) -> bool {
+    /// Each batch's key, with the digests of its spectra and their decoys.
+    fn outlines(&self) -> BTreeMap<String, Vec<String>> {
+        let digests_of = |spectra: &[QuerySpectrum]| {
+            let queries = identify::with_decoys(spectra.to_vec()).into_iter();
+            queries.map(|query| digest(&QuerySpectrum { id: String::new(), ..query })).collect()
+        };
         match self {
-            Subject::Spectra(batches) => batches.iter().any(|batch| batch.0 == key),
-            Subject::Proteins(sequences) => sequences.batches.iter().any(|batch| batch.0 == key),
+            Subject::Spectra(all) => all.iter().map(|(key, it)| (key.clone(), digests_of(it))).collect(),
+            Subject::Proteins(all) => all.batches.iter().map(|(key, _)| (key.clone(), vec![])).collect(),
         }
     }
 }
@@ -118,7 +123,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
     let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
-    state.forget_batches(|saved| !subject.has_batch(saved));
+    state.set_batches(subject.outlines());
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower {

@@ -39,6 +39,9 @@ pub struct Progress {
     /// it since. They still rule other matches out, but are not printed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     rivals: Vec<Vec<Hit>>,
+    /// Likewise, a digest of the peaks. By it the rivals follow a spectrum into another batch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    queries: Vec<String>,
 }
 
 impl State {
@@ -67,11 +70,24 @@ impl State {
         })
     }
 
-    /// The other batches are then judged again, without the decoys of these.
-    pub fn forget_batches(&mut self, is_gone: impl Fn(&str) -> bool) {
-        if self.batches.keys().any(|key| is_gone(key)) {
-            self.batches.retain(|key, _| !is_gone(key));
+    /// Keeps only these batches, each of which is a key with the digests of its queries. All are judged
+    /// again if any is forgotten, and the hits of that one stay with their queries as rivals.
+    pub fn set_batches(&mut self, wanted: BTreeMap<String, Vec<String>>) {
+        let mut rivals = BTreeMap::<_, Vec<_>>::new();
+        for (_, mut gone) in self.batches.extract_if(.., |key, _| !wanted.contains_key(key)) {
+            gone.start_again();
+            for (query, hits) in gone.queries.into_iter().zip(gone.rivals) {
+                let known = rivals.entry(query).or_default();
+                known.retain(|hit| !hits.contains(hit));
+                known.extend(hits);
+            }
             self.judged_with = None;
+        }
+        for (key, queries) in wanted.into_iter().filter(|(_, queries)| !queries.is_empty()) {
+            let of_query = |query| rivals.get(query).cloned().unwrap_or_default();
+            let new = || Progress { rivals: queries.iter().map(of_query).collect(), ..Progress::default() };
+            let progress = self.batches.entry(key).or_insert_with(new);
+            progress.queries = queries;
         }
     }
 
@@ -241,5 +257,21 @@ mod tests {
         let with_dale_at =
             |count| is_outdated(json!({"hill": 2, "dale": count}), json!({}), json!([]));
         assert_eq!([1, 2, 3].map(with_dale_at), [true, false, false]);
+    }
+
+    #[test]
+    fn a_rival_follows_its_spectrum_through_changes_of_the_file_until_its_lab_answers() {
+        let hit = json!({"score": 0.9, "peptide": "PEPK", "charge": 2, "precursor_mz": 235.6,
+            "matched_peaks": 4, "lab": "hill", "deposit": 1, "index": 0});
+        let old = json!({"searched": {"hill": 1}, "hits": [[hit]], "queries": ["first"]});
+        let mut state = State::default();
+        state.batches.insert("old".into(), serde_json::from_value(old).unwrap());
+        for key in ["changed", "changed again"] {
+            state.set_batches([(key.into(), vec![key.into(), "first".into()])].into());
+        }
+        let progress = state.batches.get_mut("changed again").unwrap();
+        assert_eq!(json!(progress.rivals), json!([[], [hit]]));
+        let with_hill = Coverage { covered: [("hill".into(), 1)].into(), ..Coverage::default() };
+        assert!(progress.drop_settled_rivals(&with_hill) && progress.rivals.is_empty());
     }
 }
