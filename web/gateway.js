@@ -33,7 +33,8 @@ async function call(path, token, timeoutMs, request = {}) {
     if (response.ok) return await response.json();
     const problem = await response.json().catch(() => ({ detail: response.statusText }));
     const refusal = new Refusal(response.status, problem.detail);
-    refusal.retryAfter = Number(response.headers.get("Retry-After"));
+    refusal.fits = problem.fits;
+    refusal.retryAfter = problem.fits ? 0 : Number(response.headers.get("Retry-After"));
     throw refusal;
   } catch (error) {
     request.signal?.throwIfAborted();

@@ -32,8 +32,8 @@ export async function lookUpProteins(request, { token, deadline_ms, where, signa
     onProgress(found.labs.size, sequences.length);
     const batch = sequences.slice(found.labs.size, found.labs.size + size);
     const answer = await lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), where, signal).catch((error) => {
-      if (error.status !== 413 || batch.length === 1) throw error;
-      size = Math.floor(batch.length / 2);
+      if ((error.status !== 413 && !error.fits) || batch.length === 1) throw error;
+      size = Math.min(error.fits ?? Infinity, Math.floor(batch.length / 2));
     });
     if (!answer) continue;
     const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });

@@ -29,6 +29,10 @@ pub struct Problem {
     /// With a 412 for a correction: the context that the deposit has now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub present: Option<Box<PresentContext>>,
+    /// With a 503 for an answer that was too long to be written in time: how many spectra or sequences
+    /// to send at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fits: Option<u16>,
     /// For the node's own metrics. It is not sent.
     #[serde(skip)]
     pub refusal: Refusal,
@@ -47,6 +51,7 @@ impl Problem {
             retry_after: is_refusal.then_some(1),
             question: None,
             present: None,
+            fits: None,
             refusal: Refusal::Other,
         }
     }
@@ -94,6 +99,12 @@ impl Problem {
     #[must_use]
     pub fn because(self, refusal: Refusal) -> Self {
         Self { refusal, ..self }
+    }
+
+    /// If a batch of `sent` spectra or sequences was too large and can be split: how many to try next.
+    pub fn smaller_batch(&self, sent: usize) -> Option<usize> {
+        let size = self.fits.map(usize::from).or((self.status == 413).then(|| sent.div_ceil(2)))?;
+        (sent > 1).then(|| size.clamp(1, sent - 1))
     }
 
     /// Whether the same request may succeed later, or at another node.

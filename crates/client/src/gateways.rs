@@ -52,8 +52,36 @@ impl Gateways {
     /// Searches one batch. The answer may be partial: see its coverage.
     ///
     /// An answer that comes after the deadline, by this machine's clock, is dropped, and the batch
-    /// is sent again.
+    /// is sent again. If the answer is too long, the batch goes in parts, which must get one coverage.
     pub async fn search(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
+        let refusal = match self.search_at_once(request).await {
+            Err(Error::Rejected(problem)) if problem.fits.is_some() => problem,
+            outcome => return outcome,
+        };
+        let Some(size) = refusal.smaller_batch(request.spectra.len()) else {
+            return Err(refusal.into());
+        };
+        let mut whole = None::<SearchAnswer>;
+        for spectra in request.spectra.chunks(size) {
+            let part = SearchRequest { spectra: spectra.to_vec(), ..request.clone() };
+            let part = Box::pin(self.search(&part)).await?;
+            match &mut whole {
+                None => whole = Some(part),
+                Some(whole) if whole.coverage == part.coverage => {
+                    whole.results.extend(part.results);
+                    whole.contacts.extend(part.contacts);
+                    api::add_contexts(&mut whole.deposits, part.deposits);
+                }
+                Some(_) => {
+                    let last = format!("the parts of a batch covered different deposits: {refusal}");
+                    return Err(Error::GaveUp { waited: request.deadline(), last });
+                }
+            }
+        }
+        Ok(whole.expect("a batch that can be split has spectra"))
+    }
+
+    async fn search_at_once(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
         let mut options = request.clone();
         let batch = Batch { spectra: std::mem::take(&mut options.spectra), ..Batch::default() };
         let (batch, options) = (&Arc::new(batch), &options);

@@ -240,7 +240,8 @@ impl Reply {
             Problem::new(self.status, detail)
         });
         problem.retry_after = self.retry_after;
-        Err(match problem.is_transient() {
+        // A batch that must be split would spend the labs' budgets in vain on each further try.
+        Err(match problem.is_transient() && problem.fits.is_none() {
             true => AttemptError::Refused(problem),
             false => AttemptError::Final(problem.into()),
         })

@@ -27,7 +27,7 @@ pub struct SequenceRun {
 }
 
 impl Gateways {
-    /// `options` has no sequences. A batch whose answer would be too large is halved.
+    /// `options` has no sequences. A batch whose answer would be too large is split.
     pub async fn lookup_all(
         &self,
         sequences: &[String],
@@ -67,8 +67,8 @@ impl Gateways {
             let (batch, later) = rest.split_at(size.load(Relaxed).min(rest.len()));
             let request = SequencesRequest { sequences: batch.to_vec(), ..options.clone() };
             match self.lookup_sequences(&request).await {
-                Err(Error::Rejected(problem)) if problem.status == 413 && batch.len() > 1 => {
-                    size.fetch_min(batch.len() / 2, Relaxed);
+                Err(Error::Rejected(problem)) if let Some(smaller) = problem.smaller_batch(batch.len()) => {
+                    size.fetch_min(smaller, Relaxed);
                 }
                 answer => {
                     answers.push(answer?);

@@ -266,3 +266,22 @@ async fn silent_nodes_do_not_hide_a_labs_removals() {
     let next = tokio::time::timeout(Duration::from_secs(10), lab.removals()).await;
     assert_eq!(next.expect("it goes to the node that served").unwrap().tag, "7");
 }
+
+#[tokio::test]
+async fn a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits() {
+    let too_long = Step::Refuse(Problem { fits: Some(1), ..Problem::unavailable("too long") });
+    let spectra = vec![QuerySpectrum::default(); 5];
+    let options = SearchRequest { deadline_ms: Some(60_000), ..SearchRequest::default() };
+    for is_run in [true, false] {
+        let node = Node::following(vec![too_long.clone(), covering(&["a", "b"])]).await;
+        let (gateways, spectra) = (Gateways::new(credentials(&[&node.url])).unwrap(), spectra.clone());
+        let results = if is_run {
+            let batches = futures::stream::iter([Batch { spectra, ..Batch::default() }]);
+            let parts = gateways.search_run(batches, &RunPlan::new(options.clone()));
+            parts.try_collect::<Vec<_>>().await.unwrap().len()
+        } else {
+            gateways.search(&SearchRequest { spectra, ..options.clone() }).await.unwrap().results.len()
+        };
+        assert_eq!((results, node.requests()), (5, 6));
+    }
+}

@@ -289,14 +289,14 @@ impl Run {
         now: Duration,
     ) -> Result<Option<String>, Error> {
         let open = &mut self.open[place];
-        let spectra = open.batch.spectra.len();
+        let (spectra, queries) = (open.batch.spectra.len(), open.batch.queries().count());
         match self.gateways.note_failure(&mut tries, failure, now) {
             Ok((pause, why)) => {
                 (open.tries, open.not_before) = (Some(tries), now + pause);
                 return Ok(Some(why));
             }
-            Err(Error::Rejected(problem)) if problem.status == 413 && spectra > 1 => {
-                self.pace.note_too_large(spectra);
+            Err(Error::Rejected(problem)) if spectra > 1 && let Some(fitting) = problem.smaller_batch(queries) => {
+                self.pace.limit_size((fitting * spectra).div_ceil(queries).min(spectra - 1));
             }
             Err(error) if open.answer.is_none() => return Err(error),
             // One of the labs that it named may have left.

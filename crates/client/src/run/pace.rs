@@ -110,9 +110,9 @@ impl Pace {
         (self.window, self.last_cut) = ((self.window / 2.0).max(1.0), Some(now));
     }
 
-    /// A batch of so many spectra got 413.
-    pub fn note_too_large(&mut self, spectra: usize) {
-        self.largest = self.largest.min(spectra.div_ceil(2));
+    /// A larger batch has been refused for its size.
+    pub fn limit_size(&mut self, spectra: usize) {
+        self.largest = self.largest.min(spectra);
     }
 
     /// Smaller batches did not bring a lab within the deadline, so the uplink was not the cause.

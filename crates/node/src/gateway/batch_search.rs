@@ -1,6 +1,7 @@
 //! The one search behind every endpoint: a prepared batch goes in, and the labs' answer comes out.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use api::{Problem, SearchRequest};
@@ -12,7 +13,7 @@ use super::answer::ViewFacts;
 use super::batch_counts::AnswerFacts;
 use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
-use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
+use super::deadline::{BatchSize, Deadline, USUAL_HIT_BYTES, refuse_after};
 use super::freshness::Pinner;
 use super::resource_shares::out_of_memory;
 use super::retired::RetiredLists;
@@ -69,9 +70,11 @@ pub(super) async fn search(
     Search { ids, packed, options, selection, work, context }: Search,
     deadline: Deadline,
 ) -> Result<Searched, Problem> {
-    let cut_off =
-        deadline.cut_off(packed.len().max(work.sequences().len()) * usize::from(options.k));
-    refuse_after(deadline.last_start(0))?;
+    let items = packed.len().max(work.sequences().len());
+    caller.size = BatchSize { items, hits: items * usize::from(options.k) };
+    let hit_bytes = if caller.accepts_gzip() { 0 } else { gateway.hit_bytes.load(Relaxed) };
+    let cut_off = deadline.cut_off(caller.size, hit_bytes);
+    refuse_after(deadline.last_start(caller.size, 0))?;
     // Before any wait, since names take far more once they are parsed than in their body.
     let selection_bytes = selection::claim_memory(&selection, &mut caller.memory)?;
     let pacing = &gateway.shares.pacing;

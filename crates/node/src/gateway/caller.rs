@@ -15,7 +15,7 @@ use search::Priority;
 use tokio_util::sync::CancellationToken;
 
 use super::batch_counts::AnswerFacts;
-use super::deadline::{Deadline, refuse_after, refuse_without_timer, too_late};
+use super::deadline::{BatchSize, Deadline, refuse_without_timer, too_late};
 use super::fair_share::Claim;
 use super::gzip::{self, Gzip};
 use super::resource_shares::{self, out_of_memory};
@@ -34,6 +34,8 @@ pub(super) struct Caller {
     pub priority: Priority,
     /// Once its batch has been searched.
     pub facts: Option<AnswerFacts>,
+    /// Likewise.
+    pub size: BatchSize,
     pub memory: Claim,
     /// Cancelled when one of the request's claims goes to another researcher.
     pub taken_back: CancellationToken,
@@ -60,7 +62,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         outlet,
         gzip: Gzip::of(&head.headers)?,
         priority: Priority::default(),
-        facts: None,
+        facts: None, size: BatchSize::default(),
         disconnect,
     };
     let check_token = || authenticate(gateway, &head.headers).map(drop);
@@ -93,6 +95,10 @@ impl Caller {
         Deadline { arrival: self.arrival, length, outlet: self.outlet }
     }
 
+    pub fn accepts_gzip(&self) -> bool {
+        self.gzip.is_accepted
+    }
+
     /// Refuses a batch before it is read, if the mesh is too full for it. Otherwise gives the body back.
     pub async fn admit(&mut self, gateway: &Gateway, body: Body) -> Result<Body, Problem> {
         match gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now)) {
@@ -123,8 +129,7 @@ impl Caller {
     /// A response that is written before the deadline, or else replaced by a refusal.
     pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
         let (body, is_gzip) = self.encode(json);
-        let last_start = deadline.last_start(body.len());
-        refuse_after(last_start)?;
+        let last_start = deadline.check_answer(self.size, body.len())?;
         refuse_without_timer()?;
         let mut response = self.respond(body, is_gzip)?;
         let (cut_at, refusal, witnesses) = (deadline.last_write(), &*TOO_LATE_RESPONSE, Vec::new());
@@ -207,7 +212,7 @@ mod tests {
             outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
             gzip: Gzip::default(),
             priority: Priority::default(),
-            facts: None,
+            facts: None, size: BatchSize::default(),
             taken_back,
             disconnect: CancellationToken::new(),
         };

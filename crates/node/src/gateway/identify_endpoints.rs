@@ -32,6 +32,8 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
         let for_search = Deadline { length: length - WEIGHING.min(length / 10), ..deadline };
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, for_search).await?;
+        // Up to half of them are decoys.
+        caller.size.items = caller.size.items.div_ceil(2);
         let assess = || {
             let answer = answer::to_api(&answer, ids, view);
             Ok(to_json(&identify::assess_prepared(&prepared, answer, &options)))

@@ -34,7 +34,7 @@ mod warming_up;
 mod web;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use api::Problem;
 use axum::http::StatusCode;
@@ -82,6 +82,8 @@ struct Gateway {
     absences: Absences,
     batches: Arc<BatchCounts>,
     lease_refreshes: AtomicU64,
+    /// What a hit took in the latest long answer. USIs can make that several times the usual.
+    hit_bytes: AtomicUsize,
 }
 
 pub async fn run(
@@ -109,6 +111,7 @@ pub async fn run(
         absences: Absences::default(),
         batches: Arc::default(),
         lease_refreshes: AtomicU64::new(0),
+        hit_bytes: AtomicUsize::new(0),
     });
     let own = gateway.clone();
     revocations.enforce_with(move |held, new| own.directory_cache.write().enforce(new, held));

@@ -1,6 +1,7 @@
 //! `POST /v1/search`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use api::Problem;
@@ -8,7 +9,11 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 
 use super::batch_search::{self, Search, Searched};
+use super::deadline::USUAL_HIT_BYTES;
 use super::{Gateway, answer, caller};
+
+/// So many show how long the hits of a full batch will be.
+const MANY_HITS: usize = 500;
 
 pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
@@ -18,6 +23,10 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
         let deadline = caller.deadline(length);
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
+        if answer.hits.len() >= MANY_HITS {
+            let usis: usize = answer.hits.iter().map(|(_, hit)| hit.usi.len()).sum();
+            gateway.hit_bytes.store(USUAL_HIT_BYTES + usis / answer.hits.len(), Relaxed);
+        }
         caller.reply_by(deadline, answer::to_json(&answer, &ids, view))
     });
     gateway.batches.count(answering.await)
