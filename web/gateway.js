@@ -107,8 +107,8 @@ export function compositionOf(token, proforma) {
 }
 
 /** The labs that hold any form of up to 2,000 sequences. */
-export function lookUpSequences(token, sequences, deadline_ms, where, signal) {
-  return patiently(() => inTime("v1/peptides", token, { sequences, deadline_ms, where, context: true }, signal), signal);
+export function lookUpSequences(token, sequences, deadline_ms, where, signal, labs) {
+  return patiently(() => inTime("v1/peptides", token, { sequences, deadline_ms, where, labs, context: true }, signal), signal);
 }
 
 /** The `proteins` of `request.fasta`, each with its peptides. */

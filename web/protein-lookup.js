@@ -3,6 +3,7 @@
 import { countsCell, countsOf } from "./context.js";
 import { cellOf, inert } from "./download.js";
 import { digestOf, lookUpSequences } from "./gateway.js";
+import { withOverloadedLabs } from "./rich-labs.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 
 /** @import { Coverage, LabCount, Protein, Where } from "./types.js" */
@@ -15,6 +16,8 @@ import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 const BATCH_SEQUENCES = 2000;
 /** 2,000 sequences may have a long answer. */
 const LEAST_DEADLINE_MS = 5000;
+/** A gateway takes a body of 32 MiB, so a background of more letters than this goes in pieces. */
+const BACKGROUND_PIECE = 16 << 20;
 const COLUMNS = ["protein", "start", "end", "sequence", "background", "lab", "peptide", "spectra", "contact", "status", "missing_lab_count", "coverage", "sequence_contexts"];
 
 /**
@@ -23,26 +26,46 @@ const COLUMNS = ["protein", "start", "end", "sequence", "background", "lab", "pe
  * @returns {Promise<ProteinLookup>}
  */
 export async function lookUpProteins(request, { token, deadline_ms, where, signal, onProgress }) {
-  /** @type {{proteins: Protein[]}} */
-  const { proteins } = await digestOf(token, request, signal);
+  const proteins = await proteinsOf(request, token, signal);
   const sequences = [...new Set(proteins.flatMap(({ peptides }) => peptides.map(({ sequence }) => sequence)))].sort();
   /** @type {ProteinLookup} */
   const found = { proteins, labs: new Map(), coverage: new RunCoverage(), batches: [], where };
-  for (let size = BATCH_SEQUENCES; found.labs.size < sequences.length; ) {
+  let size = BATCH_SEQUENCES;
+  /** @type {(batch: string[], labs?: string[]) => Promise<import("./rich-labs.js").Found | undefined>} */
+  const ask = (batch, labs) => lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), where, signal, labs).catch((error) => {
+    if ((error.status !== 413 && !error.fits) || batch.length === 1) throw error;
+    size = Math.min(size, error.fits ?? Infinity, Math.floor(batch.length / 2));
+  });
+  while (found.labs.size < sequences.length) {
     onProgress(found.labs.size, sequences.length);
-    const batch = sequences.slice(found.labs.size, found.labs.size + size);
-    const answer = await lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), where, signal).catch((error) => {
-      if ((error.status !== 413 && !error.fits) || batch.length === 1) throw error;
-      size = Math.min(error.fits ?? Infinity, Math.floor(batch.length / 2));
-    });
-    if (!answer) continue;
-    const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });
-    for (const [i, sequence] of batch.entries()) found.labs.set(sequence, answer.results[i].labs.map(described));
-    found.coverage.add(answer, batch.length);
-    found.batches.push(answer.coverage);
-    if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
+    const whole = await ask(sequences.slice(found.labs.size, found.labs.size + size));
+    for (const answer of whole ? await withOverloadedLabs(whole, ask) : []) {
+      const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });
+      for (const { labs } of answer.results) found.labs.set(sequences[found.labs.size], labs.map(described));
+      found.coverage.add(answer, answer.results.length);
+      found.batches.push(answer.coverage);
+      if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
+    }
   }
   return found;
+}
+
+/**
+ * @param {{fasta: string, background?: string, semi_tryptic: boolean}} request
+ * @param {string} token
+ * @param {AbortSignal} signal
+ * @returns {Promise<Protein[]>}
+ */
+async function proteinsOf({ background, ...request }, token, signal) {
+  // The last piece is long too, since a few odd entries by themselves could pass for DNA.
+  const end = background && background.length > BACKGROUND_PIECE ? background.indexOf("\n>", BACKGROUND_PIECE / 2) + 1 : 0;
+  /** @type {{proteins: Protein[]}} */
+  const { proteins } = await digestOf(token, { ...request, background: background?.slice(0, end || undefined) }, signal);
+  const byTheRest = end > 0 ? await proteinsOf({ ...request, background: background?.slice(end) }, token, signal) : [];
+  for (const [i, { peptides }] of byTheRest.entries()) {
+    for (const [j, peptide] of peptides.entries()) proteins[i].peptides[j].background ??= peptide.background;
+  }
+  return proteins;
 }
 
 /**

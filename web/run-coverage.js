@@ -31,7 +31,7 @@ export class RunCoverage {
    */
   add({ status, coverage, contacts }, spectra) {
     const { era, covered, missing, retired, retired_omitted, declined = [], stale_members = false } = coverage;
-    const searched = JSON.stringify([era, covered, retired, retired_omitted]);
+    const searched = JSON.stringify([era, ...[covered, retired, retired_omitted].map((byLab) => Object.entries(byLab ?? {}).sort())]);
     this.#firstSearched ??= searched;
     this.isUneven ||= searched !== this.#firstSearched;
     // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.

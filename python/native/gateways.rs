@@ -51,7 +51,6 @@ impl Gateways {
             "POST search" => answer(py, client.search(&from_json(request)?)),
             "GET peptides" => answer(py, client.lookup(&from_json(request)?)),
             "POST peptides" => answer(py, client.lookup_sequences(&from_json(request)?)),
-            "POST digest" => answer(py, client.digest(&from_json(request)?)),
             "GET retired" => answer(py, client.retired_list(&from_json(request)?)),
             "POST renumbered" => answer(py, client.ask_renumbered(&from_json(request)?)),
             _ => Err(PyValueError::new_err(format!("there is no route {route}"))),

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 mod _native {
     #[pymodule_export]
     use super::{
-        gateways::Gateways, q_values, reader::Reader, repetition::differences, run::Run,
+        digest, gateways::Gateways, q_values, reader::Reader, repetition::differences, run::Run,
         variants::Shifts,
     };
 }
@@ -28,6 +28,13 @@ mod _native {
 fn q_values(py: Python, winners: &str, fdr: f64) -> PyResult<Vec<u8>> {
     let winners: Vec<api::Winner> = from_json(winners)?;
     Ok(py.detach(|| to_json(identify::q_values(&winners, fdr))))
+}
+
+/// The answer to `POST /v1/digest`, made here, where no limit on a body holds.
+#[pyfunction]
+fn digest(py: Python, request: &str) -> PyResult<Vec<u8>> {
+    let request = from_json(request)?;
+    py.detach(|| identify::digest_for(&request).map(to_json)).map_err(errors::rejected)
 }
 
 /// Fails as a gateway would for the same text.

@@ -18,8 +18,6 @@ use crate::{Batch, Credentials, Error};
 /// The latest list that was fetched of each lab, with its version.
 pub(crate) type FetchedLists = Mutex<HashMap<String, (String, Arc<[u32]>)>>;
 
-const DIGEST_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// A researcher's connection to the mesh. Clones share their connections.
 #[derive(Clone)]
 pub struct Gateways {
@@ -149,11 +147,6 @@ impl Gateways {
             attempt.check_reach(&answer.coverage).map(|()| answer)
         });
         attempt.await
-    }
-
-    /// Has a gateway cut proteins into the sequences to look up.
-    pub async fn digest(&self, request: &api::DigestRequest) -> Result<api::Digest, Error> {
-        self.post("digest", request, DIGEST_TIMEOUT).await
     }
 
     /// For a request that has no deadline.

@@ -285,3 +285,29 @@ async fn a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits
         assert_eq!((results, node.requests()), (5, 6));
     }
 }
+
+#[tokio::test]
+async fn a_lab_with_too_many_forms_is_asked_alone_for_fewer_and_a_busy_one_is_given_up() {
+    let answer = |lab: &str, missing: Value, sequences: &[&str]| {
+        let held = |it| json!({"sequence": it, "labs": [{"lab": lab, "spectra": 1}]});
+        Step::Reply(json!({"status": "partial", "coverage": {"covered": {lab: 1}, "missing": missing},
+            "results": Vec::from_iter(sequences.iter().map(held))}))
+    };
+    let first = answer("a", json!({"b": "overloaded"}), &["AAK", "CCK"]);
+    let of_b = |sequence| answer("b", json!({"a": "excluded"}), &[sequence]);
+    let busy = Step::Reply(json!({"status": "partial", "results": [{"sequence": "AAK", "labs": []}],
+        "coverage": {"covered": {}, "missing": {"a": "excluded", "b": "overloaded"}}}));
+    let options = api::SequencesRequest { deadline_ms: Some(60_000), ..Default::default() };
+    for (script, status, labs) in [
+        (vec![first.clone(), of_b("AAK"), of_b("CCK")], Status::Complete, 2),
+        (vec![first, busy], Status::Partial, 1),
+    ] {
+        let (requests, node) = (script.len(), Node::following(script).await);
+        let gateways = Gateways::new(credentials(&[&node.url])).unwrap();
+        let run = gateways.lookup_all(&["AAK".into(), "CCK".into()], &options).await.unwrap();
+        assert_eq!((run.summary.status, node.requests()), (status, requests));
+        assert_eq!(Vec::from_iter(run.labs.values().map(Vec::len)), [labs; 2]);
+        let second: Value = serde_json::from_slice(&node.bodies.lock().unwrap()[1]).unwrap();
+        assert_eq!(second["labs"], json!(["b"]));
+    }
+}

@@ -5,7 +5,7 @@ use std::io::{self, BufRead};
 use std::ops::{Range, RangeInclusive};
 
 use aho_corasick::AhoCorasick;
-use api::{Digest, DigestedPeptide, DigestedProtein};
+use api::{Digest, DigestRequest, DigestedPeptide, DigestedProtein, Problem};
 
 use crate::proteins::{STOP, read_fasta};
 use crate::trypsin::{follows_a_site, is_tryptic_end};
@@ -97,6 +97,17 @@ pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Res
         peptide.background.clone_from(&holders[&plain(peptide.sequence.as_bytes())]);
     }
     Ok(())
+}
+
+/// The answer to `POST /v1/digest`.
+pub fn digest_for(request: &DigestRequest) -> Result<Digest, Problem> {
+    let refusal =
+        |what| move |error| Problem::bad_request(format!("cannot use the {what}: {error}"));
+    let mut found = digest(request.fasta.as_bytes(), request.semi_tryptic).map_err(refusal("FASTA"))?;
+    if let Some(background) = &request.background {
+        mark_background(&mut found, background.as_bytes()).map_err(refusal("background"))?;
+    }
+    Ok(found)
 }
 
 pub(crate) fn base_count(residues: &[u8]) -> usize {

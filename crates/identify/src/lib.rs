@@ -28,7 +28,7 @@ mod warnings;
 
 pub use competition::{assess, assess_batch, assess_prepared, search_options};
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
-pub use digest::{digest, mark_background};
+pub use digest::{digest, digest_for, mark_background};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;

@@ -202,12 +202,12 @@ class Client:
     ) -> ProteinLookup:
         """Looks up the tryptic peptides of a FASTA file, and marks those that the file `background` has too.
 
-        Both files are sent to a gateway, which cuts the proteins as the command does.
+        The proteins are cut on this computer, as the command does it.
         """
         request = {"fasta": _text_of(fasta), "background": background and _text_of(background), "semi_tryptic": semi_tryptic}
         peptides = [
             ProteinPeptide(protein["accession"], it["start"], it["end"], it["sequence"], it.get("background"))
-            for protein in self._gateways.post("digest", request)["proteins"]
+            for protein in json.loads(_native.digest(json.dumps(request)))["proteins"]
             for it in protein["peptides"]
         ]
         found = self._lookup_all([peptide.sequence for peptide in peptides], where, deadline_ms)

@@ -8,7 +8,7 @@ use api::{DigestRequest, LookupRequest, Problem, SearchRequest, SequencesRequest
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
-use search::{Answer, Forms, Work};
+use search::{Answer, ByContext, Forms, Work};
 use serde::Serialize;
 use spectra::{SequenceKey, residues};
 
@@ -24,6 +24,8 @@ const WORK_PER_FORM_BYTE: usize = 16;
 const BYTES_PER_SHARE: usize = 3;
 /// In residues, as in the digest of a protein.
 const LONGEST_USUAL_PEPTIDE: usize = 50;
+const LOST_CONTEXTS: &str = "The labs hold it in too many contexts, so those of some labs are left out. \
+                             The counts are exact. To see more of the contexts, use a filter.";
 
 const _: () = assert!(api::MAX_LOOKUP_SEQUENCES == search::MAX_SEQUENCES);
 
@@ -80,8 +82,11 @@ pub(super) async fn one(
             (caller.deadline(options.deadline()), Search::lookup(work, options));
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        let write =
-            || Ok::<_, Problem>(answer::lookup_to_json(&answer, wanted.find_in(&answer)?, view));
+        let write = || {
+            let mut finding = wanted.find_in(&answer)?;
+            finding.warnings.extend(has_lost_contexts(&answer).then(|| LOST_CONTEXTS.to_owned()));
+            Ok::<_, Problem>(answer::lookup_to_json(&answer, finding, view))
+        };
         let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
@@ -97,6 +102,11 @@ pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) 
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         let write = || {
+            if sequences.len() > 1 && has_lost_contexts(&answer) {
+                return Err(Problem::too_large(
+                    "the labs hold these sequences in too many contexts; ask for fewer at a time",
+                ));
+            }
             let labs = labs_by_sequence(&answer, &sequences, &|_| true)?;
             let results = Vec::from_iter(sequences.iter().map(|sequence| SequenceResult {
                 sequence,
@@ -138,15 +148,7 @@ fn read_digest_request(body: &[u8]) -> Result<DigestRequest, Problem> {
 }
 
 fn digest_to_json(request: &DigestRequest) -> Result<Vec<u8>, Problem> {
-    let refusal =
-        |what| move |error| Problem::bad_request(format!("cannot use the {what}: {error}"));
-    let mut digest = identify::digest(request.fasta.as_bytes(), request.semi_tryptic)
-        .map_err(refusal("FASTA"))?;
-    if let Some(background) = &request.background {
-        identify::mark_background(&mut digest, background.as_bytes())
-            .map_err(refusal("background"))?;
-    }
-    Ok(serde_json::to_vec(&digest).expect("it is plain data"))
+    Ok(serde_json::to_vec(&identify::digest_for(request)?).expect("it is plain data"))
 }
 
 fn read_query(
@@ -205,6 +207,12 @@ fn work_of<'a>(sequences: impl IntoIterator<Item = &'a String>) -> Work {
     let mut keys = Vec::from_iter(sequences.into_iter().map(|it| SequenceKey::of(it.as_bytes())));
     keys.sort_unstable();
     Work::Sequences(keys.into())
+}
+
+fn has_lost_contexts(answer: &Answer) -> bool {
+    let mut sizes = answer.counts.values().map(|count| count.by_context.byte_count());
+    sizes.clone().sum::<usize>() + ByContext::MAX_BYTES > ByContext::MAX_BYTES_OF_ANSWER
+        && sizes.any(|bytes| bytes == 0)
 }
 
 fn work_to_write(answer: &Answer) -> usize {

@@ -18,7 +18,7 @@ use spectra::{HitRef, SearchOptions};
 
 use super::standings::{Pins, Standings};
 use crate::protocol::packed_batch::EntryMask;
-use crate::{BatchParams, Count, Forms, Hits, Reply};
+use crate::{BatchParams, ByContext, Count, Forms, Hits, Reply};
 
 /// Beyond so many hits, the replies of each round are kept as one.
 const MAX_HITS_APART: usize = 1 << 17;
@@ -92,6 +92,7 @@ pub(super) struct Findings {
     /// Each with the number of retirements that it leaves out.
     counts: BTreeMap<u16, (usize, Count)>,
     form_bytes: usize,
+    context_bytes: usize,
 }
 
 /// What the replies prove.
@@ -128,13 +129,18 @@ impl Findings {
         }
     }
 
-    fn add_count(&mut self, lab: u16, retired: usize, count: Count) {
+    fn add_count(&mut self, lab: u16, retired: usize, mut count: Count) {
         let kept = self.counts.entry(lab).or_default();
         if (retired, count.through, count.spectra) > (kept.0, kept.1.through, kept.1.spectra) {
-            self.form_bytes += count.byte_count();
-            let has_room = self.form_bytes <= Forms::MAX_BYTES_OF_ANSWER;
-            let bare = Count { through: count.through, ..count.spectra.into() };
-            *kept = (retired, if has_room { count } else { bare });
+            self.form_bytes += count.forms.byte_count();
+            self.context_bytes += count.by_context.byte_count();
+            if self.form_bytes > Forms::MAX_BYTES_OF_ANSWER {
+                count.forms = Forms::default();
+            }
+            if self.context_bytes > ByContext::MAX_BYTES_OF_ANSWER {
+                count.by_context = ByContext::default();
+            }
+            *kept = (retired, count);
         }
     }
 

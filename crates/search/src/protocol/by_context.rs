@@ -20,6 +20,8 @@ pub struct ContextShare<'a> {
 impl ByContext {
     /// What one lab may send.
     pub const MAX_BYTES: usize = 1 << 19;
+    /// What a gateway keeps of all labs together.
+    pub const MAX_BYTES_OF_ANSWER: usize = 16 << 20;
 
     /// Takes the shares that fit.
     pub fn of<'a>(shares: impl IntoIterator<Item = ContextShare<'a>>) -> ByContext {
