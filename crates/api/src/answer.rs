@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use crate::DepositContexts;
 
+/// A header of an answer whose gateway had no working path to any lab that it asked.
+pub const CUT_OFF: &str = "spectramesh-cut-off";
+
 /// The exact top k of each query spectrum, over the labs and deposits that `coverage` lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SearchAnswer {

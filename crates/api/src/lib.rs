@@ -23,7 +23,8 @@ mod retired;
 mod search_log;
 
 pub use answer::{
-    Coverage, DeclineCause, Declined, Hit, OmittedList, SearchAnswer, SpectrumResult, Status,
+    CUT_OFF, Coverage, DeclineCause, Declined, Hit, OmittedList, SearchAnswer, SpectrumResult,
+    Status,
 };
 pub use body::{check_texts, parse_search};
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};

@@ -33,6 +33,9 @@ pub struct Problem {
     /// to send at once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fits: Option<u16>,
+    /// With a 401: the gateway has not heard from the directory lately, so another may know the token.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale_members: bool,
     /// For the node's own metrics. It is not sent.
     #[serde(skip)]
     pub refusal: Refusal,
@@ -52,6 +55,7 @@ impl Problem {
             question: None,
             present: None,
             fits: None,
+            stale_members: false,
             refusal: Refusal::Other,
         }
     }

@@ -86,9 +86,10 @@ impl crate::Gateways {
         };
         let mut news = FilterNews { latest: ask(options).await?, as_before: Marks::new() };
         let counts = watch.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));
-        let grown = BTreeMap::from_iter(counts.filter(|(lab, then)| {
-            news.latest.get(lab).is_some_and(|now| now.deposits > *then)
-        }));
+        let grown =
+            BTreeMap::from_iter(counts.filter(|(lab, then)| {
+                news.latest.get(lab).is_some_and(|now| now.deposits > *then)
+            }));
         if !grown.is_empty() {
             news.as_before =
                 ask(&api::SearchRequest { as_of: Some(grown), ..options.clone() }).await?;

@@ -119,7 +119,8 @@ pub(crate) async fn send(request: RequestBuilder) -> Result<Reply, AttemptError>
         body = inflate(&body)?;
     }
     let retry_after = headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
-    Ok(Reply { status: response.status(), retry_after, body, took })
+    let is_cut_off = headers.contains_key(api::CUT_OFF);
+    Ok(Reply { status: response.status(), retry_after, is_cut_off, body, took })
 }
 
 fn inflate(packed: &[u8]) -> Result<Vec<u8>, AttemptError> {

@@ -71,7 +71,8 @@ impl Gateways {
                     api::add_contexts(&mut whole.deposits, part.deposits);
                 }
                 Some(_) => {
-                    let last = format!("the parts of a batch covered different deposits: {refusal}");
+                    let last =
+                        format!("the parts of a batch covered different deposits: {refusal}");
                     return Err(Error::GaveUp { waited: request.deadline(), last });
                 }
             }
@@ -101,8 +102,9 @@ impl Gateways {
         if body.is_gzip {
             post = post.header(CONTENT_ENCODING, "gzip");
         }
-        let answer = request.answer_in(&send(post.body(body.bytes)).await?)?;
-        request.attempt.check_reach(&answer.coverage).map(|()| answer)
+        let reply = send(post.body(body.bytes)).await?;
+        let answer = request.answer_in(&reply)?;
+        request.attempt.check_reach(&answer.coverage, reply.is_cut_off).map(|()| answer)
     }
 
     /// The members, and the deposits that they have retired. It costs no budget, because no lab is
@@ -121,8 +123,9 @@ impl Gateways {
             let get = (self.http(&attempt)?.get(format!("{}/v1/peptides", attempt.url)))
                 .query(&LookupRequest { deadline_ms, ..request.clone() })
                 .timeout(attempt.timeout(deadline));
-            let answer: LookupAnswer = send(get).await?.read_by(&attempt.url, deadline)?;
-            attempt.check_reach(&answer.coverage).map(|()| answer)
+            let reply = send(get).await?;
+            let answer: LookupAnswer = reply.read_by(&attempt.url, deadline)?;
+            attempt.check_reach(&answer.coverage, reply.is_cut_off).map(|()| answer)
         });
         attempt.await
     }
@@ -139,12 +142,13 @@ impl Gateways {
                 .header(CONTENT_TYPE, "application/json")
                 .body(to_json(&SequencesRequest { deadline_ms, ..request.clone() }))
                 .timeout(attempt.timeout(deadline));
-            let answer: SequencesAnswer = send(post).await?.read_by(&attempt.url, deadline)?;
+            let reply = send(post).await?;
+            let answer: SequencesAnswer = reply.read_by(&attempt.url, deadline)?;
             if answer.results.len() != request.sequences.len() {
                 let reason = "it did not return one result for each sequence".to_owned();
                 return Err(AttemptError::Unintelligible(reason));
             }
-            attempt.check_reach(&answer.coverage).map(|()| answer)
+            attempt.check_reach(&answer.coverage, reply.is_cut_off).map(|()| answer)
         });
         attempt.await
     }

@@ -69,6 +69,8 @@ pub enum AttemptError {
     CutShort,
     /// The gateway answered, but it reaches no lab.
     CutOff,
+    /// The gateway does not know the token, and says that it may not have heard of it yet.
+    Uninformed(Problem),
     /// No other node and no later time would do better.
     Final(Error),
 }
@@ -78,6 +80,8 @@ pub struct Reply {
     pub status: StatusCode,
     /// The seconds in its `Retry-After` header.
     pub retry_after: Option<u32>,
+    /// It has the header [`api::CUT_OFF`].
+    pub is_cut_off: bool,
     /// Inflated, if it came in gzip.
     pub body: Vec<u8>,
     /// From the sending of the request to the last byte of this.
@@ -133,6 +137,7 @@ impl Nodes {
             AttemptError::Final(error) => return Err(error),
             AttemptError::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
             AttemptError::CutOff => format!("{url} reaches no lab"),
+            AttemptError::Uninformed(problem) => rule_out(problem.into())?,
             AttemptError::Barred(reason) => {
                 rule_out(Error::Proxy(format!("cannot reach {url}: {reason}")))?
             }
@@ -195,12 +200,14 @@ impl Attempt {
     }
 
     /// Fails for the answer of a gateway that is cut off, unless all the others have been tried.
-    pub fn check_reach(&self, coverage: &Coverage) -> Result<(), AttemptError> {
+    /// The coverage alone does not tell if labs are covered unasked, so the gateway `says_so` too.
+    pub fn check_reach(&self, coverage: &Coverage, says_so: bool) -> Result<(), AttemptError> {
         let mut reasons =
             coverage.missing.values().filter(|why| *why != Coverage::EXCLUDED).peekable();
         let has_lost_all =
             reasons.peek().is_some() && reasons.all(|why| why == "unreachable" || why == "stalled");
-        let is_cut_off = coverage.covered.is_empty() && (coverage.stale_members || has_lost_all);
+        let is_cut_off =
+            says_so || coverage.covered.is_empty() && (coverage.stale_members || has_lost_all);
         if is_cut_off && self.has_stand_in { Err(AttemptError::CutOff) } else { Ok(()) }
     }
 
@@ -243,6 +250,7 @@ impl Reply {
         // A batch that must be split would spend the labs' budgets in vain on each further try.
         Err(match problem.is_transient() && problem.fits.is_none() {
             true => AttemptError::Refused(problem),
+            false if problem.stale_members => AttemptError::Uninformed(problem),
             false => AttemptError::Final(problem.into()),
         })
     }
@@ -255,7 +263,8 @@ mod tests {
     #[test]
     fn a_proxys_limit_is_not_blamed_on_the_address() {
         let (status, body) = (StatusCode::PAYLOAD_TOO_LARGE, b"<html>nginx</html>".to_vec());
-        let reply = Reply { status, retry_after: None, body, took: Duration::ZERO };
+        let reply =
+            Reply { status, retry_after: None, is_cut_off: false, body, took: Duration::ZERO };
         let Err(AttemptError::Final(error)) = reply.read::<()>("https://a") else { panic!() };
         assert!(error.to_string().contains("client_max_body_size"), "{error}");
     }
@@ -269,14 +278,18 @@ mod tests {
         let nodes = Nodes::new(&["a".into(), "b".into()], Duration::from_secs(30));
         let mut tries = nodes.begin();
         for why in [Coverage::DECLINED, Coverage::OVERLOADED, Coverage::EXCLUDED] {
-            assert!(nodes.attempt(&tries).check_reach(&lacking(why)).is_ok());
+            assert!(nodes.attempt(&tries).check_reach(&lacking(why), false).is_ok());
         }
         let mut of_one_lab = lacking("unreachable");
         of_one_lab.missing.insert("dale".into(), Coverage::EXCLUDED.into());
-        assert!(nodes.attempt(&tries).check_reach(&of_one_lab).is_err());
-        let failure = nodes.attempt(&tries).check_reach(&lacking("unreachable")).unwrap_err();
+        assert!(nodes.attempt(&tries).check_reach(&of_one_lab, false).is_err());
+        of_one_lab.covered.insert("unasked".into(), 1);
+        let is_left = |says_so| nodes.attempt(&tries).check_reach(&of_one_lab, says_so).is_err();
+        assert_eq!([false, true].map(is_left), [false, true]);
+        let failure =
+            nodes.attempt(&tries).check_reach(&lacking("unreachable"), false).unwrap_err();
         nodes.note_failure(&mut tries, failure, Duration::ZERO).unwrap();
         let second = nodes.attempt(&tries);
-        assert!(second.url == "b" && second.check_reach(&lacking("unreachable")).is_ok());
+        assert!(second.url == "b" && second.check_reach(&lacking("unreachable"), false).is_ok());
     }
 }

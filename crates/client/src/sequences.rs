@@ -69,7 +69,9 @@ impl Gateways {
             let (batch, later) = rest.split_at(size.load(Relaxed).min(rest.len()));
             let request = SequencesRequest { sequences: batch.to_vec(), ..options.clone() };
             match self.lookup_sequences(&request).await {
-                Err(Error::Rejected(problem)) if let Some(smaller) = problem.smaller_batch(batch.len()) => {
+                Err(Error::Rejected(problem))
+                    if let Some(smaller) = problem.smaller_batch(batch.len()) =>
+                {
                     size.fetch_min(smaller, Relaxed);
                 }
                 answer => {
@@ -104,7 +106,9 @@ impl Gateways {
                     ..options.clone()
                 };
                 match self.lookup_sequences(&request).await {
-                    Ok(more) if more.coverage.era == part.coverage.era => add_labs(&mut part, more, &labs),
+                    Ok(more) if more.coverage.era == part.coverage.era => {
+                        add_labs(&mut part, more, &labs)
+                    }
                     Err(Error::Rejected(it)) if it.smaller_batch(part.results.len()).is_some() => {}
                     // This loses nothing: the answer in hand says that it is partial.
                     _ => given_up.extend(labs),
@@ -118,7 +122,9 @@ impl Gateways {
             }
             let all = std::mem::take(&mut part.results);
             let pieces = all.chunks(all.len().div_ceil(PARTS)).rev();
-            open.extend(pieces.map(|it| (SequencesAnswer { results: it.to_vec(), ..part.clone() }, false)));
+            open.extend(
+                pieces.map(|it| (SequencesAnswer { results: it.to_vec(), ..part.clone() }, false)),
+            );
         }
         done
     }
@@ -129,7 +135,9 @@ fn add_labs(answer: &mut SequencesAnswer, more: SequencesAnswer, labs: &[String]
     let coverage = &mut answer.coverage;
     coverage.merge_retired(&more.coverage);
     coverage.missing.retain(|lab, _| !more.coverage.covered.contains_key(lab));
-    coverage.missing.extend(more.coverage.missing.into_iter().filter(|(lab, _)| labs.contains(lab)));
+    coverage
+        .missing
+        .extend(more.coverage.missing.into_iter().filter(|(lab, _)| labs.contains(lab)));
     coverage.covered.extend(more.coverage.covered);
     coverage.merge_declined(&more.coverage.declined);
     coverage.stale_members |= more.coverage.stale_members;

@@ -274,13 +274,19 @@ async fn a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits
     let options = SearchRequest { deadline_ms: Some(60_000), ..SearchRequest::default() };
     for is_run in [true, false] {
         let node = Node::following(vec![too_long.clone(), covering(&["a", "b"])]).await;
-        let (gateways, spectra) = (Gateways::new(credentials(&[&node.url])).unwrap(), spectra.clone());
+        let (gateways, spectra) =
+            (Gateways::new(credentials(&[&node.url])).unwrap(), spectra.clone());
         let results = if is_run {
             let batches = futures::stream::iter([Batch { spectra, ..Batch::default() }]);
             let parts = gateways.search_run(batches, &RunPlan::new(options.clone()));
             parts.try_collect::<Vec<_>>().await.unwrap().len()
         } else {
-            gateways.search(&SearchRequest { spectra, ..options.clone() }).await.unwrap().results.len()
+            gateways
+                .search(&SearchRequest { spectra, ..options.clone() })
+                .await
+                .unwrap()
+                .results
+                .len()
         };
         assert_eq!((results, node.requests()), (5, 6));
     }
@@ -290,12 +296,15 @@ async fn a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits
 async fn a_lab_with_too_many_forms_is_asked_alone_for_fewer_and_a_busy_one_is_given_up() {
     let answer = |lab: &str, missing: Value, sequences: &[&str]| {
         let held = |it| json!({"sequence": it, "labs": [{"lab": lab, "spectra": 1}]});
-        Step::Reply(json!({"status": "partial", "coverage": {"covered": {lab: 1}, "missing": missing},
-            "results": Vec::from_iter(sequences.iter().map(held))}))
+        Step::Reply(
+            json!({"status": "partial", "coverage": {"covered": {lab: 1}, "missing": missing},
+            "results": Vec::from_iter(sequences.iter().map(held))}),
+        )
     };
     let first = answer("a", json!({"b": "overloaded"}), &["AAK", "CCK"]);
     let of_b = |sequence| answer("b", json!({"a": "excluded"}), &[sequence]);
-    let busy = Step::Reply(json!({"status": "partial", "results": [{"sequence": "AAK", "labs": []}],
+    let busy =
+        Step::Reply(json!({"status": "partial", "results": [{"sequence": "AAK", "labs": []}],
         "coverage": {"covered": {}, "missing": {"a": "excluded", "b": "overloaded"}}}));
     let options = api::SequencesRequest { deadline_ms: Some(60_000), ..Default::default() };
     for (script, status, labs) in [
@@ -309,5 +318,19 @@ async fn a_lab_with_too_many_forms_is_asked_alone_for_fewer_and_a_busy_one_is_gi
         assert_eq!(Vec::from_iter(run.labs.values().map(Vec::len)), [labs; 2]);
         let second: Value = serde_json::from_slice(&node.bodies.lock().unwrap()[1]).unwrap();
         assert_eq!(second["labs"], json!(["b"]));
+    }
+}
+
+#[tokio::test]
+async fn a_token_goes_to_the_next_gateway_only_if_the_first_may_not_have_heard_of_it() {
+    for stale_members in [true, false] {
+        let unknown = Step::Refuse(Problem { stale_members, ..Problem::unauthorized("unknown") });
+        let first = Node::following(vec![unknown]).await;
+        let second = Node::following(vec![covering(&["a", "b"])]).await;
+        let search =
+            async |urls| Gateways::new(credentials(urls)).unwrap().search(&request()).await;
+        let both = [&*first.url, &second.url];
+        assert_eq!(search(&both).await.is_ok(), stale_members);
+        assert!(matches!(search(&both[..1]).await, Err(Error::Rejected(it)) if it.status == 401));
     }
 }

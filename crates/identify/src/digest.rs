@@ -103,7 +103,8 @@ pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Res
 pub fn digest_for(request: &DigestRequest) -> Result<Digest, Problem> {
     let refusal =
         |what| move |error| Problem::bad_request(format!("cannot use the {what}: {error}"));
-    let mut found = digest(request.fasta.as_bytes(), request.semi_tryptic).map_err(refusal("FASTA"))?;
+    let mut found =
+        digest(request.fasta.as_bytes(), request.semi_tryptic).map_err(refusal("FASTA"))?;
     if let Some(background) = &request.background {
         mark_background(&mut found, background.as_bytes()).map_err(refusal("background"))?;
     }

@@ -101,7 +101,9 @@ impl Search {
         let took = Duration::from_secs_f64(outcome.took_ms / 1000.0);
         let answer = match outcome.end {
             End::Reply { status, retry_after } => {
-                request.answer_in(&Reply { status: status.try_into()?, retry_after, body, took })
+                // The page has no other gateway to go to.
+                let (status, is_cut_off) = (status.try_into()?, false);
+                request.answer_in(&Reply { status, retry_after, is_cut_off, body, took })
             }
             End::TimedOut => Err(AttemptError::TimedOut),
             End::CutShort => Err(AttemptError::CutShort),

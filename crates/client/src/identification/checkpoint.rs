@@ -112,7 +112,8 @@ impl Checkpoint {
     pub fn forget_corrected(&mut self, news: FilterNews) -> io::Result<usize> {
         let (corrected, mut outdated) = (self.filter.note(news), BTreeSet::new());
         for (key, batch) in self.lines.keys().zip(self.coverages()) {
-            outdated.extend(batch?.covered.keys().any(|lab| corrected.contains(lab)).then_some(*key));
+            outdated
+                .extend(batch?.covered.keys().any(|lab| corrected.contains(lab)).then_some(*key));
         }
         self.lines.retain(|key, _| !outdated.contains(key));
         let check = FilterCheck { watch: self.filter.clone(), outdated };
@@ -235,7 +236,8 @@ impl Checkpoint {
     fn most_covered(&self, other: &[Coverage]) -> io::Result<BTreeMap<String, u32>> {
         let mut labs = BTreeMap::new();
         for batch in self.coverages().chain(other.iter().cloned().map(Ok)) {
-            for (lab, deposits) in batch?.covered.into_iter().filter(|(_, deposits)| *deposits > 0) {
+            for (lab, deposits) in batch?.covered.into_iter().filter(|(_, deposits)| *deposits > 0)
+            {
                 let most = labs.entry(lab).or_default();
                 *most = deposits.max(*most);
             }

@@ -295,7 +295,10 @@ impl Run {
                 (open.tries, open.not_before) = (Some(tries), now + pause);
                 return Ok(Some(why));
             }
-            Err(Error::Rejected(problem)) if spectra > 1 && let Some(fitting) = problem.smaller_batch(queries) => {
+            Err(Error::Rejected(problem))
+                if spectra > 1
+                    && let Some(fitting) = problem.smaller_batch(queries) =>
+            {
                 self.pace.limit_size((fitting * spectra).div_ceil(queries).min(spectra - 1));
             }
             Err(error) if open.answer.is_none() => return Err(error),

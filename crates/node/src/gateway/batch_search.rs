@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use api::{Problem, SearchRequest};
 use context::ContextFilter;
-use search::{Answer, Batch, BatchParams, PackedBatch, Pinning, Selection, Work};
+use search::{Answer, Batch, BatchParams, PackedBatch, Pinning, Reason, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::answer::ViewFacts;
@@ -101,6 +101,7 @@ pub(super) async fn search(
     caller.memory.resize(bytes).map_err(out_of_memory)?;
     let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
     let room = batch.params.is_costly().then(admit).transpose()?;
+    let asked = batch.targets.len();
     let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
     let costly = room.map(|room| CancelOnDrop::new(gateway, id, room));
     let search = async {
@@ -116,6 +117,8 @@ pub(super) async fn search(
     let (answer, is_fresh) = pinner.follow(id, &caller.researcher, footing, search).await?;
     let (answer, is_stale) = (answer?, !is_fresh);
     caller.facts = Some(AnswerFacts::of(&answer, is_stale, caller.arrival));
+    let has_no_path = |why: &&Reason| matches!(why, Reason::Unreachable | Reason::PathStalled);
+    caller.is_cut_off = answer.missing.values().filter(has_no_path).count() >= asked.max(1);
     lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);

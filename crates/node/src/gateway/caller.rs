@@ -36,6 +36,8 @@ pub(super) struct Caller {
     pub facts: Option<AnswerFacts>,
     /// Likewise.
     pub size: BatchSize,
+    /// No path led to any lab that was asked for its batch.
+    pub is_cut_off: bool,
     pub memory: Claim,
     /// Cancelled when one of the request's claims goes to another researcher.
     pub taken_back: CancellationToken,
@@ -62,7 +64,9 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         outlet,
         gzip: Gzip::of(&head.headers)?,
         priority: Priority::default(),
-        facts: None, size: BatchSize::default(),
+        facts: None,
+        size: BatchSize::default(),
+        is_cut_off: false,
         disconnect,
     };
     let check_token = || authenticate(gateway, &head.headers).map(drop);
@@ -155,8 +159,9 @@ impl Caller {
         self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
         let guard = Extension(MemoryGuard(Arc::new(self.memory)));
         let coding = is_gzip.then_some([(header::CONTENT_ENCODING, "gzip")]);
+        let cut_off = self.is_cut_off.then_some([(api::CUT_OFF, "true")]);
         let facts = self.facts.map(Extension);
-        Ok(([(header::CONTENT_TYPE, "application/json")], coding, guard, facts, body)
+        Ok(([(header::CONTENT_TYPE, "application/json")], coding, cut_off, guard, facts, body)
             .into_response())
     }
 }
@@ -172,10 +177,24 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
         )
         .because(Refusal::Directory));
     }
-    directory_cache.researcher(token).ok_or_else(|| {
-        Problem::unauthorized(
+    if let Some(researcher) = directory_cache.researcher(token) {
+        return Ok(researcher);
+    }
+    let hash = directory::token_hash(token);
+    let may_be_new = directory_cache.may_lack_token(&hash);
+    // Revocations are enforced under their own lock and then this one.
+    drop(directory_cache);
+    Err(match may_be_new && !gateway.revocations.has_token(hash) {
+        true => Problem {
+            stale_members: true,
+            ..Problem::unauthorized(
+                "this is not a researcher's token, as far as this gateway knows without the \
+                 directory; if the token is new, use another gateway",
+            )
+        },
+        false => Problem::unauthorized(
             "this is not a researcher's token, or it has ended; ask the mesh's administrator",
-        )
+        ),
     })
 }
 
@@ -212,7 +231,9 @@ mod tests {
             outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
             gzip: Gzip::default(),
             priority: Priority::default(),
-            facts: None, size: BatchSize::default(),
+            facts: None,
+            size: BatchSize::default(),
+            is_cut_off: false,
             taken_back,
             disconnect: CancellationToken::new(),
         };

@@ -41,7 +41,9 @@ impl Deadline {
     /// A large batch often has far fewer hits than it asks for, so no time is kept for a slow link.
     pub fn cut_off(self, BatchSize { hits, .. }: BatchSize, hit_bytes: usize) -> Instant {
         let sending = match hits {
-            ..=ORDINARY_HITS => self.sending(hits * hit_bytes.max(USUAL_HIT_BYTES), ORDINARY_LINK_NANOS_PER_BYTE),
+            ..=ORDINARY_HITS => {
+                self.sending(hits * hit_bytes.max(USUAL_HIT_BYTES), ORDINARY_LINK_NANOS_PER_BYTE)
+            }
             _ => self.sending(hits * USUAL_HIT_BYTES, 0),
         };
         let margin = self.margin() + sending;
@@ -61,7 +63,8 @@ impl Deadline {
         }
         let fits = size.items * (self.outlet.room / 5 * 4) / bytes;
         let fits = (size.items > 1).then_some(fits.max(1) as u16);
-        let advice = fits.map(|fits| format!("send at most {fits} spectra or sequences at once, or "));
+        let advice =
+            fits.map(|fits| format!("send at most {fits} spectra or sequences at once, or "));
         let detail = format!(
             "the answer has {bytes} bytes, which may not be written by the deadline; {}raise \
              deadline_ms (--deadline-ms)",
@@ -89,7 +92,8 @@ impl Deadline {
         let beyond_ordinary = bytes.saturating_sub(ORDINARY_BYTES) as u64;
         let beyond_room = bytes.saturating_sub(self.outlet.room) as u64;
         let crossing = Duration::from_nanos(beyond_room * link_nanos_per_byte);
-        Duration::from_nanos(beyond_ordinary * NANOS_PER_BYTE) + self.outlet.time_to_take(bytes).max(crossing)
+        Duration::from_nanos(beyond_ordinary * NANOS_PER_BYTE)
+            + self.outlet.time_to_take(bytes).max(crossing)
     }
 
     /// For making an ordinary answer, and for its way to the researcher.
@@ -157,7 +161,8 @@ mod tests {
 
     #[test]
     fn an_answer_that_a_slow_link_would_cut_is_refused_with_the_size_that_fits() {
-        let within = |seconds| Deadline { length: Duration::from_secs(seconds), ..one_second(3_000_000) };
+        let within =
+            |seconds| Deadline { length: Duration::from_secs(seconds), ..one_second(3_000_000) };
         let refusal = within(60).check_answer(of(200 * 100), 30_000_000).unwrap_err();
         assert_eq!((refusal.status, refusal.fits), (503, Some(16)));
         assert!(within(60).check_answer(of(16 * 100), 2_400_000).is_ok());

@@ -49,6 +49,11 @@ impl DirectoryCache {
         expiry.is_none_or(|end| now() < end).then(|| name.clone())
     }
 
+    /// Whether the token of this hash is unknown here, and the directory has been silent for a while.
+    pub fn may_lack_token(&self, hash: &[u8; 32]) -> bool {
+        !self.names_by_token.contains_key(hash) && self.freshness.is_ageing(DualClockInstant::now())
+    }
+
     pub fn groups_of(&self, researcher: &str) -> Vec<CompactString> {
         self.groups_by_name.get(researcher).cloned().unwrap_or_default()
     }

@@ -72,6 +72,7 @@ struct Gateway {
     directory: DirectoryClient,
     directory_cache: RwLock<DirectoryCache>,
     directory_reads: DirectoryReads,
+    revocations: Arc<HeldRevocations>,
     /// That of the latest page that was read, which the view may not have yet.
     numbering: watch::Sender<Numbering>,
     history: RwLock<History>,
@@ -102,6 +103,7 @@ pub async fn run(
         directory: DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
+        revocations: revocations.clone(),
         numbering: watch::Sender::default(),
         history: RwLock::default(),
         driver: Driver::start(Waiters::new(&node.tuning), notices.clone()),

@@ -77,8 +77,12 @@ impl Subject {
             queries.map(|query| digest(&QuerySpectrum { id: String::new(), ..query })).collect()
         };
         match self {
-            Subject::Spectra(all) => all.iter().map(|(key, it)| (key.clone(), digests_of(it))).collect(),
-            Subject::Proteins(all) => all.batches.iter().map(|(key, _)| (key.clone(), vec![])).collect(),
+            Subject::Spectra(all) => {
+                all.iter().map(|(key, it)| (key.clone(), digests_of(it))).collect()
+            }
+            Subject::Proteins(all) => {
+                all.batches.iter().map(|(key, _)| (key.clone(), vec![])).collect()
+            }
         }
     }
 }

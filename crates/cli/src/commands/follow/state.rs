@@ -85,7 +85,10 @@ impl State {
         }
         for (key, queries) in wanted.into_iter().filter(|(_, queries)| !queries.is_empty()) {
             let of_query = |query| rivals.get(query).cloned().unwrap_or_default();
-            let new = || Progress { rivals: queries.iter().map(of_query).collect(), ..Progress::default() };
+            let new = || Progress {
+                rivals: queries.iter().map(of_query).collect(),
+                ..Progress::default()
+            };
             let progress = self.batches.entry(key).or_insert_with(new);
             progress.queries = queries;
         }
