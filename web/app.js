@@ -4,7 +4,7 @@ import { checkedFilter, filterNote, learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
-import { fileOfPasted, readFile } from "./files.js";
+import { fileOfPasted, isFasta, readFile } from "./files.js";
 import { aboutMesh } from "./gateway.js";
 import { offerLookups } from "./lookup-form.js";
 import { showResult, showVerdict } from "./result.js";
@@ -27,6 +27,8 @@ let run = null;
 /** Ends the work that the user asked for last. */
 let latest = new AbortController();
 let lacksToken = false;
+/** Peaks have been typed or searched since a file was last chosen. */
+let wantsPasted = true;
 
 function say(id, text) {
   byId(id).textContent = text;
@@ -45,8 +47,8 @@ async function attend(work) {
     if (signal.aborted) return;
     say("error", error.message.replace("--deadline-ms", "deadline in the settings"));
     lacksToken = error.status === 401 || error.status === 403;
-    if (lacksToken) byId("token").focus();
-    else byId("error").scrollIntoView({ block: "nearest" });
+    if (lacksToken) byId("token").focus({ preventScroll: true });
+    byId("error").scrollIntoView({ block: "nearest" });
   }
 }
 
@@ -77,10 +79,9 @@ async function open(file, signal, notes = []) {
   } catch (error) {
     if (signal.aborted) return;
     say("notice", "");
-    const isFasta = /\.(fa|faa|fasta)(\.gz)?$/i.test(file.name);
-    const advice = isFasta ? "\nFor a FASTA file, open “Look up a peptide or proteins”." :
-      /cut off|damaged/.test(error.message) ? "\nCopy or convert it again." : "";
-    throw new Error(`${file.name} cannot be read, and nothing was searched.\n${error.message}${advice}`, { cause: error });
+    const why = (await isFasta(file)) ? "For a FASTA file, open “Look up a peptide or proteins”." :
+      error.message + (/cut off|damaged/.test(error.message) ? "\nCopy or convert it again." : "");
+    throw new Error(`${file.name} cannot be read, and nothing was searched.\n${why}`, { cause: error });
   }
   if (signal.aborted) return;
   if (problems.length > 0) {
@@ -169,10 +170,13 @@ function showRun() {
     (source.leftOut > 0 ? `, ${grouped(source.leftOut)} left out` : "") +
     (run.unchecked.length > 0 ? `. Earlier hits may have been withdrawn since at ${counted(run.unchecked.length, "missing lab")}, such as ${run.unchecked[0]}` : "");
   byId("progress").classList.toggle("warning", isStopped || !coverage.isComplete || source.leftOut > 0);
+  const buttons = ["stop", "go-on", "download-table"].map((id) => byId(id));
+  const focused = buttons.find((button) => button === document.activeElement);
   byId("stop").hidden = !isWorking;
   byId("go-on").hidden = isWorking || (isFinished && coverage.isComplete);
   showSettings();
   byId("download-table").hidden = isWorking;
+  if (focused?.hidden) buttons.find((button) => !button.hidden).focus({ preventScroll: true });
   byId("download-matches").hidden = isWorking || !isFinished || !results[0].assessment;
   byId("download-table").title = `The table of: ${commandOf(run, "search")}`;
   byId("download-matches").title = `psms.tsv of: ${commandOf(run, "identify")}`;
@@ -201,6 +205,7 @@ function findVariants(fasta, signal) {
 }
 
 async function openExample(signal) {
+  wantsPasted = false;
   const notes = (await about).generated_example ? ["This example was generated, not measured."] : [];
   const file = new File([await (await fetch("web/example.mgf", { signal })).blob()], "example.mgf");
   await open(file, signal, notes);
@@ -252,7 +257,17 @@ function remember(form) {
   form.addEventListener("input", () => sessionStorage.setItem(form.id, new URLSearchParams(new FormData(form))));
 }
 
+function searchPasted() {
+  wantsPasted = true;
+  attend(async (signal) => {
+    forget();
+    await open(fileOfPasted(Object.fromEntries(new FormData(byId("paste-form")))), signal);
+    if (!signal.aborted) byId("verdict").scrollIntoView({ block: "nearest" });
+  });
+}
+
 function searchAgain() {
+  if (wantsPasted && byId("paste-form").elements.peaks.value.trim()) return searchPasted();
   if (!run) return;
   forgetSavedRun();
   attend((signal) => start(run.source, signal));
@@ -261,7 +276,7 @@ function searchAgain() {
 const closeLookup = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: checkedFilter(chosenOptions().where) }));
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
-if (unfinishedRun()) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);
+if (unfinishedRun()?.hasAnswers) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);
 remember(byId("options"));
 remember(byId("paste-form"));
 // The filter stands outside its form, so its events do not reach that.
@@ -273,6 +288,8 @@ byId("token").oninput = (event) => {
   else noteToken();
 };
 byId("options").addEventListener("input", () => run && showSettings());
+// The browser cannot show its objection to a hidden field.
+byId("options").addEventListener("invalid", () => (byId("settings").open = true), { capture: true });
 byId("use-settings").onclick = searchAgain;
 byId("options").onsubmit = (event) => {
   event.preventDefault();
@@ -300,15 +317,14 @@ byId("example").onclick = () => attend(openExample);
 about.then(({ generated_data }) => (byId("generated").hidden = !generated_data));
 byId("paste-form").onsubmit = (event) => {
   event.preventDefault();
-  attend((signal) => {
-    forget();
-    return open(fileOfPasted(Object.fromEntries(new FormData(event.target))), signal);
-  });
+  searchPasted();
 };
+byId("paste-form").addEventListener("input", () => (wantsPasted = true));
 
 function openOnly(files) {
   const [file, count] = [files[0], files.length];
   if (count === 0) return;
+  wantsPasted = false;
   attend((signal) => {
     if (count === 1) return open(file, signal);
     forget();
@@ -326,6 +342,11 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
     document.body.classList.toggle("dragging", type === "dragover");
-    if (type === "drop") openOnly(event.dataTransfer.files);
+    if (type !== "drop") return;
+    // The look-up's form keeps what is dropped on it, and leaves the search alone.
+    const form = event.target.closest?.("#lookup-form");
+    if (!form) return openOnly(event.dataTransfer.files);
+    if (event.dataTransfer.files.length > 1) return say("error", "Drop one FASTA file at a time on the look-up.");
+    (event.target.closest("label")?.querySelector("[type=file]") ?? form.elements.fasta).files = event.dataTransfer.files;
   });
 }

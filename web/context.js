@@ -30,12 +30,14 @@ export function whereOf(typed) {
 export const conditionsOf = (where) => Object.entries(where ?? {}).flatMap(([field, values]) => values.map((value) => `${field}=${value}`));
 
 /**
- * Fails for two conditions with nothing but a blank between them, which a gateway would take for one value.
+ * Fails for a condition without a value, and for two with nothing but a blank between them, which a gateway would take for one value.
  * @param {Where | undefined} where
  */
 export function checkedFilter(where) {
   const joined = conditionsOf(where).find((condition) => /=.*=/.test(condition));
   if (joined) throw new Error(`Correct the filter “${joined}”. Put a semicolon between two conditions, as in organism=human; origin=clinical.`);
+  const bare = Object.keys(where ?? {}).find((field) => where?.[field].includes(""));
+  if (bare !== undefined) throw new Error(`Correct the filter “${bare}”. Give a field and a value, as in organism=human; the fields are ${FIELDS.join(", ")}.`);
   return where;
 }
 

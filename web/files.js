@@ -26,7 +26,27 @@ export function readFile(file, onEntries, signal) {
 export function fileOfPasted({ peaks, precursor, charge }) {
   if (peaks.includes("BEGIN IONS")) return new File([peaks], "pasted.mgf");
   if (!precursor.trim()) throw new Error("Enter the precursor m/z of these peaks.");
+  for (const [place, line] of peaks.split("\n").entries()) checkPeak(line.trim(), place + 1);
   return new File([`BEGIN IONS\nTITLE=Pasted peaks\nPEPMASS=${precursor}\nCHARGE=${charge}\n${peaks}\nEND IONS\n`], "pasted");
+}
+
+/**
+ * The reader would count the lines that are put before these, and take further peaks on a line for a remark.
+ * @param {string} line
+ * @param {number} number
+ */
+function checkPeak(line, number) {
+  if (/^($|[#;!/]|\w+=)/.test(line)) return;
+  const areNumbers = line.split(/\s+/).map((word) => Number.isFinite(Number(word)));
+  if (areNumbers[0] && areNumbers[1] && !(areNumbers[2] && areNumbers[3])) return;
+  const hasDecimalCommas = /^\d+(,\d+)?\s+\d+(,\d+)?$/.test(line);
+  const advice = hasDecimalCommas ? "Write numbers with decimal points." : "Put one m/z and one intensity on each line, with a space or a tab between them.";
+  throw new Error(`The peaks cannot be read, because line ${number} is “${line.slice(0, 60)}”. ${advice}`);
+}
+
+/** @param {File} file */
+export async function isFasta(file) {
+  return /\.(fa|faa|fasta)(\.gz)?$/i.test(file.name) || /^\s*>/.test(await file.slice(0, 1000).text().catch(() => ""));
 }
 
 /**

@@ -64,8 +64,8 @@ export class Poster {
       const [whole, end] = [await response.arrayBuffer(), replyOf(response.status, response.headers.get("Retry-After") ?? "")];
       const replies = isBundle && response.ok ? repliesIn(whole, searches.length) : searches.map(() => ({ end, body: whole.slice(0) }));
       return replies.map((reply) => ({ ...reply, took_ms: performance.now() - sent }));
-    } catch (error) {
-      const end = timeout.aborted ? "timed_out" : response?.ok ? "cut_short" : { unreachable: String(error) };
+    } catch {
+      const end = timeout.aborted ? "timed_out" : response?.ok ? "cut_short" : { unreachable: "the network or the gateway is down" };
       return searches.map(() => ({ end, took_ms: performance.now() - sent }));
     }
   }

@@ -73,7 +73,9 @@ async function choose(result, place) {
   byId("mirror-note").textContent = "";
   byId("source").textContent = hit ? sourceOf(hit, answer.contacts?.[hit.lab]) : "";
   if (hits.length === 0 && answer.status === "complete") {
-    byId("source").textContent = "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
+    byId("source").textContent = options.where ?
+      "No deposit that the filter keeps has a similar spectrum. Check its spelling. Give each value by itself and without quotes, as in organism=human; organism=mouse." :
+      "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
   }
   if (!hit) return;
 

@@ -4,7 +4,7 @@
 // encrypted, and only the tab has the key. Where nothing can be saved, a reload only costs time.
 
 /** @import { Answer } from "./types.js" */
-/** @typedef {{name: string, identity: string, cache: string, key: number[]}} Note */
+/** @typedef {{name: string, identity: string, cache: string, key: number[], hasAnswers?: boolean}} Note */
 
 const NOTE = "unfinished-run";
 const KEPT_MS = 24 * 3600 * 1000;
@@ -32,6 +32,7 @@ const ifPossible = (work) => work().catch(() => undefined);
 
 export class SavedRun {
   #store;
+  #note;
 
   /**
    * It takes over the tab's unfinished run if that has the same identity, and else replaces it.
@@ -42,6 +43,7 @@ export class SavedRun {
     if (unfinishedRun()?.identity !== identity) forgetSavedRun();
     const note = unfinishedRun() ?? { name, identity, cache: `run ${Date.now()} ${Math.random()}`, key: [...crypto.getRandomValues(new Uint8Array(32))] };
     sessionStorage.setItem(NOTE, JSON.stringify(note));
+    this.#note = note;
     this.#store = ifPossible(async () => ({
       cache: await caches.open(note.cache),
       key: await crypto.subtle.importKey("raw", Uint8Array.from(note.key), "AES-GCM", false, ["encrypt", "decrypt"]),
@@ -53,6 +55,7 @@ export class SavedRun {
    * @param {Answer} answer
    */
   keep(first, answer) {
+    if (unfinishedRun()?.cache === this.#note.cache) sessionStorage.setItem(NOTE, JSON.stringify({ ...this.#note, hasAnswers: true }));
     return ifPossible(async () => {
       const [store, iv] = [await this.#store, crypto.getRandomValues(new Uint8Array(12))];
       if (!store) return;

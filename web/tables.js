@@ -42,15 +42,17 @@ export function* hitTable(run) {
 
 /**
  * A row for each spectrum with a match. Its q-values need a finished run.
+ * The command names missing labs in its report. The page has none, so a further column does.
  * @param {Run} run
  */
 export function* matchTable(run) {
-  yield `${MATCH_COLUMNS.join("\t")}\n`;
+  const columns = run.coverage.missing.size > 0 ? [...MATCH_COLUMNS, "labs_missing"] : MATCH_COLUMNS;
+  yield `${columns.join("\t")}\n`;
   for (const result of run.results) {
     const { spectrum, hits, assessment, qValues, answer } = result;
     if (!assessment?.target) continue;
     const hit = hits[assessment.target.rank - 1];
-    yield lineOf(MATCH_COLUMNS, {
+    yield lineOf(columns, {
       ...queryOf(run, spectrum),
       ...hit,
       ...figuresOf(assessment.target),
@@ -61,6 +63,7 @@ export function* matchTable(run) {
       verdict: finalVerdictOf(result),
       unproven_order: assessment.unproven_order,
       missing_lab_count: Object.keys(answer.coverage.missing).length,
+      labs_missing: Object.keys(answer.coverage.missing).join(","),
       status: answer.status,
       stale_members: answer.coverage.stale_members ?? false,
       uneven_coverage: run.coverage.isUneven,

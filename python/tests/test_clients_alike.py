@@ -14,7 +14,7 @@ import spectramesh
 import test_web_runs
 from conftest import BINARY, PATIENT, eventually, mgf_entry, running, spectrum_of
 from playwright.sync_api import expect
-from test_web_open_bugs import PLAIN, saved_verdicts, search
+from test_web_help import PLAIN, saved_verdicts, search
 from test_web_runs import choose, interrupted, rows_of, run_of, saved
 
 page = test_web_runs.page
