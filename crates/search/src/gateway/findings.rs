@@ -323,3 +323,21 @@ fn is_out(lab: u16, labs: &Standings, dropped: &[u16]) -> bool {
 fn is_retired(pins: &Pins, hit: HitRef) -> bool {
     pins[hit.lab].retired.contains(&hit.deposit)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ContextShare;
+
+    #[test]
+    fn too_many_contexts_cost_no_lab_its_forms() {
+        let context = &"x".repeat(ByContext::MAX_BYTES - 100);
+        let by_context =
+            ByContext::of([ContextShare { deposit: 1, context, spectra: vec![(0, 1)] }]);
+        let count = Count { by_context, ..Count::of_forms([(&b"PEPK"[..], 1)]) };
+        let mut findings = Findings::default();
+        (0..40).for_each(|lab| findings.add_count(lab, 0, count.clone()));
+        assert!(findings.counts.values().all(|(_, kept)| kept.forms == count.forms));
+        assert_eq!(findings.counts.values().filter(|(_, kept)| *kept == count).count(), 32);
+    }
+}
