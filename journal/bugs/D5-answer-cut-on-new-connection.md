@@ -33,7 +33,7 @@ One more copy of each answer. Before Linux 5.14 a socket's buffer no longer grow
 
 ## Review
 
-The fix is sound for an answer that fits. For one that does not, an ordinary reader still meets the bug, so **D5 stays open**. A gateway had `net.core.wmem_max` at 212,992, as older kernels do.
+The fix is sound for an answer that fits. For one that does not, an ordinary reader still meets the bug, so D5 stayed open. A gateway had `net.core.wmem_max` at 212,992, as older kernels do.
 A researcher who read 10 Mbit/s asked for 2.6 MB within a second, and three times of three got `200 OK` and half of it (`checks/probes/deadlines/long_answer_is_cut_on_a_slow_link.py`). The first probe passes.
 
 ## Why a gateway cannot close it
@@ -65,3 +65,25 @@ So step 4 holds for it on every new connection, unless the gateway first sends h
 
 An operator can close it by raising `wmem_max`, and [the guide to deploying](../../deploy/README.md#1-install) now says so. The answer is then written in time. A link that is too slow for it still delivers it late,
 which only the client can see, and our clients drop it.
+
+## The second fix: refuse, and split
+
+A batch whose answer may not be written in time can now be refused. The gateway counts the time that the bytes beyond the socket's room need on the link, and answers 503 with `fits` unless that time is left.
+`fits` is the batch whose answer the socket takes at once, so its parts are safe on any link. Runs, look-ups and `follow` go on with that size, in all three clients.
+
+A new connection does not show its rate, so the gateway must assume one.
+
+| Batch | Assumed link | Why |
+|---|---|---|
+| Up to 2,000 hits, as a default batch | 10 Mbit/s | It must not be refused on an ordinary link. The gateway stops waiting for labs that much sooner, and goes by the length of the USIs in its latest long answer |
+| A larger one | 2 Mbit/s | The probe's control, 2.6 MB in 20 s, needs about 1 Mbit/s to be accepted |
+
+Refusing every answer beyond the room would close the bug. But then no deadline would get a program of 0.3.0, or `curl`, a full batch with `k` = 100 from an older kernel, nor a default batch with USIs.
+A 413 would have made clients of 0.3.0 split too, but a refusal must be 429 or 503.
+
+**So D5 stays open for a link that is slower than assumed, or that stops** (`long_answer_is_cut_on_a_crawling_link.py`).
+
+The tests are `long_answer_is_cut_on_a_slow_link.py`, the last two in `gateway/deadline.rs`, and `a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits` in `client/tests/failover.rs`.
+The older test of round trips had 4,000 hits in 600 KB, which is now refused. It has the same bytes in 2,000 hits.
+
+The cost falls only on answers beyond the room. A fast link's long answer is refused too, and the refused batch has spent its budget. A gateway's first default batch with long USIs can be refused if a lab stalls.

@@ -101,13 +101,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
 | R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
 | I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
-| L3 | [A resumed run with a filter ignores a corrected context](L3-resumed-run-ignores-a-correction.md) |
-| U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
-| U32 | [Clients can stay at a gateway that reaches the directory but no lab](U32-clients-stay-at-a-gateway-without-aggregators.md) |
-| U34 | [`follow` forgets a rival if its file changes while the rival's lab is down](U34-follow-forgets-rivals-when-a-spectrum-is-added.md) |
-| U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
-| W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
@@ -131,6 +125,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G6 | [`lab settle` wiped the names of a whole volume](G6-reopened-volume-loses-its-names.md) |
 | K44 | [One clean restart stopped a directory that had a replica down](K44-one-restart-stops-the-directory.md) |
 | P6, O3 | [After a restore, the commands took forgotten researchers for revoked](P6-repeated-commands-lose-a-group.md) |
+| L3 | [A resumed run with a filter ignores a corrected context](L3-resumed-run-ignores-a-correction.md) |
+| U7, X4, L11 | [Large look-ups fail in every try](U7-large-look-ups-fail.md) |
+| U32 | [Clients can stay at a gateway that reaches the directory but no lab](U32-clients-stay-at-a-gateway-without-aggregators.md) |
+| U34 | [`follow` forgets a rival if its file changes while the rival's lab is down](U34-follow-forgets-rivals-when-a-spectrum-is-added.md) |
+| U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
+| W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |
 | P35, P36, P40 | [A sheet undid a revocation, or did not know a revoked name](P35-sheet-lets-a-revoked-researcher-back.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
