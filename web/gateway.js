@@ -117,7 +117,8 @@ export function digestOf(token, request, signal) {
 }
 
 /** Lab to a mark of the deposits that the filter keeps there. A mesh below level 16 gives none. */
-export async function filterMarks(token, { where, deadline_ms }, signal, as_of) {
+export async function filterMarks(token, options, signal, as_of) {
+  const { where, deadline_ms } = options;
   if (!where) return {};
   try {
     return (await patiently(() => inTime("v1/filter-marks", token, { spectra: [], where, deadline_ms, as_of }, signal), signal)).labs;
