@@ -209,9 +209,11 @@ impl Header {
         } else if is(key, "TITLE") && !value.is_empty() {
             record.decoy |= starts_with(value, "DECOY_");
             record.title = Some(fields::string(value));
-        } else if is(key, "SCANS") || (is(key, "SCAN ID") && record.scan.is_none()) {
+        } else if is(key, "SCANS")
+            || ((is(key, "SCAN ID") || starts_with(key, "SCANS[")) && record.scan.is_none())
+        {
             record.scan = fields::string(value).rsplit(':').next().and_then(leading_integer);
-        } else if is(key, "RTINSECONDS") {
+        } else if is(key, "RTINSECONDS") || starts_with(key, "RTINSECONDS[") {
             record.acquisition.retention_time_s = first_time(value);
         } else if is(key, "RTINMINUTES") {
             record.acquisition.retention_time_s = first_time(value).map(|minutes| minutes * 60.0);
@@ -234,10 +236,13 @@ impl Header {
         let mut modifications = self.pride_modifications.split(';');
         for text in self.sequences.iter().flat_map(|list| peptide::alternatives(list)) {
             let listed = peptide::SiteList::Pride(modifications.next().unwrap_or_default());
-            record.add_peptide(text, Peptide::with_list(text, listed));
+            record.add_peptide(text, Peptide::read_as(self.readers, text, listed));
         }
         if self.sequence_lines_differ {
             record.peptide = Some(Err(Fault::SeveralPeptides));
+        }
+        if self.readers == Readers::Current {
+            record.charge = record.charge.and(self.charge_in_pepmass);
         }
         record.charge = record.charge.or(self.charge_in_pepmass).or(record.peptide_charge());
         if record.charge == Charge::Unstated && !self.has_charge_line {

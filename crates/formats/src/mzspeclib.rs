@@ -275,7 +275,7 @@ impl Sets {
             own.inherit(all);
         }
         if let Some(text) = own.proforma.as_ref().or(own.stripped_sequence.as_ref()) {
-            record.add_peptide(text, Peptide::with_list(text, SiteList::NONE));
+            record.add_peptide(text, Peptide::read_as(self.readers, text, SiteList::NONE));
         }
         entry.inherit(&own);
         record.title.clone_from(&entry.name);

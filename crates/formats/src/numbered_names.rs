@@ -34,7 +34,7 @@ pub(crate) enum Form {
 
 impl NumberedName {
     pub(crate) fn new(run: &str, scan: u64, form: Form) -> Self {
-        Self { run: BuildHasherDefault::<DefaultHasher>::new().hash_one(run), scan, form }
+        Self { run: hash_of(run), scan, form }
     }
 
     /// Only the title's first word counts.
@@ -81,6 +81,10 @@ impl NumberedName {
     }
 }
 
+fn hash_of(run: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(run)
+}
+
 /// Each two numbers that could be a first and a last scan, with the place of the last.
 fn pairs_in(parts: &[&str]) -> impl Iterator<Item = (usize, [u64; 2])> {
     // The usual place comes first, since `run.2.2.2` has the pair twice.
@@ -108,16 +112,34 @@ pub(crate) struct NameSurvey {
 struct Evidence {
     has_sure_title: bool,
     has_doubtful_title: bool,
+    /// How many more of its titles have two unequal numbers than two equal ones.
+    unequal_surplus: i64,
     /// The different ones, until there are more than a year's dates could give.
     scans: Vec<u64>,
 }
 
 impl NameSurvey {
-    pub fn add(&mut self, name: NumberedName, charge: Charge) {
-        if self.runs.len() == MAX_RUNS && !self.runs.contains_key(&name.run) {
-            return;
+    fn evidence(&mut self, run: u64) -> Option<&mut Evidence> {
+        let has_room = self.runs.len() < MAX_RUNS || self.runs.contains_key(&run);
+        has_room.then(|| self.runs.entry(run).or_default())
+    }
+
+    /// Among titles such as `HeLa_14.30.29`, the numbers of `HeLa_14.30.30` are equal by chance.
+    pub fn add_if_unnumbered(&mut self, title: &str) {
+        let parts = Vec::from_iter(title.split(' ').next().unwrap_or_default().split('.'));
+        // Longer numbers are those of summed scans.
+        let pair = pairs_in(&parts).next().filter(|(last, _)| parts[*last].len() <= 2);
+        if let Some((last, _)) = pair
+            && NumberedName::parse(title).is_none()
+            && let Some(run) = self.evidence(hash_of(&parts[..last - 1].join(".")))
+        {
+            run.unequal_surplus += 1;
         }
-        let run = self.runs.entry(name.run).or_default();
+    }
+
+    pub fn add(&mut self, name: NumberedName, charge: Charge) {
+        let Some(run) = self.evidence(name.run) else { return };
+        run.unequal_surplus -= 1;
         if run.scans.len() as u64 <= MONTHS && !run.scans.contains(&name.scan) {
             run.scans.push(name.scan);
         }
@@ -127,7 +149,8 @@ impl NameSurvey {
 
     pub fn scan(&self, name: NumberedName) -> Option<u64> {
         let has_scans = |run: &Evidence| {
-            run.has_sure_title || run.scans.len() as u64 > MONTHS || !run.has_doubtful_title
+            let is_no_date = run.scans.len() as u64 > MONTHS || !run.has_doubtful_title;
+            run.has_sure_title || (is_no_date && run.unequal_surplus <= 0)
         };
         (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(has_scans))
             .then_some(name.scan)

@@ -133,8 +133,16 @@ fn reads_as_a_name(name: &str) -> bool {
 /// the first is judged.
 pub(crate) fn may_name_a_target(name: &str) -> bool {
     let name = accession_of(name).to_ascii_lowercase();
-    let marks = "decoy_ decoy- _decoy # xxx_ reversed random_ shuffled_ rev__ _sp| _tr|";
-    !marks.split(' ').any(|mark| name.contains(mark))
+    let prefixes = "decoy_ decoy- #decoy# ## xxx_ reversed_ random_ shuffled_ rev__";
+    let marked = prefixes.split(' ').find_map(|mark| name.strip_prefix(mark));
+    // A tool puts its mark on an accession. Before a word, it may be a part of the protein's name.
+    let is_on_accession = marked.is_some_and(|rest| {
+        let word = rest.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
+        word.len() <= "NP".len() || word.contains(|it: char| it.is_ascii_digit())
+    });
+    let is_of_database = ["_sp|", "_tr|"].iter().any(|it| name.contains(it))
+        || (name.contains('|') && (marked.is_some() || name.contains("decoy")));
+    !(is_on_accession || is_of_database || name.contains("_reversed") || name.contains(":reversed"))
 }
 
 fn has_decoy_prefix(name: &str) -> bool {

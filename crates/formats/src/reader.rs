@@ -76,6 +76,10 @@ pub struct LibraryReader<'a> {
 }
 
 impl QueryReader<'_> {
+    pub fn format(&self) -> Format {
+        self.0.format
+    }
+
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
     pub fn warnings(&self) -> &[Problem] {
         &self.0.warnings
@@ -122,7 +126,9 @@ impl Iterator for LibraryReader<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let record = self.records.next()?;
-        let is_read_anew = record.as_ref().is_ok_and(|record| record.is_read_anew);
+        let is_read_anew = record.as_ref().is_ok_and(|record| {
+            record.is_read_anew || record.sound_peptide().is_some_and(|it| it.is_read_anew)
+        });
         let is_verbatim = self.records.format == Format::Mgf
             && record.as_ref().is_ok_and(|record| record.is_verbatim);
         let item = record.and_then(|record| self.records.library_item(record));

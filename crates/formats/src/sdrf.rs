@@ -52,6 +52,10 @@ struct Said {
     doubt: Option<String>,
     /// For the label: the isobaric tags that the rows list among their modifications.
     tags: BTreeSet<&'static str>,
+    /// Some row has no value for it.
+    has_gap: bool,
+    /// Some row's columns are about it. That a sample is not synthetic says nothing of its origin.
+    is_addressed: bool,
 }
 
 /// A field that the rows leave blank or withhold is here too.
@@ -108,7 +112,8 @@ impl Sdrf {
         } else if columns.values().flatten().all(|(column, _)| *column != last) {
             sheet.is_whole = |_| true;
         }
-        let is_modification = |place: &usize| sheet.header.folded[*place] == MODIFICATION;
+        let is_modification =
+            |place: &usize| name_of(&sheet.header.written[*place]) == MODIFICATION;
         let modifications = Vec::from_iter((0..=last).filter(is_modification));
         let mut sdrf = Sdrf::default();
         while let Some(row) = sheet.next().map_err(faulty)? {
@@ -125,13 +130,12 @@ impl Sdrf {
             let tags = Vec::from_iter(modifications.iter().filter_map(tag_at));
             for (&field, columns) in &columns {
                 let found = values_in(&row, field, columns);
-                // That a sample is not synthetic says nothing of its origin.
-                if found == Ok(Vec::new()) && columns.iter().all(|(_, name)| name == SYNTHETIC) {
-                    continue;
-                }
+                let is_gap = found == Ok(Vec::new());
                 for values in [&mut *of_run, &mut sdrf.all] {
                     let said = values.entry(field).or_default();
                     said.add(found.clone());
+                    said.has_gap |= is_gap;
+                    said.is_addressed |= !is_gap || columns.iter().any(|it| it.1 != SYNTHETIC);
                     said.tags.extend(tags.iter().filter(|_| field == Field::Label));
                 }
             }
@@ -152,23 +156,39 @@ impl Sdrf {
         self.runs.get_key_value(run).or_else(converted).map(|(run, _)| run.as_str())
     }
 
-    /// By the rows of that run. If several folders have such a run and their rows differ, the file's
-    /// own folders must tell which it is.
+    /// By the rows of that run. The file's own folders must tell them from those of a namesake
+    /// that has other values, and must not point to another of the sheet's folders instead.
     pub fn context_of(&self, file: &str) -> Option<Result<ListedContext, String>> {
         let (run, own) = (self.run_named(file)?, folders_of(file));
-        let shared = |folders: &[String]| {
-            folders.iter().rev().zip(own.iter().rev()).take_while(|(a, b)| a == b).count()
+        let namesakes = &self.runs[run];
+        let nearness = |folders: &[String]| {
+            let last = folders.iter().rev().zip(own.iter().rev()).take_while(|(a, b)| a == b);
+            let lacking = folders.iter().filter(|it| !own.contains(it)).count();
+            (folders.len() - lacking, last.count(), std::cmp::Reverse(lacking))
         };
-        let most = self.runs[run].keys().map(|folders| shared(folders)).max()?;
-        let nearest = self.runs[run].iter().filter(|(folders, _)| shared(folders) == most);
-        let mut nearest =
-            nearest.map(|(folders, values)| (folders.join("/"), context_from(values)));
-        let (one, listed) = nearest.next()?;
-        Some(match nearest.find(|(_, other)| *other != listed) {
+        let (nearest, values) =
+            namesakes.iter().rev().max_by_key(|(folders, _)| nearness(folders))?;
+        let listed = context_from(values);
+        // For each folder that only the first of the two paths has, whether the file has it too.
+        let telling = |one: &[String], other: &[String]| {
+            Vec::from_iter(one.iter().filter(|it| !other.contains(it)).map(|it| own.contains(it)))
+        };
+        let may_be_meant = |other: &&Vec<String>| {
+            let (pro, contra) = (telling(nearest, other), telling(other, nearest));
+            match namesakes.get(*other) {
+                Some(values) if context_from(values) == listed => false,
+                Some(_) => pro.is_empty() || pro.contains(&false) || contra.contains(&true),
+                None => pro.contains(&false) && contra.contains(&true),
+            }
+        };
+        let mut others = namesakes.keys().chain(self.runs.values().flat_map(BTreeMap::keys));
+        Some(match others.find(may_be_meant) {
             None => Ok(listed),
-            Some((other, _)) => Err(format!(
-                "the SDRF file has different rows for a run \"{run:.120}\" in the folders \
-                 \"{one:.120}\" and \"{other:.120}\"; give an SDRF file that lists only the right one"
+            Some(other) => Err(format!(
+                "the SDRF file has different rows in the folders \"{:.120}\" and \"{:.120}\", and this \
+                 run \"{run:.120}\" may be of either; give an SDRF file that lists only the right one",
+                nearest.join("/"),
+                other.join("/")
             )),
         })
     }
@@ -189,14 +209,21 @@ impl Said {
     }
 }
 
+/// A column's folded name, without the number that pandas (`].1`) or R (`..1`) adds to a repeated one.
+fn name_of(written: &str) -> String {
+    let stem = written.trim_end_matches(|it: char| it.is_ascii_digit());
+    fold(if stem.ends_with("].") || stem.ends_with("..") { stem } else { written })
+}
+
 fn columns_of(header: &Header) -> Columns {
-    let column = |(place, folded): (usize, &String)| {
+    let column = |(place, written): (usize, &String)| {
+        let folded = name_of(written);
         let name = ["characteristics", "comment"].iter().find_map(|it| folded.strip_prefix(it))?;
         let (field, _) = COLUMNS.iter().find(|(_, names)| names.split(' ').any(|it| it == name))?;
         Some((place, *field, name.to_owned()))
     };
     let mut columns = Columns::new();
-    for (place, field, name) in header.folded.iter().enumerate().filter_map(column) {
+    for (place, field, name) in header.written.iter().enumerate().filter_map(column) {
         columns.entry(field).or_default().push((place, name));
     }
     columns
@@ -267,10 +294,14 @@ fn term_in(cell: &str) -> (&str, Option<&str>) {
 
 fn context_from(values: &Values) -> ListedContext {
     let (mut context, mut unset) = (DepositContext::default(), Vec::new());
-    for (&field, Said { values, doubt, tags }) in values {
+    for (&field, said) in values.iter().filter(|(_, said)| said.is_addressed) {
+        let Said { values, doubt, tags, has_gap, .. } = said;
+        let is_partial = field == Field::Origin && *has_gap && values.contains_key("synthetic");
+        let partly = is_partial.then(|| "only some of its rows are synthetic".to_owned());
+        let doubt = doubt.clone().or(partly);
         // The other samples' values would pass for the whole run's.
         if values.is_empty() || doubt.is_some() {
-            unset.push((field, doubt.clone()));
+            unset.push((field, doubt));
             continue;
         }
         let spell = |(name, accessions): &(String, BTreeSet<String>)| {
@@ -453,6 +484,50 @@ mod tests {
         assert_eq!(of("/data/Two/a.mgf").unwrap(), "HIV");
         assert_eq!(of("/data/b.mgf").unwrap(), "flu");
         assert!(of("a.mgf").unwrap_err().contains("\"one\" and \"two\""));
+    }
+
+    #[test]
+    fn folders_that_contradict_a_row_keep_it_from_a_file() {
+        let sdrf = read(&[
+            "characteristics[disease] / comment[data file]",
+            "anonymized / controls/raw/a.raw",
+            "HIV / patients/mgf/a.mgf",
+            "HIV / patients/mgf/b.mgf",
+        ]);
+        let of = |file| sdrf.as_ref().unwrap().context_of(file).unwrap();
+        for file in ["/x/controls/mgf/a.mgf", "/x/healthy/mgf/a.mgf", "/x/controls/mgf/b.mgf"] {
+            assert!(of(file).is_err(), "{file}");
+        }
+        assert!(of("/x/controls/raw/a.mgf").unwrap().context.is_empty());
+        for file in ["/x/patients/mgf/a.mgf", "/x/converted/b.mgf"] {
+            assert_eq!(of(file).unwrap().context.get(Field::Disease), Some("HIV"));
+        }
+    }
+
+    #[test]
+    fn a_repeated_column_is_read_under_the_names_that_pandas_and_r_give_it() {
+        for (second, wanted) in [
+            ("characteristics[disease].1", "flu | HIV"),
+            ("characteristics.disease..1", "flu | HIV"),
+            ("characteristics[disease]...2", "flu | HIV"),
+            ("characteristics[disease 2]", "flu"),
+            ("characteristics.disease.2.", "flu"),
+        ] {
+            let header = format!("characteristics[disease] / {second} / comment[data file]");
+            let listed = read(&[&header, "flu / HIV / a.raw"]).unwrap().context_of_all();
+            assert_eq!(listed.context.get(Field::Disease), Some(wanted), "{second}");
+        }
+    }
+
+    #[test]
+    fn a_library_is_synthetic_only_if_all_its_rows_are() {
+        let header = "characteristics[synthetic peptide] / comment[data file]";
+        let sdrf = read(&[header, "not synthetic / a.raw", "synthetic / b.raw"]).unwrap();
+        let ListedContext { context, unset } = sdrf.context_of_all();
+        assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("only some"));
+        assert_eq!(sdrf.context_of("a.mgf").unwrap(), Ok(ListedContext::default()));
+        let synthetic = sdrf.context_of("b.mgf").unwrap().unwrap().context;
+        assert_eq!(synthetic.get(Field::Origin), Some("synthetic"));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use crate::fields::Charge;
 use crate::format::{FRAGMENT, PRECURSOR, ends_in_xml, heads_transitions};
 use crate::lines::Lines;
-use crate::peptide::Peptide;
+use crate::peptide::{Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
 use crate::protein_fields::lists_proteins;
 use crate::readers::Readers;
@@ -208,12 +208,13 @@ impl Columns {
     fn peptide_in(&self, row: &Row<'_>) -> Option<(usize, Result<Peptide, Fault>)> {
         let mut cells = self.peptides.iter().filter_map(|&at| Some((at, row.text(Some(at))?)));
         let (mut column, first) = cells.next()?;
-        let mut fullest = match Peptide::parse(&first) {
+        let read = |text: &str| Peptide::read_as(self.readers, text, SiteList::NONE);
+        let mut fullest = match read(&first) {
             Ok(peptide) => peptide,
             Err(error) => return Some((column, Err(peptide_fault(&first, error)))),
         };
         for (at, text) in cells.filter(|(_, text)| *text != first) {
-            let fault = match Peptide::parse(&text) {
+            let fault = match read(&text) {
                 Ok(other) if fullest.includes(&other) => continue,
                 Ok(other) if other.includes(&fullest) => {
                     (column, fullest) = (at, other);

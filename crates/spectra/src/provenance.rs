@@ -18,6 +18,8 @@ impl Revision {
     pub const FIRST: Revision = Revision(1);
     /// That of 0.2.0, the last to record neither a digest of the entries nor a run's sources.
     pub const SECOND: Revision = Revision(2);
+    /// That of 0.4.0.
+    pub const FOURTH: Revision = Revision(4);
     pub const CURRENT: Revision = Revision(3);
 
     pub fn has_digests(self) -> bool {

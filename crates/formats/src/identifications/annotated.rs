@@ -128,6 +128,12 @@ impl<'a> AnnotatedRun<'a> {
                  observed_modifications=none"
             ));
         }
+        if let Some(what) = checked.unreported {
+            return Some(format!(
+                "its precursor and its ions show {what}. Write that into the peptide, or search \
+                 again with it"
+            ));
+        }
         let ions = checked.ions?;
         let (found, tolerance) = (ions.found(self.tolerance), self.tolerance.in_daltons());
         (!ions.are_enough(self.tolerance)).then(|| {

@@ -3,12 +3,13 @@
 use super::TableRules;
 use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
 use crate::fields::Charge;
-use crate::peptide::{Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Tolerance};
+use crate::peptide::{
+    Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Rival, Tolerance,
+};
 use crate::problem::Fault;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
 
-const DEAMIDATION: f64 = 0.984_016;
 /// The precursor tolerance of a usual closed search.
 const CLOSED_SEARCH: f64 = 20e-6;
 
@@ -24,6 +25,8 @@ pub(super) struct Checked {
     pub is_inexact: bool,
     /// What an open search has found the peptide to lack.
     pub shift: Option<f64>,
+    /// What the precursor and the ions show it to lack.
+    pub unreported: Option<&'static str>,
     pub ions: Option<Ions>,
 }
 
@@ -33,8 +36,15 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
     let is_second_peptide = distance > MAX_PRECURSOR_DISAGREEMENT
         || record.charge.known().is_some_and(|own| charge.known().is_some_and(|it| it != own));
     let outcome = weigh(row, record, charge, rules);
-    let mut checked =
-        Checked { outcome, charge, is_second_peptide, is_inexact: false, shift: None, ions: None };
+    let mut checked = Checked {
+        outcome,
+        charge,
+        is_second_peptide,
+        is_inexact: false,
+        shift: None,
+        unreported: None,
+        ions: None,
+    };
     match (&checked.outcome, charge.known(), record.precursor_mz) {
         (Ok((peptide, mz)), Some(charge), Some(chosen)) if rules.peptides.checks_masses() => {
             let steps = (chosen - mz) * f64::from(charge) / ISOTOPE_STEP;
@@ -46,7 +56,21 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
             });
             let parts = Composition::of(peptide.proforma()).ok().filter(|_| !rules.skips_ions);
             let peaks = [&record.peaks.mz[..], &record.peaks.intensity[..]];
-            checked.ions = parts.map(|parts| Ions::count(&parts, mass, charge, peaks));
+            checked.ions = parts.as_ref().map(|parts| Ions::count(parts, mass, charge, peaks));
+            let excesses = [row.precursor_mz.unwrap_or(chosen), chosen]
+                .map(|it| (it - mz) * f64::from(charge));
+            let parts = parts.filter(|_| !peptide.has_hidden_mass());
+            match parts.and_then(|parts| Rival::find(&parts, mass, excesses, charge, peaks)) {
+                Some(Rival::Unreported(what)) => checked.unreported = Some(what),
+                Some(Rival::Misnamed { written, shown }) => {
+                    checked.outcome = Err(Fault::Cell(format!(
+                        "the precursor and the ions of \"{}\" show {shown} in place of {written}. \
+                         Write its name or its exact mass into the peptide, or remove the row",
+                        excerpt(&row.notation)
+                    )));
+                }
+                None => {}
+            }
         }
         (Err(Fault::Mass { .. }), ..) => checked.is_inexact = true,
         _ => {}
@@ -54,12 +78,31 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
     checked
 }
 
+/// Takes the run's own error of calibration off the differences that the engine found.
+pub(super) fn remove_bias(rows: &mut [Match]) {
+    const FEWEST_ROWS: usize = 10;
+    let mass_of = |row: &Match| {
+        row.calculated_mass.or_else(|| Some(row.peptide.as_ref()?.as_ref().ok()?.known_mass()))
+    };
+    let errors = rows.iter().filter_map(|row| Some(row.delta_mass? / mass_of(row)?));
+    let mut errors = Vec::from_iter(errors.filter(|error| error.abs() <= CLOSED_SEARCH));
+    if errors.len() >= FEWEST_ROWS {
+        errors.sort_by(f64::total_cmp);
+        let bias = errors[errors.len() / 2];
+        for row in rows {
+            row.delta_mass = row.delta_mass.map(|it| it - bias * mass_of(row).unwrap_or(0.0));
+        }
+    }
+}
+
 /// Whether isotope steps explain a difference from a peptide's `mass`, and better than an amide does.
 fn is_of_isotopes(delta: f64, mass: f64) -> bool {
     let steps = (delta.abs() / ISOTOPE_STEP).round();
     let short = steps * ISOTOPE_STEP - delta.abs();
-    short.abs() <= EXACT_DA.max(mass * CLOSED_SEARCH)
-        && (steps == 0.0 || short < (ISOTOPE_STEP - DEAMIDATION) / 2.0)
+    // Engines allow for one step down. Two are a disulfide.
+    (delta > 0.0 || steps <= 1.0)
+        && short.abs() <= EXACT_DA.max(mass * CLOSED_SEARCH)
+        && (steps == 0.0 || short < (ISOTOPE_STEP - Rival::DEAMIDATION) / 2.0)
 }
 
 fn weigh(

@@ -60,7 +60,10 @@ pub(super) fn locate(
         // Its title may name another scan than its place does. Only the ions can then tell.
         let ordinal = (name.is_none() || !rules.skips_ions).then_some(position + 1);
         let number = scan.map(Reference::Scan).or(ordinal.map(Reference::Ordinal));
-        let names = [record.title.clone().map(Reference::Title), number];
+        // Waters counts the scans anew in each function, so an engine may number the spectra itself.
+        let is_of_function = record.title.as_ref().is_some_and(|it| it.contains("function="));
+        let place = ordinal.filter(|_| is_of_function && scan.is_some()).map(Reference::Ordinal);
+        let names = [record.title.clone().map(Reference::Title), number, place];
         let names =
             Vec::from_iter(names.into_iter().flatten().chain([Reference::Position(position)]));
         record.title.iter().for_each(|title| runs.add_title_of_file(title));

@@ -149,6 +149,8 @@ impl Identifications {
                 for record in records {
                     if let Some(name) = record.numbered_name() {
                         survey.add(name, record.charge);
+                    } else if let Some(title) = &record.title {
+                        survey.add_if_unnumbered(title);
                     }
                 }
             }

@@ -98,8 +98,10 @@ impl Table {
         row.calculated_mass.take_if(|_| self.ignores_masses);
         row.delta_mass.take_if(|_| self.ignores_shifts);
         for reference in &row.references {
-            if let Reference::PerhapsScan(name) = reference {
-                self.names.add(*name, row.charge);
+            match reference {
+                Reference::PerhapsScan(name) => self.names.add(*name, row.charge),
+                Reference::Title(title) => self.names.add_if_unnumbered(title),
+                _ => {}
             }
         }
         if let Some(q_value) = row.q_value {
@@ -161,6 +163,7 @@ impl Table {
             self.matches.retain(|row| row.run == run);
             self.repeated_runs.retain(|repeated| repeated == run);
         }
+        super::checks::remove_bias(&mut self.matches);
         Ok(RunRows { matches: self.matches, is_declared_twice: !self.repeated_runs.is_empty() })
     }
 }

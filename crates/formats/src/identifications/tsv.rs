@@ -228,9 +228,14 @@ impl Cells<'_> {
             Some(decoy) => found.decoy = decoy,
             None => self.judge_by_proteins(&mut found),
         }
+        let fault = self.add_masses(&mut found, peptide.as_ref().ok()).err();
         if !found.decoy {
-            found.fault = self.add_masses(&mut found).err();
+            found.fault = fault;
         }
+        // Engines number spectra without scans, such as a timsTOF's, by their places. Only a
+        // precursor can bear that out.
+        let number = found.precursor_mz.and(found.references.iter().find_map(Reference::scan));
+        found.references.extend(number.map(Reference::Ordinal));
         Ok(Some(Match { line: Some(self.row.line), notation, peptide: Some(peptide), ..found }))
     }
 
@@ -274,11 +279,6 @@ impl Cells<'_> {
         let whole = whole.filter(|_| numbers == Numbers::Scans).map(|scan| scan.to_string());
         let (spectrum, mut references) =
             self.references(whole.unwrap_or_else(|| spectrum.to_owned()));
-        // As in its pepXML, spectra without scans, such as a timsTOF's, are numbered by their places.
-        if self.columns.notation == Notation::FragPipe {
-            let number = references.iter().find_map(Reference::scan);
-            references.extend(number.map(Reference::Ordinal));
-        }
         // Our own tables put an apostrophe before a title or a file that looks like a formula.
         references.extend(crate::formula_guard::unguarded(&spectrum).map(Reference::Title));
         let run = run.map(|run| crate::formula_guard::unguarded(&run).unwrap_or(run));
@@ -310,13 +310,19 @@ impl Cells<'_> {
         (spectrum, found)
     }
 
-    fn add_masses(&self, found: &mut Match) -> Result<(), String> {
+    fn add_masses(&self, found: &mut Match, peptide: Option<&Peptide>) -> Result<(), String> {
         let mass = |role, flag| self.number(role, flag).map(|it| it.filter(|&it| it > 0.0));
         let charge = found.charge.known().map(f64::from);
         let neutral = mass(Role::Mass, "precursor_mz")?.zip(charge);
         found.precursor_mz =
             mass(Role::Mz, "precursor_mz")?.or(neutral.map(|(mass, z)| mass / z + PROTON));
-        if self.row.number(self.columns.of(Role::LabelState))?.is_some_and(|state| state > 0.0) {
+        let lacks_label = |((mz, z), peptide): ((f64, f64), &Peptide)| {
+            self.columns.notation == Notation::MaxQuant
+                && peptide.lacks_fixed_at((mz - PROTON) * z, &self.rules.peptides.fixed)
+        };
+        if self.row.number(self.columns.of(Role::LabelState))?.is_some_and(|state| state > 0.0)
+            || found.precursor_mz.zip(charge).zip(peptide).is_some_and(lacks_label)
+        {
             found.precursor_mz = None;
         }
         found.delta_mass = self.number(Role::DeltaMass, "observed_modifications")?;

@@ -205,7 +205,7 @@ impl Header {
         record.decoy |= notation.len() < name.len();
         let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
         let listed = listed.unwrap_or_default();
-        let read = |list| Peptide::with_list(notation, list);
+        let read = |list| Peptide::read_as(self.readers, notation, list);
         let counted_from = |origin| read(SiteList::Nist(listed, origin));
         let from_zero = counted_from(Origin::Zero);
         let from_one = listed.contains(',').then(|| counted_from(Origin::One));

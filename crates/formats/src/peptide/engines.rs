@@ -51,7 +51,7 @@ impl Notation {
     pub fn read(self, text: &str, plain: Option<&str>, list: Option<&str>) -> (Parsed, bool) {
         let sites = list.unwrap_or_default();
         let peptide = match (self, text.as_bytes()) {
-            (Self::MaxQuant, _) => Peptide::parse(&spell_out(text, sites)),
+            (Self::MaxQuant, _) => Peptide::in_table(&spell_out(text, sites)),
             (Self::FragPipe, _) => fragpipe(text, plain.unwrap_or(text), sites),
             // The list is whole, and the sequence shows a variable mass even if it only undoes a fixed one.
             (Self::Comet, _) if sites.contains("_S_") && sites.contains("_V_-") => {
@@ -68,7 +68,7 @@ impl Notation {
                 let text = text.replace("(+79.96)", "(Sulfo)");
                 let mut parts = text.split("(sub ");
                 let first = parts.next().unwrap_or_default().to_owned();
-                Peptide::parse(&parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")")))
+                Peptide::in_table(&parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")")))
             }
             (Self::Percolator, [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-']) => {
                 return with_any_list(&text[..text.len() - 2], list);
@@ -80,10 +80,10 @@ impl Notation {
 }
 
 fn with_any_list(text: &str, list: Option<&str>) -> (Parsed, bool) {
-    let Some(list) = list else { return (Peptide::parse(text), true) };
+    let Some(list) = list else { return (Peptide::in_table(text), true) };
     let shown = notation::parse(text).map_or(Vec::new(), |draft| draft.modifications);
     let Some(sites) = SiteList::recognise(list, shown.is_empty()) else {
-        return (Peptide::parse(text), false);
+        return (Peptide::in_table(text), false);
     };
     // A number that Unimod does not know may be a site's probability, and must not replace a name.
     let keeps_names = |peptide: Peptide| {
@@ -111,7 +111,7 @@ fn metamorpheus(text: &str) -> Parsed {
     let with_accession = |text: String, (name, accession): &(&str, u32)| {
         text.replace(&format!(":{name} on "), &format!("|UNIMOD:{accession}|"))
     };
-    Peptide::parse(&METAMORPHEUS_NAMES.iter().fold(text.to_owned(), with_accession))
+    Peptide::in_table(&METAMORPHEUS_NAMES.iter().fold(text.to_owned(), with_accession))
 }
 
 /// MaxQuant up to 1.6.7 writes the first two letters of a modification's name, and lists the names.

@@ -5,8 +5,8 @@ use super::{Composition, PROTON, WATER, residue_mass};
 const STRONGEST_PEAKS: usize = 50;
 /// Below lie reporter ions, immonium ions and the y1 that all tryptic peptides share.
 const LOWEST_MZ: f64 = 150.0;
-const TOLERANCES: [f64; 2] = [0.02, 0.5];
-const MIN_IONS: u8 = 4;
+pub(super) const TOLERANCES: [f64; 2] = [0.02, 0.5];
+pub(super) const MIN_IONS: u8 = 4;
 /// How many more peaks one peptide must explain than another, to be the better.
 const LEAD: i64 = 2;
 const PHOSPHORIC_ACID: f64 = 97.976_896;
@@ -21,15 +21,9 @@ pub(crate) struct Ions {
 impl Ions {
     /// `mass` is the precursor's, which tells what the unknown parts of the peptide weigh.
     pub fn count(peptide: &Composition, mass: f64, charge: u8, peaks: [&[f64]; 2]) -> Self {
-        let mut peaks = Vec::from_iter(peaks[0].iter().zip(peaks[1]).map(|(&a, &b)| (a, b)));
-        peaks.retain(|&(mz, intensity)| mz >= LOWEST_MZ && intensity > 0.0);
-        peaks.sort_by(|a, b| b.1.total_cmp(&a.1));
-        peaks.truncate(STRONGEST_PEAKS);
-        let (residues, shifts) = ladder(peptide, mass);
+        let (peaks, (residues, shifts)) = (strongest(peaks), ladder(peptide, mass));
         let explained = |residues: &[f64], tolerance: f64| {
-            let ions = ions_of(residues, &shifts, charge);
-            let is_ion = |mz: f64| ions.iter().any(|ion| (ion - mz).abs() <= tolerance);
-            peaks.iter().filter(|(mz, _)| is_ion(*mz)).count() as u8
+            count_explained(&peaks, &ions_of(residues, &shifts, charge), tolerance)
         };
         let mut backwards = residues.clone();
         backwards[..residues.len() - 1].reverse();
@@ -73,8 +67,20 @@ impl Tolerance {
     }
 }
 
+/// The m/z of the peaks that count.
+pub(super) fn strongest([mz, intensity]: [&[f64]; 2]) -> Vec<f64> {
+    let mut peaks = Vec::from_iter(mz.iter().zip(intensity).map(|(&a, &b)| (a, b)));
+    peaks.retain(|&(mz, intensity)| mz >= LOWEST_MZ && intensity > 0.0);
+    peaks.sort_by(|a, b| b.1.total_cmp(&a.1));
+    peaks.into_iter().take(STRONGEST_PEAKS).map(|(mz, _)| mz).collect()
+}
+
+pub(super) fn count_explained(peaks: &[f64], ions: &[f64], tolerance: f64) -> u8 {
+    peaks.iter().filter(|&mz| ions.iter().any(|ion| (ion - mz).abs() <= tolerance)).count() as u8
+}
+
 /// The mass at each residue, and what a fragment may weigh more or less, wherever it was cut.
-fn ladder(peptide: &Composition, mass: f64) -> (Vec<f64>, Vec<f64>) {
+pub(super) fn ladder(peptide: &Composition, mass: f64) -> (Vec<f64>, Vec<f64>) {
     let mut residues = Vec::from_iter(peptide.sequence.bytes().map(residue_mass));
     let mut unknown = Vec::from_iter(peptide.sequence.match_indices('X').map(|(at, _)| at));
     let mut unplaced = 0.0;
@@ -95,7 +101,7 @@ fn ladder(peptide: &Composition, mass: f64) -> (Vec<f64>, Vec<f64>) {
 }
 
 /// At up to three charges, and fewer than the precursor's.
-fn ions_of(residues: &[f64], shifts: &[f64], charge: u8) -> Vec<f64> {
+pub(super) fn ions_of(residues: &[f64], shifts: &[f64], charge: u8) -> Vec<f64> {
     let (whole, mut front, mut ions) = (residues.iter().sum::<f64>() + WATER, 0.0, Vec::new());
     for residue in &residues[..residues.len() - 1] {
         front += residue;

@@ -8,6 +8,7 @@ use crate::readers::Readers;
 /// The files list one modification for the first residue, so its own hides any of these.
 const HIDDEN_BY_THE_FIRST: [&str; 3] = ["Acetyl", "Carbamyl", "Ammonia-loss"];
 const LABEL: &str = "TMT6plex";
+const BESIDE_ACETYL_DA: f64 = 0.11;
 
 impl Peptide {
     /// `TMT` becomes TMT6plex. A free N-terminus gets what the precursor proves it to lack.
@@ -44,6 +45,13 @@ impl Peptide {
         let proven = nearest(|it| it).filter(|it| {
             !is_taken(Site::NTerminus) && most_exact.is_some_and(|other| other.mass == it.mass)
         });
+        // Those searches also put the label beside an acetyl, and such precursors are less exact.
+        let mut at_terminus = draft.modifications.iter().filter(|it| it.0 == Site::NTerminus);
+        let is_beside_acetyl = readers == Readers::Current
+            && !is_free
+            && at_terminus.all(|it| it.1.name() == "Acetyl")
+            && (lacking - known(LABEL).mass).abs() <= BESIDE_ACETYL_DA;
+        let proven = proven.or(is_beside_acetyl.then(|| known(LABEL)));
         draft.modifications.extend(proven.map(|it| (Site::NTerminus, Modification::Known(it))));
         draft.finish()
     }

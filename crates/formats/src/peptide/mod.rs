@@ -15,7 +15,9 @@ mod modification;
 mod notation;
 mod placing;
 mod precursor;
+mod rivals;
 mod site_list;
+mod sums;
 mod unimod;
 
 use spectra::Entry;
@@ -29,7 +31,9 @@ use self::modification::Modification;
 pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::{EXACT_DA, Mismatch};
+pub(crate) use self::rivals::Rival;
 pub(crate) use self::site_list::{Origin, SiteList};
+use crate::readers::Readers;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
 const WATER: f64 = 18.010_564_684;
@@ -73,26 +77,52 @@ pub enum PeptideError {
 /// assert_eq!(peptide.proforma(), "[Acetyl]-PEC[Carbamidomethyl]M[Oxidation]K");
 /// assert_eq!(peptide.charge(), Some(2));
 /// ```
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Peptide {
     proforma: String,
     charge: Option<u8>,
     known_mass: f64,
     has_hidden_mass: bool,
+    /// Release 0.3.0 made another peptide of its spelling.
+    pub(crate) is_read_anew: bool,
+}
+
+impl PartialEq for Peptide {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.proforma, self.charge) == (&other.proforma, other.charge)
+    }
 }
 
 impl Peptide {
+    /// As in a file, except that a name under which some release saved a peptide stays as it is.
     pub fn parse(text: &str) -> Result<Self, PeptideError> {
-        notation::parse(text)?.finish()
+        let literal = notation::parse(text)?.finish()?;
+        if literal.proforma == text.trim() { Ok(literal) } else { Self::in_table(text) }
+    }
+
+    pub(crate) fn in_table(text: &str) -> Result<Self, PeptideError> {
+        Self::with_list(text, SiteList::NONE)
     }
 
     /// For formats that list the modifications apart from the sequence.
     pub(crate) fn with_list(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
+        Self::read_as(Readers::Current, text, list)
+    }
+
+    pub(crate) fn read_as(
+        readers: Readers,
+        text: &str,
+        list: SiteList<'_>,
+    ) -> Result<Self, PeptideError> {
         if matches!(list, SiteList::Placed(listed) if listed.len() > MAX_LISTED) {
             return Err(PeptideError::TooLong);
         }
-        let mut draft = notation::parse_within(text, usize::MAX)?;
-        draft.add_listed(list.parse(&draft.residues)?);
+        let mut scanned = notation::scan(text, usize::MAX)?;
+        let (listed, is_listed_anew) = list.parse(&scanned.residues, readers)?;
+        let is_split = listed.is_empty() && readers == Readers::Current && scanned.split_sum();
+        let mut draft = scanned.place(readers)?;
+        draft.is_read_anew |= is_listed_anew || is_split;
+        draft.add_listed(listed);
         draft.finish()
     }
 
@@ -257,6 +287,7 @@ struct Draft {
     residues: Vec<u8>,
     modifications: Vec<Placed>,
     charge: Option<u8>,
+    is_read_anew: bool,
 }
 
 impl Draft {
@@ -321,7 +352,13 @@ impl Draft {
         let has_hidden_mass = self.residues.contains(&b'X')
             || self.modifications.iter().any(|(_, modification)| modification.mass().is_none());
         let known_mass = WATER + residues + added;
-        Ok(Peptide { proforma, charge: self.charge, known_mass, has_hidden_mass })
+        Ok(Peptide {
+            proforma,
+            charge: self.charge,
+            known_mass,
+            has_hidden_mass,
+            is_read_anew: self.is_read_anew,
+        })
     }
 }
 

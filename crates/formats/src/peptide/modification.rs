@@ -2,6 +2,7 @@
 
 use super::unimod::{self, Known};
 use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
+use crate::sheet::fold;
 use crate::text::excerpt;
 
 const HYDROGEN: f64 = 1.007_825_032;
@@ -105,6 +106,26 @@ pub(super) fn resolve(
         _ if !has_balanced_brackets(text) => Err(PeptideError::Brackets),
         _ => Ok((site, Modification::Unknown(text.to_owned()))),
     }
+}
+
+/// What a spelling says beyond the modification that was found for it, if anything.
+pub(super) fn as_named(text: &str, (site, found): &Placed, residues: &[u8]) -> Option<Placed> {
+    let (Modification::Known(known), text) = (found, text.trim()) else { return None };
+    // Unimod calls two rare labels by the method's name, which DIA-NN's users give to any channel.
+    if ["Label:13C(1)2H(3)", "Label:15N(2)2H(9)"].contains(&known.name)
+        && ["SILAC", "SILAC label"].iter().any(|it| text.eq_ignore_ascii_case(it))
+    {
+        return Some((*site, Modification::Unknown(text.to_owned())));
+    }
+    // `Acetyl (Protein N-term)`, or `Acetyl@Any_N-term`.
+    let sites = fold(text.rsplit_once(" (").or(text.rsplit_once('@'))?.1);
+    let kind = ["protein", "peptide", "any"].iter().find_map(|it| sites.strip_prefix(it));
+    let terminus = match (kind.unwrap_or(&sites), site.within(residues)) {
+        ("nterm", Place { at_start: true, .. }) => Site::NTerminus,
+        ("cterm", Place { at_end: true, .. }) => Site::CTerminus,
+        _ => return None,
+    };
+    Some((terminus, found.clone()))
 }
 
 /// Spells a mass that a file gives as a number. Zeros at its end would claim a precision that it may lack.

@@ -2,7 +2,8 @@
 
 use super::modification::Termini;
 use super::placing::Placing;
-use super::{Draft, PeptideError, Site};
+use super::{Draft, PeptideError, Site, sums};
+use crate::readers::Readers;
 use crate::text::excerpt;
 
 /// Wordy spellings shrink when they become canonical, so the input may be longer than the result.
@@ -39,6 +40,10 @@ pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
 
 /// Nearly all the work is looking up the spellings of tags, so it gives up before that if they are many.
 pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, PeptideError> {
+    scan(text, max_spellings)?.place(Readers::Current)
+}
+
+pub(super) fn scan(text: &str, max_spellings: usize) -> Result<Scanned<'_>, PeptideError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(PeptideError::TooLong);
     }
@@ -60,11 +65,40 @@ pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, Pe
     if scanner.tags.len() > MAX_TAGS || spellings.count() > max_spellings {
         return Err(PeptideError::TooLong);
     }
-    let Scanner { residues, tags, .. } = scanner;
-    let mut placing = Placing::on(&residues);
-    tags.into_iter().try_for_each(|(site, tag)| placing.add(tag, site, Termini::Distinct))?;
-    let modifications = placing.finish();
-    Ok(Draft { residues, modifications, charge })
+    Ok(Scanned { residues: scanner.residues, tags: scanner.tags, charge })
+}
+
+/// A peptide whose modifications are still as they were written.
+pub(super) struct Scanned<'a> {
+    pub residues: Vec<u8>,
+    tags: Vec<(Site, &'a str)>,
+    charge: Option<u8>,
+}
+
+impl Scanned<'_> {
+    /// Takes a shift on the first residue apart, if it is all that the peptide's front has.
+    pub fn split_sum(&mut self) -> bool {
+        let mut front =
+            self.tags.iter_mut().filter(|it| matches!(it.0, Site::NTerminus | Site::Residue(0)));
+        if let (Some((Site::Residue(0), tag)), None) = (front.next(), front.next())
+            && let Some(Ok(mass)) = tag.strip_prefix('+').map(str::parse)
+            && let Some([terminal, side_chain]) =
+                sums::split(mass, self.residues[0], Readers::Current)
+        {
+            *tag = side_chain;
+            self.tags.push((Site::NTerminus, terminal));
+            return true;
+        }
+        false
+    }
+
+    pub fn place(self, readers: Readers) -> Result<Draft, PeptideError> {
+        let Self { residues, tags, charge } = self;
+        let mut placing = Placing::on(&residues, readers);
+        tags.into_iter().try_for_each(|(site, tag)| placing.add(tag, site, Termini::Distinct))?;
+        let (modifications, is_read_anew) = placing.finish();
+        Ok(Draft { residues, modifications, charge, is_read_anew })
+    }
 }
 
 #[derive(Default)]

@@ -1,25 +1,34 @@
 //! The modifications of one peptide, whose sites at its front depend on each other.
 
-use super::modification::{Modification, Termini, is_mass, resolve};
+use super::modification::{Modification, Termini, as_named, is_mass, resolve};
 use super::{PeptideError, Placed, Site};
+use crate::readers::Readers;
 
 const FIRST: Site = Site::Residue(0);
 
 pub(super) struct Placing<'a> {
     pub residues: &'a [u8],
+    pub readers: Readers,
+    /// Release 0.3.0 made something else of one of them.
+    pub is_read_anew: bool,
     placed: Vec<Placed>,
     /// Places in `placed` of those that, as they were written, may be the first residue's or the N-terminus's.
     either: Vec<usize>,
 }
 
 impl<'a> Placing<'a> {
-    pub fn on(residues: &'a [u8]) -> Self {
-        Self { residues, placed: Vec::new(), either: Vec::new() }
+    pub fn on(residues: &'a [u8], readers: Readers) -> Self {
+        Self { residues, readers, is_read_anew: false, placed: Vec::new(), either: Vec::new() }
     }
 
     pub fn add(&mut self, text: &str, site: Site, termini: Termini) -> Result<(), PeptideError> {
-        let placed = resolve(text, site, self.residues, termini)?;
-        if let (FIRST, Modification::Known(known)) = (site, &placed.1)
+        let mut placed = resolve(text, site, self.residues, termini)?;
+        if self.readers == Readers::Current
+            && let Some(named) = as_named(text, &placed, self.residues)
+        {
+            self.is_read_anew |= (named.0, named.1.name()) != (placed.0, placed.1.name());
+            placed = named;
+        } else if let (FIRST, Modification::Known(known)) = (site, &placed.1)
             && (termini == Termini::Conflated || text.split('|').any(is_mass))
             && known.is_side_chain_of(self.residues[0], true)
             && known.is_common_at(Site::NTerminus.within(self.residues))
@@ -42,9 +51,10 @@ impl<'a> Placing<'a> {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Vec<Placed> {
+    /// Also says whether any is read anew.
+    pub fn finish(mut self) -> (Vec<Placed>, bool) {
         self.share_front();
-        self.placed
+        (self.placed, self.is_read_anew)
     }
 
     /// The terminus takes one of those that suit either site, and none if it has its own.

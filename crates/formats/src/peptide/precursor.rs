@@ -62,6 +62,12 @@ impl Peptide {
         forms.any(|form| (form.known_mass - calculated).abs() <= EXACT_DA + form.rounding())
     }
 
+    /// Whether it has this mass only if some of the `fixed` ones are left out.
+    pub(crate) fn lacks_fixed_at(&self, mass: f64, fixed: &[FixedModification]) -> bool {
+        let whole = self.clone().with_fixed(fixed);
+        whole.is_ok_and(|it| !it.may_weigh(mass, &[])) && self.may_weigh(mass, fixed)
+    }
+
     /// Compares known masses only; see [`Self::has_hidden_mass`].
     pub(crate) fn mismatch(&self, precursor_mz: f64, charge: u8) -> Option<Mismatch> {
         let difference_at = |charge| (precursor_mz - PROTON) * f64::from(charge) - self.known_mass;

@@ -4,7 +4,8 @@ use super::modification::{Modification, Termini, is_mass, resolve, shift};
 use super::notation::bracketed;
 use super::placing::Placing;
 use super::unimod::Known;
-use super::{PeptideError, Place, Placed, Site};
+use super::{PeptideError, Place, Placed, Site, sums};
+use crate::readers::Readers;
 use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
@@ -39,8 +40,13 @@ impl<'a> SiteList<'a> {
     pub(crate) const UNLOCALISED: i64 = i64::MIN;
     pub(crate) const NONE: Self = Self::Placed(&[]);
 
-    pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
-        let mut placing = Placing::on(residues);
+    /// Gives what [`Placing::finish`] does.
+    pub(super) fn parse(
+        self,
+        residues: &[u8],
+        readers: Readers,
+    ) -> Result<(Vec<Placed>, bool), PeptideError> {
+        let mut placing = Placing::on(residues, readers);
         self.add_to(&mut placing)?;
         Ok(placing.finish())
     }
@@ -332,10 +338,12 @@ fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), Pepti
         };
         let mass = name.parse::<f64>().ok();
         let summed = mass.filter(|_| site == Site::Residue(0) && terminus_is_free);
-        match summed.and_then(|mass| split_sum(mass, residues[0])) {
-            Some((terminal, side_chain)) => {
-                shift_at(&shift(terminal, 4), Site::NTerminus, placing)?;
-                shift_at(&shift(side_chain, 4), site, placing)?;
+        match summed.and_then(|mass| sums::split(mass, residues[0], placing.readers)) {
+            Some([terminal, side_chain]) => {
+                let earlier = summed.and_then(|it| sums::split(it, residues[0], Readers::Of030));
+                placing.is_read_anew |= earlier != Some([terminal, side_chain]);
+                shift_at(terminal, Site::NTerminus, placing)?;
+                shift_at(side_chain, site, placing)?;
             }
             None if mass == Some(0.0) => {}
             None if terminus_is_free => placing.add_once(name, site, Termini::Distinct)?,
@@ -343,26 +351,4 @@ fn placed(list: &[(i64, String)], placing: &mut Placing<'_>) -> Result<(), Pepti
         }
     }
     Ok(())
-}
-
-/// BiblioSpec and X!Tandem add the N-terminus's modification to the first residue's own. Acetyl
-/// with Oxidation would otherwise be read as Carboxymethyl, which has the same atoms.
-fn split_sum(mass: f64, residue: u8) -> Option<(f64, f64)> {
-    const ACETYL: f64 = 42.010_565;
-    // TMT6plex, TMTpro, iTRAQ4plex, iTRAQ8plex and Dimethyl.
-    const LABELS: [f64; 5] = [229.162_932, 304.207_146, 144.102_063, 304.205_36, 28.031_3];
-    let pairs = LABELS.into_iter().chain([ACETYL]).filter_map(|terminal| match residue {
-        b'M' => Some((terminal, 15.994_915)),
-        b'C' => Some((terminal, 57.021_464)),
-        b'S' | b'T' | b'Y' => Some((terminal, 79.966_331)),
-        b'K' => Some((terminal, terminal)),
-        _ => None,
-    });
-    // The two TMTs also label these side chains.
-    let is_labelled = b"HSTY".contains(&residue);
-    let pairs = pairs.chain(LABELS[..2].iter().filter(|_| is_labelled).map(|&tmt| (tmt, tmt)));
-    let miss = |(terminal, side_chain): &(f64, f64)| (terminal + side_chain - mass).abs();
-    // A mass of one decimal may be off by half of that.
-    let tolerance = if (mass * 10.0 - (mass * 10.0).round()).abs() < 1e-6 { 0.06 } else { 0.006 };
-    pairs.filter(|pair| miss(pair) <= tolerance).min_by(|a, b| miss(a).total_cmp(&miss(b)))
 }

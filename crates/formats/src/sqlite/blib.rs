@@ -46,7 +46,10 @@ fn read(
     if !notation.is_empty() {
         let listed = tables.contains(&"Modifications").then(|| modifications(database, id));
         let listed = listed.transpose()?.unwrap_or_default();
-        record.add_peptide(&notation, Peptide::with_list(&notation, SiteList::Placed(&listed)));
+        record.add_peptide(
+            &notation,
+            Peptide::read_as(readers, &notation, SiteList::Placed(&listed)),
+        );
     }
     let lists_proteins = ["RefSpectraProteins", "Proteins"].iter().all(|it| tables.contains(it));
     if lists_proteins && readers == Readers::Current {

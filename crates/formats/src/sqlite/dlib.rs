@@ -33,7 +33,7 @@ fn read(
     let misfit = || Fault::Array("it is damaged, or does not fit MassEncodedLength".into());
     record.note(outcome.ok_or_else(misfit), None);
     if !notation.is_empty() {
-        record.add_peptide(&notation, peptide(&notation));
+        record.add_peptide(&notation, peptide(&notation, readers));
     }
     if !tables.is_empty() {
         let verdict = proteins(database, &text(row, 1)?, readers, &mut record.unclear_mark)?;
@@ -43,19 +43,25 @@ fn read(
 }
 
 /// As in a blib, the first residue's mass includes the N-terminus's.
-fn peptide(notation: &str) -> Result<Peptide, PeptideError> {
+fn peptide(notation: &str, readers: Readers) -> Result<Peptide, PeptideError> {
     match notation.split_once('[').and_then(|(first, rest)| Some((first, rest.split_once(']')?))) {
         Some((first, (mass, rest))) if first.len() == 1 && !rest.starts_with('[') => {
-            Peptide::with_list(&[first, rest].concat(), SiteList::Placed(&[(1, mass.to_owned())]))
+            Peptide::read_as(
+                readers,
+                &[first, rest].concat(),
+                SiteList::Placed(&[(1, mass.to_owned())]),
+            )
         }
-        _ => Peptide::parse(notation),
+        _ => Peptide::read_as(readers, notation, SiteList::NONE),
     }
 }
 
 fn peaks(row: &Row<'_>, expansion: &Expansion) -> rusqlite::Result<Option<Peaks>> {
-    let count = text(row, 5)?.parse().ok().map(|bytes: usize| bytes / size_of::<f64>());
+    let Ok(length) = text(row, 5)?.parse::<usize>() else { return Ok(None) };
+    // EncyclopeDIA counts bytes there, and MS2PIP peaks.
+    let counts = [length / size_of::<f64>(), length];
     let (mz, intensity) = (row.get_ref(6)?, row.get_ref(7)?);
-    Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
+    Ok(counts.into_iter().filter(|&count| count <= MAX_PEAKS).find_map(|count| {
         let single = |bytes| f32::from_be_bytes(bytes).into();
         numbers(mz, count, Plain::Never, expansion, f64::from_be_bytes).zip(numbers(
             intensity,

@@ -21,6 +21,7 @@ mod libraries;
 mod merged_runs;
 mod mgf;
 mod misplaced;
+mod misreadings;
 mod more_samples;
 mod mutations;
 mod mzml;

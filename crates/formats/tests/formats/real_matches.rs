@@ -108,3 +108,18 @@ fn most_other_peptides_of_the_right_mass_are_left_out_and_a_table_of_them_is_ref
     println!("isomers: {kept} of {all} kept");
     assert!(10 * kept < all);
 }
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn most_matches_whose_deamidation_was_not_reported_are_left_out() {
+    let (mut all, mut kept) = (0, 0);
+    for (_, mut entries) in sets() {
+        entries.retain(|it| it.peptide.matches("[Deamidated]").count() == 1);
+        entries.iter_mut().for_each(|it| it.peptide = it.peptide.replace("[Deamidated]", ""));
+        if !entries.is_empty() {
+            (all, kept) = (all + entries.len(), kept + deposit(&entries).0.len());
+        }
+    }
+    println!("hidden deamidations: {kept} of {all} kept");
+    assert!(2 * kept < all);
+}
