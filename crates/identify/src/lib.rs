@@ -35,7 +35,7 @@ pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
 pub use q_value::{error_of_confident, least_margin, pooled_q_values, q_values};
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
-pub use warnings::{file_warnings, rate_warnings};
+pub use warnings::{PERHAPS_AN_ION_TRAP, file_warnings, rate_warnings};
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.
 pub fn peptide_key(peptide: &str) -> String {

@@ -274,6 +274,9 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
         let line = line?;
         for line in line.split(|&byte| byte == b'\r') {
             match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii() {
+                [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+                    return Err(io::Error::other("it is in UTF-16; save it as UTF-8"));
+                }
                 text if text.contains(&0) => {
                     return Err(io::Error::other(
                         "it is damaged: it has zero bytes; copy it again",

@@ -17,6 +17,10 @@ const CENTRED_SHARE: f64 = 0.3;
 /// About this share of confident matches are near-isomers, whatever the q-values say.
 const LEAST_ERROR: f64 = 0.005;
 
+/// The last of [`file_warnings`], for when nothing else explains a run without a match.
+pub const PERHAPS_AN_ION_TRAP: &str = "No match is confident. The file does not say how its fragments \
+    were measured; if it was in an ion trap, pass --fragment-da 0.5.";
+
 /// Whole sentences about one file, each naming what to change. The verdicts are the final ones.
 pub fn file_warnings(
     spectra: impl IntoIterator<Item = (Acquisition, impl Borrow<Assessment>)>,
@@ -78,11 +82,7 @@ pub fn file_warnings(
     warnings.extend(off_centre(errors, options.precursor));
 
     if judged(Verdict::Confident) + withheld == 0 && in_trap + not_in_trap == 0 && !is_coarse {
-        warnings.push(
-            "No match is confident. The file does not say how its fragments were measured; if it \
-             was in an ion trap, pass --fragment-da 0.5."
-                .to_owned(),
-        );
+        warnings.push(PERHAPS_AN_ION_TRAP.to_owned());
     }
     warnings
 }

@@ -41,6 +41,9 @@ pub struct Scan {
     /// Its place among the file's spectra of all MS levels, from 0, and the instrument's number for it.
     pub position: u64,
     pub number: Option<u64>,
+    /// That of its file.
+    #[serde(with = "packed::FormatVariants")]
+    pub format: formats::Format,
     /// What mzTab calls it.
     pub native_id: String,
     pub precursor_mz: f64,
@@ -206,6 +209,10 @@ impl Identification {
         // With no lab behind them, the results say nothing about the run.
         if run.summary.has_any_lab {
             run.warnings = run.warnings_of_files();
+            if run.settings.request.filter.is_some() && run.psms().next().is_none() {
+                run.warnings.retain(|it| !it.ends_with(identify::PERHAPS_AN_ION_TRAP));
+                run.warnings.insert(0, crate::FILTER_HINT.to_owned());
+            }
             run.warnings.extend(identify::rate_warnings(&run.standings, run.settings.fdr));
         }
         Ok(run)

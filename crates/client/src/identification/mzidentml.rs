@@ -1,21 +1,22 @@
 //! mzIdentML 1.2: the identified matches, and the proteins that have their peptides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::Path;
 
-use formats::Composition;
+use formats::{Composition, Format};
 use identify::Occurrence;
 
 use super::html::escape;
 use super::mztab::location_of;
 use super::{Identification, Psm};
+use crate::report::mztab::{Term, all_terms};
 use crate::text::printable;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
-/// Each peptide that can be taken apart, with its number.
-type Peptides = BTreeMap<String, (usize, Composition)>;
+/// Each peptide that can be taken apart, with its number, its residues and its modifications.
+type Peptides = BTreeMap<String, (usize, String, Vec<Term>)>;
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let mut peptides = Peptides::new();
@@ -23,7 +24,8 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         let (number, Ok(parts)) = (peptides.len(), Composition::of(&psm.target.peptide)) else {
             continue;
         };
-        peptides.entry(psm.target.peptide).or_insert((number, parts));
+        let terms = all_terms(&parts, &psm.hit);
+        peptides.entry(psm.target.peptide).or_insert((number, parts.sequence, terms));
     }
     writeln!(out, "{}", super::leftovers::MZID.beginning)?;
     writeln!(
@@ -31,6 +33,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         r#"<cvList>
 <cv id="PSI-MS" fullName="PSI-MS" uri="http://purl.obolibrary.org/obo/ms/psi-ms.obo"/>
 <cv id="UNIMOD" fullName="UNIMOD" uri="http://www.unimod.org/obo/unimod.obo"/>
+<cv id="PSI-MOD" fullName="PSI-MOD" uri="http://purl.obolibrary.org/obo/mod.obo"/>
 <cv id="UO" fullName="UNIT-ONTOLOGY" uri="http://purl.obolibrary.org/obo/uo.obo"/>
 </cvList>
 <AnalysisSoftwareList><AnalysisSoftware id="software" name="SpectraMesh" version="{VERSION}">
@@ -51,41 +54,29 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
 fn sequences(run: &Identification, peptides: &Peptides, out: &mut dyn Write) -> io::Result<()> {
     writeln!(out, "<SequenceCollection>")?;
     // Readers want a protein for every peptide.
-    let accessions = run.proteins.proteins.iter().map(|it| attribute(&it.accession));
-    for (number, accession) in accessions.chain(["unknown".into()]).enumerate() {
+    let numbers = peptides.keys().flat_map(|it| places(run, it)).map(|(protein, _)| protein);
+    for number in BTreeSet::from_iter(numbers) {
+        let accession =
+            attribute(run.proteins.proteins.get(number).map_or("unknown", |it| &it.accession));
         writeln!(
             out,
             r#"<DBSequence id="protein{number}" accession="{accession}" searchDatabase_ref="database"/>"#
         )?;
     }
-    for (number, Composition { sequence, modifications }) in peptides.values() {
+    for (number, sequence, modifications) in peptides.values() {
         write!(
             out,
             r#"<Peptide id="peptide{number}"><PeptideSequence>{sequence}</PeptideSequence>"#
         )?;
-        for it in modifications {
-            let location = it.position.map_or(String::new(), |at| format!(r#" location="{at}""#));
-            let mass =
-                it.mass.map_or(String::new(), |it| format!(r#" monoisotopicMassDelta="{it}""#));
-            let name = it.unimod.map_or_else(
-                || valued(1001460, "unknown modification", &it.name),
-                |id| {
-                    format!(
-                        r#"<cvParam cvRef="UNIMOD" accession="UNIMOD:{id}" name="{}"/>"#,
-                        attribute(&it.name)
-                    )
-                },
-            );
-            write!(out, "<Modification{location}{mass}>{name}</Modification>")?;
-        }
+        modifications.iter().try_for_each(|it| write!(out, "{}", modification(it)))?;
         writeln!(out, "</Peptide>")?;
     }
-    for (peptide, (number, parts)) in peptides {
+    for (peptide, (number, sequence, _)) in peptides {
         for (protein, place) in places(run, peptide) {
             let flank = |letter: char| if letter.is_ascii_uppercase() { letter } else { '-' };
             let place =
                 place.map_or(String::new(), |&Occurrence { start, before, after, .. }| {
-                    let end = start + parts.sequence.len() - 1;
+                    let end = start + sequence.len() - 1;
                     format!(
                         r#" start="{start}" end="{end}" pre="{}" post="{}""#,
                         flank(before),
@@ -99,6 +90,36 @@ fn sequences(run: &Identification, peptides: &Peptides, out: &mut dyn Write) -> 
         }
     }
     writeln!(out, "</SequenceCollection>")
+}
+
+/// It has a location only if it has exactly one.
+fn modification(Term { sites, accession, name, mass }: &Term) -> String {
+    let site = sites.first().filter(|_| sites.len() == 1);
+    let location = site.map_or(String::new(), |at| format!(r#" location="{at}""#));
+    let mass = mass.map_or(String::new(), |it| format!(r#" monoisotopicMassDelta="{it}""#));
+    let listed = |list: &str| {
+        format!(r#"<cvParam cvRef="{list}" accession="{accession}" name="{}"/>"#, attribute(name))
+    };
+    let term = match accession.split_once(':') {
+        Some(("UNIMOD", _)) => listed("UNIMOD"),
+        Some(("MOD", _)) => listed("PSI-MOD"),
+        _ => valued(1001460, "unknown modification", name),
+    };
+    format!("<Modification{location}{mass}>{term}</Modification>")
+}
+
+/// The terms for a file's format, and for that of its spectra's ids.
+fn format_terms(format: Option<Format>) -> [String; 2] {
+    let by_place = (1000774, "multiple peak list nativeID format");
+    let terms = match format {
+        Some(Format::MzMl) => [(1000584, "mzML format"), (1001530, "mzML unique identifier")],
+        Some(Format::MzXml) => {
+            [(1000566, "ISB mzXML format"), (1000776, "scan number only nativeID format")]
+        }
+        Some(Format::Mgf) => [(1001062, "Mascot MGF format"), by_place],
+        _ => [(1000560, "mass spectrometer file format"), by_place],
+    };
+    terms.map(|(accession, name)| term(accession, name))
 }
 
 /// The numbers of a peptide's proteins, or else that of the unknown one.
@@ -143,19 +164,7 @@ fn inputs(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let mut first_scans = BTreeMap::new();
     run.spectra().for_each(|it| _ = first_scans.entry(it.scan.file).or_insert(it));
     for (number, path) in run.settings.files.iter().enumerate() {
-        let first = first_scans.get(&number);
-        let (format, ids) =
-            match first.and_then(|it| it.scan.native_id.split_once('=')).map(|it| it.0) {
-                Some("index") => (
-                    term(1001062, "Mascot MGF format"),
-                    term(1000774, "multiple peak list nativeID format"),
-                ),
-                Some("scan") => (
-                    term(1000566, "ISB mzXML format"),
-                    term(1000776, "scan number only nativeID format"),
-                ),
-                _ => (term(1000584, "mzML format"), term(1001530, "mzML unique identifier")),
-            };
+        let [format, ids] = format_terms(first_scans.get(&number).map(|it| it.scan.format));
         let location = location(path)?;
         writeln!(
             out,

@@ -70,3 +70,17 @@ pub(super) struct AcquisitionFields {
     ion_trap: Option<bool>,
     isolation_width: Option<f64>,
 }
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "formats::Format")]
+pub(super) enum FormatVariants {
+    Mgf,
+    MzMl,
+    MzXml,
+    Msp,
+    Sptxt,
+    MzSpecLib,
+    Blib,
+    Dlib,
+    Transitions,
+}

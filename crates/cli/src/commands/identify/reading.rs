@@ -79,6 +79,7 @@ impl RunReader {
                     let number = (self.scans.len() - before) as u32;
                     self.scans.push(&Scan {
                         file,
+                        format: entries.format(),
                         place,
                         position,
                         number: scan,

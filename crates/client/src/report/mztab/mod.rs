@@ -11,6 +11,7 @@ use api::Hit;
 use url::Url;
 
 pub use self::modifications::{Modifications, take_apart};
+pub(crate) use self::modifications::{Term, all_terms};
 use super::{Layout, Run, missing_labs};
 use crate::AnsweredBatch;
 use crate::text::{inert, printable};

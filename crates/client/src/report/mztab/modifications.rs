@@ -57,15 +57,22 @@ pub fn take_apart(hit: &Hit) -> (String, String) {
     (parts.sequence, cell)
 }
 
-struct Term {
+/// One modification, however many tags ProForma spreads it over.
+pub(crate) struct Term {
     /// Where it may be. Empty if that is not known.
-    sites: BTreeSet<usize>,
-    accession: String,
-    name: String,
+    pub sites: BTreeSet<usize>,
+    /// Empty if nothing is known of it.
+    pub accession: String,
+    pub name: String,
+    pub mass: Option<f64>,
 }
 
 /// `None` if some modification cannot be written.
 fn terms(parts: &Composition, hit: &Hit) -> Option<Vec<Term>> {
+    Some(all_terms(parts, hit)).filter(|all| all.iter().all(|it| !it.accession.is_empty()))
+}
+
+pub(crate) fn all_terms(parts: &Composition, hit: &Hit) -> Vec<Term> {
     // ProForma's `S[Phospho#g1]..T[#g1]` is one phosphate on either residue.
     let mut groups: BTreeMap<&str, BTreeSet<usize>> = BTreeMap::new();
     let mut real = Vec::new();
@@ -82,17 +89,19 @@ fn terms(parts: &Composition, hit: &Hit) -> Option<Vec<Term>> {
     let masses = bare.residue_masses().into_iter().chain(known.iter().map(|it| it.2.mass));
     let rest = masses.sum::<Option<f64>>().filter(|_| massless.len() == 1);
     let left_over = rest.map(|rest| neutral_mass(hit.precursor_mz, hit.charge) - WATER - rest);
+    let left_over = left_over.map(|mass| (mass * 1000.0).round() / 1000.0);
 
     let term = |(tag, group, it): &(&PlacedModification, &str, PlacedModification)| {
         let by_mass = |mass: f64| format!("CHEMMOD:{mass:+}");
         let accession = (it.unimod.map(|number| format!("UNIMOD:{number}")))
             .or_else(|| it.mass.map(by_mass))
             .or_else(|| stated_accession(&it.name))
-            .or_else(|| left_over.map(|mass| by_mass((mass * 1000.0).round() / 1000.0)))?;
+            .or_else(|| left_over.map(by_mass))
+            .unwrap_or_default();
         let is_choice = !group.is_empty() && !group.starts_with("XL") && *group != "BRANCH";
         let sites =
             if is_choice { groups[group].clone() } else { tag.position.into_iter().collect() };
-        Some(Term { sites, accession, name: it.name.clone() })
+        Term { sites, accession, name: it.name.clone(), mass: it.mass.or(left_over) }
     };
     real.iter().map(term).collect()
 }
