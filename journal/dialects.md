@@ -33,7 +33,7 @@ In the ion trap's set, at 0.5 Da, a third of the shuffled peptides still pass. N
 **The deamidated rival lost.** It is in the commit "Read each engine's table by its dialect, and check its matches". It left out a match if the precursor was about 1 Da too heavy, and a form with one deamidated
 N, Q or R explained two more peaks at 0.008 Da. It caught 77 of 101 deamidations that we had removed from true labels. It also left out 56 labelled matches, and we first took those for false alarms.
 All but one have the motif NG, which deamidates most readily, so the labels are probably wrong: their engines took the deamidation for an isotope peak. We still removed the rule.
-It overrules the engine on a question that the table answers clearly, it broke our limit of 1%, and the reader's own losses of a deamidation are all caught by the masses.
+It overrules the engine on a question that the table answers clearly, it broke our limit of 1%, and the reader's own losses of a deamidation are all caught by the masses. [A stricter rival came back later](bugs/R19-ions-show-another-form.md).
 
 ## Real tables
 

@@ -1,18 +1,16 @@
-# K20, K23: A table's row is saved on another peptide's spectrum
+# K20: A table's row is saved on another peptide's spectrum
 
-They are what is left of [F563](F563-a-few-foreign-rows-pass.md) and [F210](F210-other-dates-taken-for-a-scan.md), as the developer of [the check of ions](../dialects.md) recorded. They are open.
+It is what is left of [F563](F563-a-few-foreign-rows-pass.md), as the developer of [the check of ions](../dialects.md) recorded. It is open.
 
-| Id | How it shows | Cause |
-|---|---|---|
-| K20 | A table mixes in rows of another run, and does not name its runs. A row is saved if it has the mass and four ions of the spectrum of its number. Of shuffled isomers 7% pass, a third at 0.5 Da, and all with `--skip-ion-check` | `formats/src/identifications/checks.rs` refuses a table only if most of its rows do not fit |
-| K23 | With `--skip-ion-check`, the row of scan 30 is saved on a spectrum titled `HeLa_14.30.30`, if the masses agree. Release 0.2.0 refused it | The rule that counted a run's titles with unequal numbers was deleted from `formats/src/numbered_names.rs` |
+A table mixes in rows of another run, and does not name its runs. A row is saved if it has the mass and four ions of the spectrum of its number. About one foreign row in a thousand has the mass.
+Of shuffled isomers 7% have the ions, a third at 0.5 Da, and all pass with `--skip-ion-check`.
 
-`HeLa_2024.11.11.2` was also thought to pass for scan 11. We could not reproduce that. It was refused as a possible date by itself, among other days of its run, and among other runs.
+## Why it has no full cure
 
-## Leads
-
-K23 needs only its old rule back. For K20, F563 says why no reader can tell every foreign row from a wrong match. But 0.2.0 refused a table for three rows that lay far from their spectra, and that guard is gone.
+The probe's table has twenty true rows, two that fit no spectrum, and an isomer that shares about half of its ions with the spectrum. The same bytes can be the run's own table, with two slips and one of the wrong matches that a cut at 1% lets through.
+`--skip-invalid` promises to save that table, and without the flag it is refused already. To demand more ions would lose [true matches](K26-true-matches-are-lost.md).
+0.2.0 refused a table for three rows that lay far from their spectra. That guard would not catch this one, which has two.
 
 ## Tests
 
-`foreign_row_with_four_ions_is_saved.py` and `time_of_day_passes_for_a_scan.py`.
+`foreign_row_with_four_ions_is_saved.py` is expected to fail.

@@ -1,20 +1,25 @@
-# R20, L7, R21, R24, K54: Sound files are refused
+# R20, L7, R21, R24: Sound files were refused
 
-Found by independent testers of files (R20, R21, R24) and of clients (L7). K54 was recorded with [the dialects](../dialects.md) and [the ration of hits](../review.md). They are open.
+Found by independent testers of files (R20, R21, R24) and of clients (L7).
 
-| Id | How it shows | Cause, by reading `formats/src` |
+| Id | How it showed | Cause, in `formats/src` |
 |---|---|---|
 | R20 | A pepXML with a Waters run gets "is the table from another run?". So does an MGF with `SCANS[0]=`, and a table other than FragPipe's that numbers spectra by their places | Only pepXML and FragPipe's table make a `Reference::Ordinal`. For Waters, `record.rs` takes a function's scan for the run's |
 | L7 | MaxQuant's table of a TMT run gets the same error, although the label is named. `--column precursor_mz=none` helps, and nothing says so | MaxQuant leaves the labels out of `m/z`, as in all 200 rows of a public evidence table. `identifications/tsv.rs` drops that m/z only for `Labeling state` |
 | R21 | MS2PIP's dlib is called damaged | It gives the number of peaks in `MassEncodedLength`, and `sqlite/dlib.rs` demands bytes |
 | R24 | `--preset massive-kb` refuses the first 58 entries of MassIVE-KB's own file. Three are wrong in the file | They list an acetyl, and their precursors carry the N-terminal label too, up to 0.1 Da off. `peptide/massive_kb.rs` labels only a free N-terminus, within 0.05 Da |
-| K54 | R's row names are not seen if they are words, if the first row ends in a blank, or if the last column is `proteins`. A table without its last line break, or with average masses, is refused too. Each error names a step that helps | `sheet.rs` guesses row names from the first row. The other two are guards against a cut cell and a lost modification |
-| K54 | A lab with USIs of 900 bytes is `overloaded` in every try at 200 spectra with `k` = 100. A lower `k` helps | A leaf takes 300 bytes a hit from a lab's node, and 8 MiB a second beyond that, as a guard against a lab that lies |
 
-## What is fixed
+## Fix
 
-FragPipe's `psm.tsv` was refused with a timsTOF's mzML, whose spectra have no scans. Its number now also counts as a place, under the guards that pepXML has: the spectrum has no scan of its own, and its precursor and charge are the row's. The case `fragpipe-with-timstof-mzml` shows it.
+- **R20.** In any table that states precursors, a scan number also counts as a place. The spectrum must have no scan of its own, or only that of a Waters function, and its precursor and charge must be the row's. `SCANS[0]` is read.
+- **L7.** An `m/z` of MaxQuant's that lacks a named fixed modification is dropped, so the spectrum's own precursor checks the peptide. To add the label to that m/z would have let a wrongly named one pass.
+- **R21.** `MassEncodedLength` may count peaks. Both arrays must still have exactly that length.
+- **R24.** The preset puts the label beside an N-terminal acetyl, if the precursor is within 0.11 Da of that. We tried this on the made-up case only.
 
 ## Tests
 
-`maxquant_tmt_table_is_refused.py`, `sound_tables_are_refused.py`, `lab_with_long_usis_is_rationed.py`, and four cases. [`run_cases.py`](../../checks/probes/readers/run_cases.py) runs the cases, and `testdata/file-cases/open.txt` lists them as expected to fail.
+`a_scan_may_follow_the_number_of_its_raw_file`, `an_engine_may_number_a_waters_run_by_its_places`, `maxquant_tmt_table_is_refused.py`, and five cases of [`run_cases.py`](../../checks/probes/readers/run_cases.py).
+
+## Cost
+
+A second peptide of a TMT spectrum is faulty, since nothing then vouches for its precursor.

@@ -13,8 +13,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
 | G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
 | G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
-| G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |
-| G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
 | G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |
 | G15 | [A node that was taken out of `peers` gives `complete` answers with a removed disease](G15-unlisted-node-vouches-for-an-old-context.md) |
 | G16 | [`lab watch` publishes a file that was deleted while the lab was down](G16-watch-sends-a-deleted-file.md) |
@@ -27,8 +25,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
-| J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
-| J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
 | Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
@@ -93,14 +89,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
-| K21, K22, R19 | [A deamidation, a disulfide or a trimethyl is saved as something else](K21-small-shifts-are-lost.md) |
-| R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
-| K20, K23 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
+| K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
+| K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
-| M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
-| K26, R17 | [A true match is left out of a deposit, or searched at another charge](K26-true-matches-are-lost.md) |
-| R20, L7, R21, R24, K54 | [Sound files are refused](R20-sound-files-are-refused.md) |
-| I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
+| K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
+| K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
@@ -594,6 +587,17 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J20 | [An SDRF lost a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | J19 | [The receipt of a resent library of 0.3.0 invented decoys](J19-receipt-of-030-library-invents-decoys.md) |
 | L14 | [One protein's name made a search without decoys pass whole](L14-one-name-passes-a-search-without-decoys.md) |
+| R17 | [An MGF's `CHARGE` overruled the charge in `PEPMASS`](R17-charge-overrules-pepmass.md) |
+| K23 | [A time of day passed for a scan](K23-time-of-day-passes-for-a-scan.md) |
+| R19, K22 | [A match was saved although its ions showed another form of the peptide](R19-ions-show-another-form.md) |
+| R20, L7, R21, R24 | [Sound files were refused](R20-sound-files-are-refused.md) |
+| I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
+| M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
+| J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
+| G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
+| G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |
+| J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
+| R11, R13, R16 | [A modification gets a wrong name or site](R11-modifications-get-wrong-names.md) |
 | L23 | [A column `-log10(q-value)` was taken for q-values](L23-logarithm-is-taken-for-q-values.md) |
 | L10 | [Crux's second ranks were deposited](L10-second-ranks-are-deposited.md) |
 | L16 | [A library's decoy was published if its mark was `1.0` or `T`](L16-unusual-decoy-marks-pass.md) |
