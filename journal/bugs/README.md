@@ -587,6 +587,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J20 | [An SDRF lost a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | J19 | [The receipt of a resent library of 0.3.0 invented decoys](J19-receipt-of-030-library-invents-decoys.md) |
 | L14 | [One protein's name made a search without decoys pass whole](L14-one-name-passes-a-search-without-decoys.md) |
+| U50 | [A table that numbered its rows under `Num` lost all matches but the first](U50-column-of-row-numbers-is-taken-for-ranks.md) |
+| U49 | [A pooled run was published as healthy if its patients were anonymized](U49-pooled-run-gets-its-controls-disease.md) |
+| U48 | [Joined mzSpecLib files lost the targets after a file of decoys](U48-joined-mzspeclib-loses-its-later-targets.md) |
+| U47 | [A table's decoys were saved if its proteins had another heading](U47-decoys-of-a-tables-protein-column-are-saved.md) |
 | R17 | [An MGF's `CHARGE` overruled the charge in `PEPMASS`](R17-charge-overrules-pepmass.md) |
 | K23 | [A time of day passed for a scan](K23-time-of-day-passes-for-a-scan.md) |
 | R19, K22 | [A match was saved although its ions showed another form of the peptide](R19-ions-show-another-form.md) |

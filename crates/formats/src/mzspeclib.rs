@@ -157,12 +157,16 @@ pub(crate) struct MzSpecLib<'a> {
 struct Sets {
     by_name: HashMap<(Section, Vec<u8>), Attributes>,
     bytes: usize,
+    has_forgotten: bool,
     readers: Readers,
 }
 
 impl<'a> MzSpecLib<'a> {
     pub fn new(lines: Lines<'a>, readers: Readers) -> Self {
-        Self { sets: Sets { by_name: HashMap::new(), bytes: 0, readers }, lines }
+        Self {
+            sets: Sets { by_name: HashMap::new(), bytes: 0, has_forgotten: false, readers },
+            lines,
+        }
     }
 
     /// Finds the next `<Spectrum=N>`, and learns the attribute sets on the way.
@@ -182,6 +186,10 @@ impl<'a> MzSpecLib<'a> {
             let is_foreign = is_of_a_joined_file(text);
             if text.starts_with(b"<") && !is_foreign {
                 set = set_heading(text);
+                // A file that was joined to this one has its own sets.
+                if is(text, "<mzSpecLib>") || starts_with(text, "<mzSpecLib ") {
+                    self.sets.forget();
+                }
             } else if is_foreign || text[0].is_ascii_digit() || text.contains(&0) {
                 stray = stray.or_else(|| Some(here(Fault::Stray(excerpt(text)))));
             } else if let (Some(key), Some((accession, value))) = (&set, attribute(text)) {
@@ -207,6 +215,7 @@ impl Parser for MzSpecLib<'_> {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         let Some(first_line) = self.seek_entry()? else { return Ok(None) };
         let mut record = Record::starting_at(index, first_line);
+        record.is_read_anew = self.sets.has_forgotten;
         let mut entry = Attributes::default();
         let mut open = OpenSection::default();
         let at_end_of_file = loop {
@@ -243,6 +252,13 @@ impl Parser for MzSpecLib<'_> {
 }
 
 impl Sets {
+    fn forget(&mut self) {
+        if self.readers == Readers::Current {
+            self.has_forgotten |= !std::mem::take(&mut self.by_name).is_empty();
+            self.bytes = 0;
+        }
+    }
+
     fn read(
         &self,
         open: &mut OpenSection,

@@ -7,6 +7,7 @@ use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::text::excerpt;
 
+pub(crate) const MAX_PROTEIN_COLUMNS: usize = 32;
 /// Folded, and each also with an `s` at its end.
 const ACCESSIONS: [&str; 8] = [
     "protein",

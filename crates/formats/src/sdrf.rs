@@ -54,6 +54,7 @@ struct Said {
     tags: BTreeSet<&'static str>,
     /// Some row has no value for it.
     has_gap: bool,
+    is_withheld: bool,
     /// Some row's columns are about it. That a sample is not synthetic says nothing of its origin.
     is_addressed: bool,
 }
@@ -129,12 +130,18 @@ impl Sdrf {
             };
             let tags = Vec::from_iter(modifications.iter().filter_map(tag_at));
             for (&field, columns) in &columns {
-                let found = values_in(&row, field, columns);
+                let is_withheld = columns.iter().any(|(place, _)| {
+                    let cell = row.text(Some(*place)).unwrap_or_default();
+                    WITHHELD.contains(&&*fold(term_in(&cell).0))
+                });
+                let found =
+                    if is_withheld { Ok(Vec::new()) } else { values_in(&row, field, columns) };
                 let is_gap = found == Ok(Vec::new());
                 for values in [&mut *of_run, &mut sdrf.all] {
                     let said = values.entry(field).or_default();
                     said.add(found.clone());
                     said.has_gap |= is_gap;
+                    said.is_withheld |= is_withheld;
                     said.is_addressed |= !is_gap || columns.iter().any(|it| it.1 != SYNTHETIC);
                     said.tags.extend(tags.iter().filter(|_| field == Field::Label));
                 }
@@ -200,6 +207,25 @@ impl Sdrf {
 }
 
 impl Said {
+    /// Why its values must not pass for those of all the rows.
+    fn objection(&self, field: Field) -> Option<String> {
+        let is_only = |name| self.values.keys().eq([name]);
+        let partly = match field {
+            _ if self.is_withheld && !self.values.is_empty() => {
+                Some("some of its rows withhold it")
+            }
+            _ if !self.has_gap => None,
+            Field::Origin if self.values.contains_key("synthetic") => {
+                Some("only some of its rows are synthetic")
+            }
+            Field::Disease if is_only("normal") || is_only("healthy") => {
+                Some("only some of its rows are known to be healthy")
+            }
+            _ => None,
+        };
+        self.doubt.clone().or(partly.map(String::from))
+    }
+
     fn add(&mut self, found: Result<Vec<Value>, String>) {
         self.doubt = self.doubt.take().or(found.clone().err());
         for (name, accession) in found.unwrap_or_default() {
@@ -263,13 +289,13 @@ fn values_in(
         let cell = row.text(Some(*place)).unwrap_or_default();
         let (name, accession) = term_in(&cell);
         let name = match &*fold(name) {
-            word if WITHHELD.contains(&word) => return Ok(Vec::new()),
             word if NO_VALUES.contains(&word) || column == SYNTHETIC && word != "synthetic" => {
                 continue;
             }
             // A day says more of a patient than a context may.
             _ if field == Field::Collected => {
-                name.get(..7).filter(|it| field.check(it).is_ok()).unwrap_or(name)
+                let is_whole = |month: &str| name.split('/').all(|it| it.trim().starts_with(month));
+                name.get(..7).filter(|it| field.check(it).is_ok() && is_whole(it)).unwrap_or(name)
             }
             _ => name,
         };
@@ -295,10 +321,7 @@ fn term_in(cell: &str) -> (&str, Option<&str>) {
 fn context_from(values: &Values) -> ListedContext {
     let (mut context, mut unset) = (DepositContext::default(), Vec::new());
     for (&field, said) in values.iter().filter(|(_, said)| said.is_addressed) {
-        let Said { values, doubt, tags, has_gap, .. } = said;
-        let is_partial = field == Field::Origin && *has_gap && values.contains_key("synthetic");
-        let partly = is_partial.then(|| "only some of its rows are synthetic".to_owned());
-        let doubt = doubt.clone().or(partly);
+        let (Said { values, tags, .. }, doubt) = (said, said.objection(field));
         // The other samples' values would pass for the whole run's.
         if values.is_empty() || doubt.is_some() {
             unset.push((field, doubt));
@@ -528,6 +551,18 @@ mod tests {
         assert_eq!(sdrf.context_of("a.mgf").unwrap(), Ok(ListedContext::default()));
         let synthetic = sdrf.context_of("b.mgf").unwrap().unwrap().context;
         assert_eq!(synthetic.get(Field::Origin), Some("synthetic"));
+    }
+
+    #[test]
+    fn a_pool_does_not_get_the_values_of_its_controls_alone() {
+        let header =
+            "characteristics[disease] / characteristics[collection date] / comment[data file]";
+        for patient in ["anonymized / anonymized", "not available / 2026-01-15/2026-06-30"] {
+            let sdrf = read(&[header, "normal / 2026-01 / a.raw", &format!("{patient} / a.raw")]);
+            let ListedContext { context, unset } = sdrf.unwrap().context_of_all();
+            assert!(context.is_empty(), "{patient}");
+            assert_eq!(unset.iter().filter(|(_, why)| why.is_some()).count(), 2);
+        }
     }
 
     #[test]

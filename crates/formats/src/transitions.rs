@@ -11,7 +11,7 @@ use crate::format::{FRAGMENT, PRECURSOR, ends_in_xml, heads_transitions};
 use crate::lines::Lines;
 use crate::peptide::{Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
-use crate::protein_fields::lists_proteins;
+use crate::protein_fields::{MAX_PROTEIN_COLUMNS, lists_proteins};
 use crate::readers::Readers;
 use crate::record::{Parser, Record, peptide_fault};
 use crate::sheet::{Opened, Row, Sheet};
@@ -32,7 +32,6 @@ const NAMING: [&str; 3] = [
 ];
 /// Each is remembered in about 16 bytes.
 const MAX_PRECURSORS: usize = 14_000_000;
-const MAX_PROTEIN_COLUMNS: usize = 32;
 const MAX_ISOMERS: usize = 20_000;
 
 struct Columns {

@@ -7,6 +7,7 @@ use super::dialects::{Dialect, OURS, is_dia_nns_report};
 use super::role::Role;
 use super::scores::{ScoreKind, is_match_q_value};
 use crate::peptide::Notation;
+use crate::protein_fields::{MAX_PROTEIN_COLUMNS, lists_accessions, lists_proteins};
 use crate::reference::Numbers;
 use crate::sheet::{Header, fold};
 use crate::text::excerpt;
@@ -59,6 +60,8 @@ pub(super) struct Columns {
     pub is_pin: bool,
     /// The name of the column of decoys says that `T` is a target there, and not R's `TRUE`.
     pub has_initials: bool,
+    /// All that list proteins, unless the engine or the curator says which one counts.
+    pub protein_lists: Vec<usize>,
     pub count: usize,
 }
 
@@ -100,6 +103,22 @@ impl Columns {
             places.entry(Role::QValue).or_insert(place);
         }
         places.extend(q_value.and_then(|name| Some((Role::QValue, header.column(name)?))));
+        // Comet's name for the rank. Other tables number their rows under it.
+        if let Some(place) = header.column("num")
+            && header.column("scan").is_some_and(|scan| scan + 1 == place)
+            && header.column("plainpeptide modifiedpeptide xcorr").is_some()
+        {
+            places.entry(Role::Rank).or_insert(place);
+        }
+        let are_proteins_settled = dialect.is_an_engines() && places.contains_key(&Role::Proteins)
+            || choices.iter().any(|it| it.roles.contains(&Role::Proteins));
+        let named = |test: fn(&[u8]) -> bool| {
+            let all = (0..header.folded.len()).filter(move |_| !are_proteins_settled);
+            all.filter(move |&place| test(header.folded[place].as_bytes()))
+        };
+        if let Some(place) = named(lists_accessions).next() {
+            places.entry(Role::Proteins).or_insert(place);
+        }
         places.retain(|role, _| choices.iter().all(|choice| !choice.roles.contains(role)));
         for (role, name) in choices.iter().filter_map(|it| Some((it.roles[0], it.name.as_ref()?))) {
             let exact = header.written.iter().position(|written| written == name);
@@ -148,6 +167,7 @@ impl Columns {
             score: scores.min_by_key(|&(_, kind)| kind),
             is_pin: ["specid", "label", "scannr"].iter().all(|it| header.column(it).is_some()),
             has_initials: place(Role::Decoy).is_some_and(|it| header.folded[it].contains("target")),
+            protein_lists: named(lists_proteins).take(MAX_PROTEIN_COLUMNS).collect(),
             count: header.folded.len(),
             places,
         })

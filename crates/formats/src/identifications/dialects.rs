@@ -29,7 +29,7 @@ pub(super) const OURS: Dialect = Dialect {
         (Mz, "precursormz expmasstocharge observedmz spectrumprecursormz precursor mz"),
         (CalculatedMass, "calculatedmass"),
         (QValue, "qvalue spectrumq psmqvalue percolatorqvalue mokapotqvalue q fdr"),
-        (Rank, "rank hitrank num combinedpvaluerank resevrank xcorrrank"),
+        (Rank, "rank hitrank combinedpvaluerank resevrank xcorrrank"),
         (
             Decoy,
             "optglobalcvms1002217decoypeptide isdecoy decoy reverse targetdecoy \

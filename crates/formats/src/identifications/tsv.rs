@@ -14,7 +14,10 @@ use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
+use crate::problem::Fault;
+use crate::protein_fields::ProteinFields;
 use crate::proteins::{Proteins, is_decoy_protein, may_name_a_target};
+use crate::readers::Readers;
 use crate::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use crate::sheet::{Header, Opened, Row, Sheet, fold};
 use crate::transcoding::decode;
@@ -377,6 +380,26 @@ impl Cells<'_> {
         let what = "is a decoy whose description may hide a target; name what parts two proteins \
                     with --protein-separator";
         found.fault = (proteins == Proteins::InDoubt).then(|| self.row.complaint(column, what));
+        if !found.decoy && self.row.overflow().next().is_none() {
+            self.judge_by_all_lists(found);
+        }
+    }
+
+    /// As in a library, since a tool may keep a decoy's mark in only one of its columns.
+    fn judge_by_all_lists(&self, found: &mut Match) {
+        let (mut fields, mut may_be_target) = (ProteinFields::default(), true);
+        for &column in &self.columns.protein_lists {
+            let list = self.row.text(Some(column)).unwrap_or_default();
+            may_be_target &= may_name_a_target(&list);
+            for part in list.split(|letter| Some(letter) == self.rules.protein_separator) {
+                fields.add(self.row.title(column).as_bytes(), part.as_bytes(), Readers::Current);
+            }
+        }
+        let verdict = fields.verdict();
+        found.decoy = verdict != Ok(Proteins::Target);
+        found.may_be_target = found.decoy && may_be_target;
+        let doubt = (verdict == Ok(Proteins::InDoubt)).then_some(Fault::MayBeDecoy);
+        found.fault = verdict.err().or(doubt).map(|fault| fault.to_string());
     }
 }
 
