@@ -23,4 +23,4 @@ If the deposit is lost and today's reading has another digest, the lab reads the
 
 - The revision must be raised with it. Until then, `lab doctor` cannot name the deposits that 0.3.0 may have misread.
 - A run with its table is read by the curator's command, which [keeps the old rules only for libraries](bugs/J5-deposit-of-030-is-not-restored.md). To restore one that is now read otherwise, use the command of 0.3.0.
-- R11 and R13 change what a peptide's text means, which all nodes must agree on. Their cases are in `testdata/file-cases/open.txt`.
+- We thought that R11 and R13 need a level too, [but they did not](bugs/R11-modifications-get-wrong-names.md).

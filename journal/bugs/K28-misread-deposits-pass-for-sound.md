@@ -1,6 +1,6 @@
 # K28: Deposits that an earlier release misread stay wrong, and their lab is called well
 
-Found by the developer who [rewrote the readers of tables](../dialects.md). It is open.
+Found by the developer who [rewrote the readers of tables](../dialects.md).
 
 ## How it shows
 
@@ -11,11 +11,15 @@ After an upgrade those entries stay, the answers are `complete`, and `status` an
 
 A number never changes its entries, and a lab does not keep the run and the table that they came from. So only the curator can mend them. No finding of a lab's health counts the deposits of an earlier revision.
 
-## Leads
+## Fix
 
-`--replace` changes nothing if the files are read as before. A finding must end then too, or it would stay for good.
-What 0.3.0 misread cannot be named until [the readers' revision is raised](../readers-between-levels.md).
+Each node of a lab warns of its live deposits of an earlier revision, and `status` and `lab doctor` print that. It is a warning and no finding, since most such deposits are sound, and a finding would make every upgraded mesh unhealthy.
+`--replace` changes nothing if the files are read as before. The node then notes the deposit in its file `read-alike`, so that the warning ends. The warning needs no level, since reports had a field for it.
 
 ## Tests
 
-`misread_deposit_passes_for_sound.py`, which needs the binary of 0.2.0.
+`the_warning_names_a_deposit_until_it_has_been_read_alike`, and `misread_deposit_passes_for_sound.py`, which needs the binary of 0.2.0.
+
+## Cost
+
+The entries stay wrong until their curator sends the files again. A sound file must be sent to each of a lab's nodes to end its warning there. Each report walks the ledger once, which we did not measure.

@@ -87,7 +87,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
-| K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
@@ -587,6 +586,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J20 | [An SDRF lost a country before its own region](J20-sdrf-loses-a-country-before-its-own-region.md) |
 | J19 | [The receipt of a resent library of 0.3.0 invented decoys](J19-receipt-of-030-library-invents-decoys.md) |
 | L14 | [One protein's name made a search without decoys pass whole](L14-one-name-passes-a-search-without-decoys.md) |
+| K28 | [Deposits that an earlier release misread stay wrong, and their lab is called well](K28-misread-deposits-pass-for-sound.md) |
 | U50 | [A table that numbered its rows under `Num` lost all matches but the first](U50-column-of-row-numbers-is-taken-for-ranks.md) |
 | U49 | [A pooled run was published as healthy if its patients were anonymized](U49-pooled-run-gets-its-controls-disease.md) |
 | U48 | [Joined mzSpecLib files lost the targets after a file of decoys](U48-joined-mzspeclib-loses-its-later-targets.md) |

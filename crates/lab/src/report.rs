@@ -86,6 +86,9 @@ fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
     // A node lacks a link for a moment whenever it starts or moves.
     let is_of_links = |it: &Symptom| matches!(it.cause.parse(), Ok(Cause::NoLeaf | Cause::OneLeaf));
     symptoms.retain(|it| it.age_s > 0 || !is_of_links(it));
+    let warning = warning.or_else(|| {
+        storage.read_alike.warning(&driver.query(LabMachine::read_by_earlier_revisions))
+    });
     let vitals = Vitals { symptoms, lab: Some(figures), ..Vitals::default() };
     NodeStatus { problem: problem.map(|(_, text)| text), warning, vitals, ..NodeStatus::default() }
 }

@@ -22,6 +22,9 @@ impl Revision {
     pub const FOURTH: Revision = Revision(4);
     pub const CURRENT: Revision = Revision(3);
 
+    /// How a lab's warning about the deposits of earlier revisions begins.
+    pub const WARNING: &str = "an earlier release may have misread some deposits";
+
     pub fn has_digests(self) -> bool {
         self > Revision::SECOND
     }

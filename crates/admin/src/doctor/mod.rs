@@ -32,6 +32,8 @@ pub struct Examination {
     /// The lab's name and the node's, unless the certificate cannot be read.
     pub name: Option<String>,
     pub node: Option<String>,
+    /// What the node itself warns of. It does not count against its health.
+    pub warning: Option<String>,
     #[serde(flatten)]
     pub diagnosis: Diagnosis,
 }
@@ -48,12 +50,15 @@ pub async fn examine(config: &Path) -> Examination {
     let (node, name) = (&endpoint.identity().name, endpoint.identity().lab.clone().map(|it| it.1));
     let directory = DirectoryClient::new(endpoint.clone(), &config.directory);
     let clocks = async { (unix_time(SystemTime::now()), directory.status().await) };
-    let (process, mut local, standing, (now, replicas)) = tokio::join!(
+    let (process, mut local, own, (now, replicas)) = tokio::join!(
         Process::of(&config, &lab),
         network::check(&config, &lab, &endpoint),
-        async { directory.own_lab().await.map(|own| as_the_mesh_sees_it(&own)) },
+        directory.own_lab(),
         clocks,
     );
+    let reports = own.iter().flat_map(|it| &it.check_ins).filter(|it| it.node.name == *node);
+    let warning = reports.min_by_key(|it| it.age).and_then(|it| it.report.warning.clone());
+    let standing = own.map(|own| as_the_mesh_sees_it(&own));
     // If it agrees with any replica's, this machine's clock is not the wrong one.
     let errors = replicas.iter().flatten().map(|replica| now - replica.vitals.clock);
     local.extend(errors.min_by_key(|error| error.abs()).and_then(wrong_clock));
@@ -82,6 +87,7 @@ pub async fn examine(config: &Path) -> Examination {
         healthy: diagnosis.findings.is_empty(),
         name,
         node: Some(node.clone()),
+        warning: warning.filter(|text| diagnosis.findings.iter().all(|it| it.what != *text)),
         diagnosis,
     }
 }

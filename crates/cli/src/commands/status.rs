@@ -62,6 +62,7 @@ fn explain(overview: &Overview, name: &str, json: bool) -> anyhow::Result<ExitCo
     } else {
         diagnosis::print(name, &lab.diagnosis);
         println!("It has {} deposits, with {} spectra.", lab.deposits, lab.spectra);
+        lab.node_warnings.iter().for_each(|warning| println!("Warning from {warning}."));
         lab.warnings.iter().for_each(|warning| println!("Warning: {warning}."));
         if !lab.contact.is_empty() {
             println!("Contact: {}", client::printable(&lab.contact));
@@ -137,15 +138,30 @@ fn print_members(overview: &Overview, all: bool) {
             println!("      {findings}: see `spectramesh status --lab {name}`");
         }
     }
-    print_conduct(labs);
+    print_conduct(labs, all);
     println!("\nResearchers: {researchers}");
 }
 
-fn print_conduct(labs: &[LabLine]) {
+fn print_conduct(labs: &[LabLine], all: bool) {
+    // After an upgrade every lab has this one, and it would drown the others.
+    let is_folded = |warning: &String| {
+        !all && labs.len() > SHORT_TABLE && warning.contains(spectra::Revision::WARNING)
+    };
+    let folded = labs.iter().filter(|lab| lab.node_warnings.iter().any(is_folded)).count();
+    if folded > 0 {
+        println!(
+            "  At {folded} labs, {}. Their curators should send those again with --replace; --all \
+             names them.",
+            spectra::Revision::WARNING
+        );
+    }
     for LabLine { name, suspended, warnings, node_warnings, .. } in
         labs.iter().filter(|lab| !lab.revoked)
     {
-        node_warnings.iter().for_each(|warning| println!("  Warning from {warning}."));
+        node_warnings
+            .iter()
+            .filter(|it| !is_folded(it))
+            .for_each(|warning| println!("  Warning from {warning}."));
         warnings.iter().for_each(|warning| println!("  Warning about {name}: {warning}."));
         if *suspended {
             println!(

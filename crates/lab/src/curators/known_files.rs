@@ -92,6 +92,7 @@ impl KnownFiles {
             Some(manifest) => manifest.provenance.entries == Some(survey.entries),
             None => record.is_some_and(|record| is_proved_same(disk, record, survey)),
         });
+        record.filter(|_| is_same).inspect(|it| disk.read_alike.note(it));
         let missing = record.filter(|_| held.is_none() && !is_same);
         let was_read_by_030 = missing.map_or(Ok(false), |it| was_read_by_030(disk, it, request))?;
         Ok(KnownFiles { held, survey, is_same, was_read_by_030 })

@@ -57,6 +57,19 @@ pub enum Health {
     Damaged,
 }
 
+impl super::LabMachine {
+    /// The numbers and digests of the live deposits that an earlier revision of the readers made.
+    pub fn read_by_earlier_revisions(&self) -> Vec<(u32, [u8; 32])> {
+        let ledger = self.services.inventory.ledger();
+        let earlier = ledger.records_after(0).filter(|it| {
+            it.reading.provenance.revision < spectra::Revision::CURRENT
+                && !ledger.is_withdrawn(&it.digest)
+                && !ledger.is_retired(it.number)
+        });
+        earlier.map(|it| (it.number, it.digest)).collect()
+    }
+}
+
 /// One row of a curator's list of deposits.
 pub struct ListedDeposit {
     pub record: RecordedDeposit,

@@ -6,6 +6,7 @@ pub mod encrypted_names;
 pub mod ledger_file;
 pub mod owner;
 pub mod policy_file;
+pub mod read_alike;
 
 use std::fs;
 use std::path::Path;
@@ -36,6 +37,7 @@ pub struct Storage {
     pub names: EncryptedNames,
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
+    pub read_alike: read_alike::ReadAlike,
     pub watch: DiskWatch,
     pub space: Arc<SpaceWatch>,
     pub memory: Arc<MemoryWatch>,
@@ -78,6 +80,7 @@ impl Storage {
             names,
             ledger_file,
             policy_file,
+            read_alike: read_alike::ReadAlike::open(data_dir),
             watch: DiskWatch::default(),
             space: Arc::default(),
             memory,

@@ -32,6 +32,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", serde_json::to_string(&found)?);
     } else {
         crate::diagnosis::print(found.name.as_deref().unwrap_or("The lab"), &found.diagnosis);
+        found.warning.iter().for_each(|warning| println!("Warning: {warning}."));
     }
     Ok(ExitCode::from(if found.healthy { 0 } else { 2 }))
 }
