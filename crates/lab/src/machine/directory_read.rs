@@ -103,7 +103,6 @@ impl DirectoryRead {
         let agreed = agreed_count(page);
         inventory.ledger_mut().note_published(page.published.min(agreed));
         note_agreement(page, agreed, inventory.ledger_mut());
-        inventory.set_retired(&up_to(agreed, &page.retired), turn);
         for &number in &page.withdrawn {
             let record = match number.checked_sub(agreed + 1) {
                 Some(place) => page.deposits.get(place as usize),
@@ -111,6 +110,8 @@ impl DirectoryRead {
             };
             inventory.withdraw(record.expect("only a record is withdrawn").digest);
         }
+        // Last, or a power cut could leave a withdrawal that looks like the administrator's act.
+        inventory.set_retired(&up_to(agreed, &page.retired), turn);
         let has_lost =
             self.count > page.count || !absent_from(&page.retired, &self.retired).is_empty();
         if has_lost || difference.is_some() {

@@ -2,11 +2,10 @@
 //! they hold whoever finishes a replacement, and whenever.
 //!
 //! 1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the
-//!    deposits that it replaces. Before it is published, that would leave a gap. Two replacements of
-//!    one deposit both stay and are reported, since either may have the later receipt.
-//! 2. **A withdrawal closes the line.** A replacement that is not published by then never is. If it
-//!    has a number it is withdrawn, and otherwise its file and its context are discarded. One
-//!    that 0.3.0 may have accepted and recorded is spared, since it may be a revival.
+//!    deposits that it replaces. Before it is published, that would leave a gap.
+//! 2. **A deposit that was withdrawn, retired or replaced takes no more replacements.** One that is
+//!    not published by then never is. If it has a number it is withdrawn, and otherwise its file is
+//!    discarded. One that 0.3.0 may have accepted and recorded is spared, since it may be a revival.
 //!
 //! A withdrawal is confirmed only when two nodes have its mark, and a number is published only after
 //! two nodes have compared their ledgers. Of three nodes, one is in both pairs. If it had the mark
@@ -14,6 +13,7 @@
 //! read of the directory shows that record.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
@@ -23,6 +23,7 @@ use spectra::{ShortDigest, shorten};
 use super::directory_reconciler::DirectoryReconciler;
 use super::inheritance;
 use super::inventory::Inventory;
+use super::ledger::absent_from;
 use super::line_marks::{LineMark, Topic};
 use super::lines::{is_live, next_revival, successor};
 use super::peers::Peers;
@@ -35,6 +36,8 @@ const SWEEP_CONTEXTS_EVERY: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct LineKeeper {
     sweep_at: Option<Instant>,
+    /// The retirements that have been looked at.
+    retired: Arc<[u32]>,
 }
 
 impl LineKeeper {
@@ -44,6 +47,7 @@ impl LineKeeper {
         if !reconciler.has_read() || inventory.ledger().has_left() {
             return;
         }
+        self.close_retired(inventory);
         inheritance::step(services);
         let Services { inventory, reconciler, peers, .. } = services;
         let mut has_withdrawn = false;
@@ -55,8 +59,27 @@ impl LineKeeper {
         if has_withdrawn || holds_up_publishing(inventory, peers) {
             reconciler.request();
         }
+        if awaits_read(inventory, reconciler) {
+            reconciler.ticket();
+        }
         inventory.review_withheld(turn);
         self.sweep_contexts(inventory, turn);
+    }
+
+    /// The administrator leaves no mark, so each node does when it hears of a retirement.
+    fn close_retired(&mut self, inventory: &mut Inventory) {
+        let (ledger, lines) = (inventory.ledger(), inventory.lines());
+        let known = std::mem::replace(&mut self.retired, ledger.retired().clone());
+        if Arc::ptr_eq(&known, &self.retired) {
+            return;
+        }
+        let new = absent_from(&known, &self.retired).into_iter().filter_map(|it| ledger.record(it));
+        let line = new.filter(|it| !ledger.is_withdrawn(&it.digest)).flat_map(|own| {
+            lines.earlier(own).into_iter().filter(|it| !is_live(it, ledger)).chain([own])
+        });
+        for name in Vec::from_iter(line.map(|it| shorten(&it.digest))) {
+            inventory.ledger_mut().mark(LineMark::Closed(name));
+        }
     }
 
     /// A replacement's context is saved before its file, which may never come.
@@ -88,14 +111,22 @@ fn judge(
     let (digest, Some(replaces)) = (own.digest, own.reading.provenance.replaces) else {
         return (Vec::new(), true);
     };
-    if ledger.is_withdrawn(&digest) {
-        return (Vec::new(), true);
-    }
     if number > ledger.published() {
-        if must_stop(own, inventory, peers) && !reconciler.has_yet_to_read(number) {
+        // In the history that was lost, it may have been replaced in its turn.
+        let has_ended = ledger.has_mark(LineMark::Ended(replaces));
+        if (has_ended || !ledger.is_withdrawn(&digest))
+            && must_stop(own, inventory, peers)
+            && !reconciler.has_yet_to_read(number)
+        {
             close(digest, inventory);
+            if has_ended {
+                inventory.ledger_mut().mark(LineMark::Ended(shorten(&digest)));
+            }
         }
         return (Vec::new(), false);
+    }
+    if ledger.is_withdrawn(&digest) {
+        return (Vec::new(), true);
     }
     let mut verdict = (Vec::new(), !is_live(own, ledger));
     if reconciler.is_reconciled() && is_live(own, ledger) && inventory.holds(&digest) {
@@ -106,7 +137,15 @@ fn judge(
                 || lines.taken_over_by(it).is_some()
                 || lines.predecessor(it).is_some_and(|old| ledger.is_withdrawn(&old.digest))
         });
-        verdict = (earlier.iter().map(|it| it.digest).collect(), is_whole);
+        // A retired deposit that a curator has revived is erased like any that is replaced.
+        let revived = lines.predecessor(own).filter(|old| {
+            ledger.is_retired(old.number)
+                && !ledger.is_withdrawn(&old.digest)
+                && ledger.has_mark(LineMark::Meant(digest, replaces))
+        });
+        let revived =
+            revived.into_iter().flat_map(|old| lines.earlier(old).into_iter().chain([old]));
+        verdict = (earlier.into_iter().chain(revived).map(|it| it.digest).collect(), is_whole);
     }
     inventory.ledger_mut().mark(LineMark::Published(digest, replaces));
     verdict
@@ -131,7 +170,17 @@ pub fn mean_to_replace(digest: Digest, replaces: ShortDigest, inventory: &mut In
 
 /// While a peer runs 0.3.0, any such record may be that of a revival which is about to get its receipt.
 fn must_stop(record: &RecordedDeposit, inventory: &Inventory, peers: &Peers) -> bool {
-    !peers.has_one_of_030() && inventory.lines().is_stopped(record)
+    let (lines, replaces) = (inventory.lines(), record.reading.provenance.replaces);
+    !peers.has_one_of_030() && lines.is_stopped(record)
+        || replaces.is_some_and(|it| lines.is_outrun(record.digest, it))
+}
+
+/// Whether a replacement has got its number since the latest read, which may so have missed that its
+/// run is retired.
+pub fn awaits_read(inventory: &Inventory, reconciler: &DirectoryReconciler) -> bool {
+    let mut unpublished = inventory.ledger().records_after(inventory.ledger().published());
+    unpublished
+        .any(|it| it.reading.provenance.replaces.is_some() && reconciler.has_yet_to_read(it.number))
 }
 
 /// Whether the directory has yet to hear that a file is retired, or that an unpublished replacement

@@ -17,11 +17,14 @@ const SUBJECT_ENDS: usize = 20;
 /// Each [`ShortDigest`] is one that a provenance may have in `replaces`.
 #[derive(Clone, Copy)]
 pub enum LineMark {
-    /// A curator has withdrawn the run, so no such replacement may be published any more.
+    /// The run was withdrawn or retired, so no such replacement may be published any more.
     Closed(ShortDigest),
+    /// The withdrawal has gone on to find none published. One that turns up later was lost by then.
+    Ended(ShortDigest),
     /// The lab has accepted that the file with this digest is to be such a replacement.
     Meant(Digest, ShortDigest),
-    /// That replacement has been published. It stands, whatever becomes of its number.
+    /// That replacement has been published. It stands whatever becomes of its number, unless its
+    /// line has ended.
     Published(Digest, ShortDigest),
     /// The versions of its context count on from those of the deposit that it replaces.
     Inherits(Digest, ShortDigest),
@@ -76,6 +79,7 @@ impl LineMark {
     pub fn digest(self) -> Digest {
         let (kind, subject, replaces) = match &self {
             LineMark::Closed(replaces) => (0, &replaces[..], replaces),
+            LineMark::Ended(replaces) => (24, &replaces[..], replaces),
             LineMark::Meant(digest, replaces) => (1, &digest[..], replaces),
             LineMark::Published(digest, replaces) => (2, &digest[..], replaces),
             LineMark::Inherits(digest, replaces) => (16, &digest[..], replaces),

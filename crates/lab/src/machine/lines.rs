@@ -121,11 +121,36 @@ impl<'a> LinesOf<'a> {
         alike.find(|old| successor(&old.digest) == new).or(Some(first))
     }
 
-    /// Whether a withdrawal has come before this replacement was published.
+    fn stands(self, new: Digest, replaces: ShortDigest) -> bool {
+        self.ledger.has_mark(LineMark::Published(new, replaces))
+            && !self.ledger.has_mark(LineMark::Ended(replaces))
+    }
+
+    /// Whether a withdrawal or a retirement has come before this replacement was published.
     pub fn is_barred(self, new: Digest, replaces: ShortDigest) -> bool {
         self.ledger.has_mark(LineMark::Closed(replaces))
-            && !self.ledger.has_mark(LineMark::Published(new, replaces))
-            && self.named_by(new, replaces).is_none_or(|old| self.ledger.is_withdrawn(&old.digest))
+            && !self.stands(new, replaces)
+            && self.named_by(new, replaces).is_none_or(|old| !is_live(old, self.ledger))
+    }
+
+    /// Whether another replacement of the same deposit got its number first, and the run lives on
+    /// in that. Whoever could publish this one has the earlier record, so all nodes judge alike.
+    pub fn is_outrun(self, new: Digest, replaces: ShortDigest) -> bool {
+        let (ledger, own) = (self.ledger, self.ledger.number_of(&new).unwrap_or(u32::MAX));
+        let Some(old) = self.named_by(new, replaces) else { return false };
+        let is_meant = |file| ledger.has_mark(LineMark::Meant(file, replaces));
+        let quicker = self.replacements(old.digest).filter(|it| {
+            it.number < own
+                && it.reading.provenance.replaces == Some(replaces)
+                && is_meant(it.digest)
+                && !self.was_kept_after(old, it.digest)
+        });
+        own > ledger.published()
+            && is_meant(new)
+            && !self.stands(new, replaces)
+            && reach(quicker, |it| self.replacements(it.digest))
+                .iter()
+                .any(|it| is_live(it, ledger))
     }
 
     /// Whether this unpublished record must stay so. A revival at a node of 0.3.0 looks like a barred
@@ -240,8 +265,8 @@ impl<'a> LinesOf<'a> {
         let ledger = self.ledger;
         let is_undecided = |it: &ShortDigest| {
             ledger.number_of(&digest).is_none()
-                && !ledger.has_mark(LineMark::Published(digest, *it))
-                && self.named_by(digest, *it).is_none_or(|old| ledger.is_withdrawn(&old.digest))
+                && !self.stands(digest, *it)
+                && self.named_by(digest, *it).is_none_or(|old| !is_live(old, ledger))
         };
         let Some(replaces) = replaces.filter(is_undecided) else { return Fate::Numbered };
         let mut first = Digest::default();
@@ -252,10 +277,9 @@ impl<'a> LinesOf<'a> {
             .filter(|old| shorten(old) == replaces)
         {
             _ if ledger.has_mark(LineMark::Closed(replaces)) => Fate::Discarded,
-            // Another replacement was quicker. The two will be rivals.
-            Some(old) if self.searched_later(*old).next().is_some() => Fate::Numbered,
-            Some(_) => Fate::Withheld,
-            None => Fate::Numbered,
+            Some(old) if self.searched_later(*old).next().is_none() => Fate::Withheld,
+            Some(_) if self.is_outrun(digest, replaces) => Fate::Discarded,
+            _ => Fate::Numbered,
         }
     }
 

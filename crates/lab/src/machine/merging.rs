@@ -30,6 +30,9 @@ pub struct MergeOutcome {
 pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> MergeOutcome {
     let agreement = merge_records(inventory, theirs, turn);
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
+    for &digest in theirs.withdrawn.iter().flatten() {
+        needs_read |= inventory.withdraw(digest);
+    }
     if agreement == LedgerAgreement::Includes {
         for it in &theirs.agreements {
             let through = it.through.min(theirs.summary.count);
@@ -37,14 +40,14 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
         }
         inventory.ledger_mut().note_published(theirs.summary.published.min(theirs.summary.count));
         let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
+        // Without its withdrawal, a retired number would pass for the administrator's act.
+        let has_withdrawals = theirs.withdrawn.is_some()
+            || theirs.summary.withdrawn_sum == inventory.ledger().withdrawn_sum();
         // Which of two orders is right, only the directory can say.
-        if retired.len() > own.len() {
+        if retired.len() > own.len() && has_withdrawals {
             inventory.set_retired(retired, turn);
         }
         needs_read |= !absent_from(&own, retired).is_empty();
-    }
-    for &digest in theirs.withdrawn.iter().flatten() {
-        needs_read |= inventory.withdraw(digest);
     }
     let ledger = inventory.ledger_mut();
     theirs.contexts.contexts.iter().for_each(|context| ledger.take_context(context));

@@ -75,7 +75,7 @@ pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
-use self::line_keeper::holds_up_publishing;
+use self::line_keeper::{awaits_read, holds_up_publishing};
 pub use self::listing::Listing;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
@@ -296,8 +296,9 @@ impl LabMachine {
         } = services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let era =
-            reconciler.era().filter(|_| has_inherited && !holds_up_publishing(inventory, peers));
+        let is_held_up =
+            holds_up_publishing(inventory, peers) || awaits_read(inventory, reconciler);
+        let era = reconciler.era().filter(|_| has_inherited && !is_held_up);
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         mirror.step(reconciler.era(), inventory, peers, turn);
@@ -353,11 +354,11 @@ impl LabMachine {
         self.services.inventory.ledger().is_withdrawn(digest)
     }
 
-    /// If this deposit is withdrawn: its digest, and what an upload that begins now must have in
-    /// `replaces` to bring its run back.
+    /// If this deposit is withdrawn or retired: its digest, and what an upload that begins now must
+    /// have in `replaces` to bring its run back.
     pub fn revival_of(&self, number: u32) -> Option<(Digest, ShortDigest)> {
         let ledger = self.services.inventory.ledger();
-        let digest = Some(ledger.record(number)?.digest).filter(|it| ledger.is_withdrawn(it))?;
+        let digest = ledger.record(number).filter(|it| !lines::is_live(it, ledger))?.digest;
         Some((digest, lines::next_revival(&digest, ledger)?))
     }
 

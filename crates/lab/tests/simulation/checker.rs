@@ -42,6 +42,8 @@ pub struct Promises {
     pub is_blocked: bool,
 
     pub asked_to_withdraw: BTreeSet<Digest>,
+    /// Replacements that have no receipt, and so may lose to a rival or to a retirement.
+    pub contested: BTreeSet<Digest>,
     /// The nodes that have been given an old, empty or damaged ledger.
     pub lost_ledgers: BTreeSet<NodeId>,
     pub asked_to_retire: BTreeSet<Digest>,
@@ -86,8 +88,12 @@ impl Promises {
         }
     }
 
+    pub fn may_be_erased(&self, digest: &Digest) -> bool {
+        self.asked_to_withdraw.contains(digest) || self.contested.contains(digest)
+    }
+
     pub fn may_be_retired(&self, digest: &Digest) -> bool {
-        self.asked_to_withdraw.contains(digest) || self.asked_to_retire.contains(digest)
+        self.may_be_erased(digest) || self.asked_to_retire.contains(digest)
     }
 
     pub fn check_directory(&mut self, history: &[Digest], retired: &[u32]) {
@@ -137,6 +143,7 @@ impl World {
         });
         let promises = &mut self.promises[lab];
         promises.receipts.push((number, digest, self.now));
+        promises.contested.remove(&digest);
         self.drop_lost_promises(lab);
         let receipts = &self.promises[lab].receipts;
         let agrees = |(n, file, _): &(u32, Digest, _)| (*n == number) == (*file == digest);

@@ -190,6 +190,7 @@ impl World {
         {
             trace!(self, "administrator: retires {number} of lab {lab}");
             self.promises[lab].asked_to_retire.insert(digest);
+            self.note_retirement(lab, digest);
             let _ = self
                 .directory
                 .state

@@ -204,8 +204,7 @@ impl World {
                 self.on_disk(id, move |world| world.send(id, Event::Discarded(Ok(()))));
             }
             Action::Erase(store, digests) => {
-                let asked = &self.promises[node.lab].asked_to_withdraw;
-                let is_asked = digests.iter().all(|digest| asked.contains(digest));
+                let is_asked = digests.iter().all(|it| self.promises[node.lab].may_be_erased(it));
                 assert!(is_asked, "a deposit is erased that nobody withdrew");
                 let is_saved = |it: &Digest| disk.synced_ledger.contains(&Fact::Withdrawn(*it));
                 assert!(

@@ -10,17 +10,17 @@ use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
 use crate::world::{World, ms};
 
-fn of_a_replacement() -> Provenance {
+pub fn of_a_replacement() -> Provenance {
     Provenance { replaces: Some(shorten(&digest(1))), ..Default::default() }
 }
 
 impl World {
-    fn first_machine(&self) -> &LabMachine {
+    pub fn first_machine(&self) -> &LabMachine {
         &self.nodes[0].running.as_ref().unwrap().machine
     }
 
     /// The first node starts again, with a file that is to replace file 1, and with these facts.
-    fn find_replacement(&mut self, file: Digest, facts: impl IntoIterator<Item = Fact>) {
+    pub fn find_replacement(&mut self, file: Digest, facts: impl IntoIterator<Item = Fact>) {
         self.stop_node(0, false);
         self.nodes[0].disk.write_file(file, of_a_replacement());
         self.nodes[0].disk.ledger.extend(facts);
@@ -29,15 +29,24 @@ impl World {
         self.run_for(ms(30_000));
     }
 
-    fn mean_to_replace(&mut self, file: Digest) {
+    pub fn mean_to_replace(&mut self, file: Digest) {
         self.request(0, Request::MeanToReplace(file, shorten(&digest(1))), |_, _| ());
         self.run_for(ms(3000));
     }
 
-    fn withdraw_number(&mut self, number: u32, expected: Option<Refusal>) {
+    pub fn withdraw_number(&mut self, number: u32, expected: Option<Refusal>) {
         let request = Request::Withdraw(DepositName { number, digest: None });
         self.request(0, request, move |_, outcome| assert_eq!(outcome.err(), expected));
         self.run_for(ms(30_000));
+    }
+
+    /// Files 2 and 3 both replace file 1, and both are published, as a node of 0.3.0 would do.
+    fn find_rivals(&mut self) {
+        [3, 2].into_iter().for_each(|file| self.mean_to_replace(digest(file)));
+        self.find_replacement(digest(2), None);
+        self.record_replacement(3);
+        self.change_lab(0, None, LabChange::Publish(3)).unwrap();
+        self.find_replacement(digest(3), None);
     }
 
     /// Each node but the first takes its peers for nodes of 0.3.0.
@@ -49,7 +58,7 @@ impl World {
     }
 
     /// The count of deposits, and the withdrawn ones.
-    fn published(&self) -> (u32, Vec<u32>) {
+    pub fn published(&self) -> (u32, Vec<u32>) {
         let page = self.directory.page(0).unwrap();
         (page.published, page.withdrawn)
     }
@@ -101,10 +110,7 @@ fn the_replacement_of_a_withdrawn_run_is_not_searched_and_a_second_withdrawal_er
 fn an_abandoned_replacement_spares_a_later_one_and_either_can_be_withdrawn_alone() {
     for (mut world, (unwanted, kept)) in worlds().zip([(2, 3), (3, 2)].into_iter().cycle()) {
         world.save([1]);
-        world.mean_to_replace(digest(3));
-        world.mean_to_replace(digest(2));
-        world.find_replacement(digest(2), None);
-        world.find_replacement(digest(3), None);
+        world.find_rivals();
         assert_eq!(world.published(), (3, vec![1]));
         assert_eq!(world.first_machine().report().rivals, [(2, 3)]);
         world.promises[0].asked_to_withdraw.remove(&digest(kept));
@@ -256,8 +262,7 @@ fn from_level_16_empty_disks_forget_no_file_that_was_withdrawn_without_a_number(
 fn a_rival_that_is_retired_during_the_withdrawal_is_erased_too() {
     for mut world in worlds() {
         world.save([1]);
-        [2, 3].into_iter().for_each(|file| world.mean_to_replace(digest(file)));
-        [2, 3].into_iter().for_each(|file| world.find_replacement(digest(file), None));
+        world.find_rivals();
         world.request(0, Request::WithdrawFile(digest(2)), |_, outcome| assert!(outcome.is_ok()));
         world.run_until(|it| it.first_machine().is_withdrawn(&digest(2)));
         world.promises[0].asked_to_retire.insert(digest(3));
@@ -307,7 +312,7 @@ fn a_barred_replacement_leaves_the_context_of_a_revival_alone() {
 }
 
 impl World {
-    fn give_first_deposit(&mut self, text: &str) -> DepositContext {
+    pub fn give_first_deposit(&mut self, text: &str) -> DepositContext {
         let subject = ContextOf::Deposit(DepositName { number: 1, digest: Some(digest(1)) }, None);
         let context = DepositContext::decode(text).unwrap();
         self.request(0, Request::SetContext(subject, context.clone()), |_, it| assert!(it.is_ok()));

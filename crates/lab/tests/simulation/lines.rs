@@ -25,6 +25,8 @@ struct Run {
     /// How many uploads have begun that were to bring it back.
     revivals: u32,
     is_withdrawn: bool,
+    /// Its retired deposits, each with the lab's count of records at that time.
+    retired: BTreeMap<ShortDigest, u32>,
 }
 
 /// By lab and run. It is empty unless replacements are planned.
@@ -93,6 +95,10 @@ impl World {
             trace!(world, "curator: sends run {run} to node {node} as {}", files::name(&digest));
             world.run_at(node, run).digests.insert(digest);
             world.allow_erasing(node, run, provenance.replaces);
+            let promises = &mut world.promises[world.nodes[node].lab];
+            if provenance.replaces.is_some() && promises.receipts.iter().all(|it| it.1 != digest) {
+                promises.contested.insert(digest);
+            }
             let keep =
                 move |world: &mut World| world.keep_run(node, run, (digest, provenance), gives_up);
             let parsing = ms(world.random.random_range(0..600));
@@ -111,7 +117,9 @@ impl World {
     fn allow_erasing(&mut self, node: NodeId, run: u8, replaces: Option<ShortDigest>) {
         let lab = self.nodes[node].lab;
         let model = &self.lines.0[&(lab, run)];
-        let may_go = |it: &&Digest| model.was_asked_to_withdraw || replaces == Some(shorten(it));
+        // A revival changes the last two bytes.
+        let is_named = |it: &Digest| replaces.is_some_and(|name| it.starts_with(&name[..14]));
+        let may_go = |it: &&Digest| model.was_asked_to_withdraw || is_named(it);
         self.promises[lab].asked_to_withdraw.extend(model.digests.iter().filter(may_go));
     }
 
@@ -141,7 +149,7 @@ impl World {
         let replacing =
             |replaces| Some((found.next, Provenance { replaces, ..Default::default() }));
         match (&found.record, &found.removal) {
-            (Some(record), Some(Refusal::Withdrawn))
+            (Some(record), Some(Refusal::Withdrawn | Refusal::Retired(_)))
                 if run.is_multiple_of(2) && self.random.random() =>
             {
                 model.revivals += 1;
@@ -205,6 +213,14 @@ impl World {
         });
     }
 
+    pub fn note_retirement(&mut self, lab: usize, digest: Digest) {
+        let is_news = self.directory.has_retired(lab, &digest).is_none();
+        if let Some(run) = self.lines.run_of(lab, &digest).filter(|_| is_news) {
+            let count = self.directory.present_history(lab).len() as u32;
+            self.run_at(self.labs[lab][0], run).retired.insert(shorten(&digest), count);
+        }
+    }
+
     /// Files count as their latest reading. If that is retired, they cannot restore an earlier one.
     pub fn give_up_if_replaced(&mut self, node: NodeId, lost: Digest) {
         let Some(run) = self.lines.run_of(self.nodes[node].lab, &lost) else { return };
@@ -238,6 +254,11 @@ impl World {
         for (_, run) in self.lines.of(lab) {
             let is_removed = run.was_asked_to_withdraw
                 || !run.digests.is_disjoint(&self.promises[lab].asked_to_retire);
+            let is_late = |new: &RecordedDeposit| {
+                let count = new.reading.provenance.replaces.and_then(|old| run.retired.get(&old));
+                self.directory.restores == 0 && count.is_some_and(|count| *count < new.number)
+            };
+            assert!(!run.searched_in(page).into_iter().any(is_late), "a retired run is back");
             match run.searched_in(page).len() {
                 0 => assert!(!run.has_receipt || is_removed, "a run has no deposit"),
                 // Only a mark ties two replacements of one deposit to each other.
@@ -245,18 +266,6 @@ impl World {
                 _ => assert!(!run.is_withdrawn, "a withdrawn run is searched"),
             }
         }
-    }
-
-    /// Two readings may both stay only if neither replaces the other, and every node names the pair.
-    fn is_double(&self, lab: usize, run: &Run, page: &DepositPage) -> bool {
-        let nodes = || self.labs[lab].iter().filter_map(|&it| self.nodes[it].running.as_ref());
-        let are_rivals = |one: &RecordedDeposit, other: &RecordedDeposit| {
-            other.reading.provenance.replaces != Some(shorten(&one.digest))
-                && nodes()
-                    .all(|it| it.machine.report().rivals.contains(&(one.number, other.number)))
-        };
-        let all = run.searched_in(page);
-        all.iter().any(|one| all.iter().any(|it| one.number < it.number && !are_rivals(one, it)))
     }
 
     /// Some time after the last fault, in a lab that is a member.
@@ -270,7 +279,7 @@ impl World {
             // Only the ledgers know that a curator meant other files to replace a deposit.
             let may_be_double = number % 2 == 1 && self.may_have_lost_marks(lab)
                 || self.may_have_forgotten_lines(lab);
-            let fault = if self.is_double(lab, run, page) && !may_be_double {
+            let fault = if run.searched_in(page).len() > 1 && !may_be_double {
                 Some("a run is searched twice")
             } else if disks().any(|disk| disk.files.keys().any(is_gone)) {
                 Some("a withdrawn run's file is not erased")

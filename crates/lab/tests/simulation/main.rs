@@ -11,6 +11,7 @@ mod curators;
 mod directory_host;
 mod disk;
 mod effects;
+mod ended_lines;
 mod faults;
 mod files;
 mod frozen_node;

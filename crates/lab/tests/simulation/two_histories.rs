@@ -42,12 +42,12 @@ impl World {
         }
     }
 
-    fn copy_disks(&self) -> Vec<Disk> {
+    pub fn copy_disks(&self) -> Vec<Disk> {
         self.nodes.iter().map(|node| Disk { is_from_backup: true, ..node.disk.clone() }).collect()
     }
 
     /// The lab's nodes stay stopped.
-    fn go_back(&mut self, backup: usize, disks: Option<Vec<Disk>>) {
+    pub fn go_back(&mut self, backup: usize, disks: Option<Vec<Disk>>) {
         (0..self.nodes.len()).for_each(|node| self.stop_node(node, false));
         self.promises[0].has_lost_a_disk |= disks.is_some();
         self.nodes
@@ -60,7 +60,7 @@ impl World {
         self.run_for(ms(4000));
     }
 
-    fn start_lab(&mut self) {
+    pub fn start_lab(&mut self) {
         (0..self.nodes.len()).for_each(|node| self.start_node(node));
         self.run_for(ms(12_000));
     }

@@ -3,6 +3,7 @@
 use std::iter::successors;
 
 use library::Digest;
+use spectra::shorten;
 
 use crate::machine::inventory::Inventory;
 use crate::machine::line_keeper::close;
@@ -67,7 +68,8 @@ pub fn withdraw_line(digest: Digest, inventory: &mut Inventory) {
     earlier.extend(gone.filter(|it| ledger.is_withdrawn(&it.digest)));
 
     let mut all = Vec::from_iter(readings.chain(later.iter().map(|it| it.digest)));
-    let revivable = all.iter().filter(|it| ledger.is_withdrawn(it));
+    let is_retired = |it| ledger.number_of(it).is_some_and(|number| ledger.is_retired(number));
+    let revivable = all.iter().filter(|it| ledger.is_withdrawn(it) || is_retired(it));
     let revivals = Vec::from_iter(revivable.filter_map(|it| next_revival(it, ledger)));
     all.extend(earlier.iter().map(|it| it.digest));
     revivals.into_iter().for_each(|it| inventory.ledger_mut().mark(LineMark::Closed(it)));
@@ -89,4 +91,16 @@ pub fn stop_late_replacements(digest: Digest, inventory: &mut Inventory) {
         !ledger.is_withdrawn(&it.digest) && (is_stopped || ledger.is_retired(it.number))
     });
     Vec::from_iter(late.map(|it| it.digest)).into_iter().for_each(|it| close(it, inventory));
+}
+
+/// For a withdrawal that has left nothing of the run searched.
+pub fn end_line(digest: Digest, inventory: &mut Inventory) {
+    let (ledger, lines) = (inventory.ledger(), inventory.lines());
+    let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
+    let others = own.into_iter().flat_map(|own| lines.earlier(own)).chain(lines.later(digest));
+    let line = others.map(|it| it.digest).chain([digest]);
+    let names = line.filter(|it| lines.searched_later(*it).next().is_none()).map(|it| shorten(&it));
+    let is_due = |it: &_| ledger.has_mark(LineMark::Closed(*it));
+    let due = Vec::from_iter(names.filter(is_due));
+    due.into_iter().for_each(|it| inventory.ledger_mut().mark(LineMark::Ended(it)));
 }

@@ -171,7 +171,13 @@ impl Commit {
         turn: &mut Turn,
     ) -> Result<Option<u32>, Refusal> {
         let digest = self.deposit.digest;
-        refuse_removed(&digest, services.inventory.ledger())?;
+        let (inventory, replaces) = (&services.inventory, self.deposit.reading.provenance.replaces);
+        if inventory.ledger().number_of(&digest).is_some()
+            && replaces.is_some_and(|it| inventory.lines().is_outrun(digest, it))
+        {
+            return Err(Refusal::LineClosed);
+        }
+        refuse_removed(&digest, inventory.ledger())?;
         refuse_late(&self.deposit, services, turn)?;
         loop {
             let Services { inventory, saver, peers, reconciler, publisher, indexer, bars, .. } =

@@ -4,9 +4,11 @@
 //! 2. The removal enters the ledger, by digest. From then on it takes effect whatever happens.
 //! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
 //!    It is also given [the digests and the marks](crate::machine::bar_mirror).
-//! 4. It is [confirmed](super::confirmation), and the curator is told. That needs a second node
+//! 4. It is [confirmed](super::confirmation). That needs a second node
 //!    even if its port refuses connections, since a firewall does so too for a node that runs.
 //! 5. If that shows a replacement which was recorded meanwhile, the steps are repeated for it.
+//! 6. The line is marked as ended, against replacements that a restore has hidden. The curator is
+//!    told only when that mark is as safe as the others.
 //!
 //! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
 //! its operator's to keep or delete.
@@ -17,8 +19,10 @@ use directory::DirectoryError;
 use library::Digest;
 
 use super::closing::{
-    has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit, withdraw_line,
+    end_line, has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit,
+    withdraw_line,
 };
+use super::commit::refuse_removed;
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::DepositName;
@@ -46,15 +50,17 @@ pub struct Removal {
     removed: Removed,
     /// The file that has been withdrawn, from step 2 on.
     digest: Option<Digest>,
-    /// It was withdrawn before, so a revival may be under way.
+    /// It was withdrawn or retired before, so a revival may be under way.
     is_repeat: bool,
+    /// It has come to step 6.
+    has_ended: bool,
     stage: Stage,
 }
 
 impl Removal {
     pub fn begin(removed: Removed, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-        Removal { removed, digest: None, is_repeat: false, stage }
+        Removal { removed, digest: None, is_repeat: false, has_ended: false, stage }
     }
 
     pub fn step(
@@ -130,20 +136,26 @@ impl Removal {
         if has_unrecorded_part(digest, inventory) {
             return Ok(false);
         }
-        refuse_replaced(digest, inventory).map(|()| true)
+        refuse_replaced(digest, inventory)?;
+        // A revival by 0.3.0 has the name of a plain replacement.
+        if std::mem::replace(&mut self.has_ended, true) || services.peers.has_one_of_030() {
+            return Ok(true);
+        }
+        end_line(digest, inventory);
+        Ok(false)
     }
 
     fn enter(&mut self, services: &mut Services) -> Result<(), Refusal> {
         match self.removed {
             Removed::Deposit(name) => {
                 let digest = digest_named(name, services)?;
-                self.is_repeat = services.inventory.ledger().is_withdrawn(&digest);
+                self.is_repeat = refuse_removed(&digest, services.inventory.ledger()).is_err();
                 withdraw_deposit(digest, &mut services.inventory)?;
                 self.digest = Some(digest);
                 tracing::info!(deposit = name.number, "withdrawing a deposit");
             }
             Removed::File(digest) => {
-                self.is_repeat = services.inventory.ledger().is_withdrawn(&digest);
+                self.is_repeat = refuse_removed(&digest, services.inventory.ledger()).is_err();
                 withdraw_line(digest, &mut services.inventory);
                 self.digest = Some(digest);
                 tracing::info!(digest = library::hex(&digest), "withdrawing a file");

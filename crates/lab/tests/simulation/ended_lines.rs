@@ -1,0 +1,98 @@
+//! Scenes in which a replacement turns up after its deposit was withdrawn, retired or replaced.
+
+use directory::{Command, LabChange};
+use spectra::{Provenance, ShortDigest, shorten};
+use spectramesh_lab::machine::Request;
+
+use crate::disk::Disk;
+use crate::files::{describe_as, digest};
+use crate::half_done_lines::of_a_replacement;
+use crate::two_histories::worlds;
+use crate::world::{World, ms};
+
+impl World {
+    /// The directory's backup, and the lab's.
+    pub fn back_up_all(&mut self) -> (usize, Option<Vec<Disk>>) {
+        self.directory.backups.push(self.directory.state.clone());
+        (self.directory.backups.len() - 1, Some(self.copy_disks()))
+    }
+
+    pub fn start_lab_on(&mut self, disks: Vec<Disk>) {
+        (0..self.nodes.len()).for_each(|node| self.stop_node(node, false));
+        self.nodes.iter_mut().zip(disks).for_each(|(node, disk)| node.disk = disk);
+        self.start_lab();
+    }
+
+    /// As if its request had been on its way.
+    pub fn record_replacement(&mut self, file: u8) {
+        let record = LabChange::Record(describe_as(digest(file), of_a_replacement()));
+        self.change_lab(0, None, record).unwrap();
+    }
+
+    fn replace(&mut self, name: ShortDigest, file: u8) {
+        let provenance = Provenance { replaces: Some(name), ..Default::default() };
+        self.request(0, Request::MeanToReplace(digest(file), name), |_, _| ());
+        self.store_file(0, (digest(file), provenance), move |world, _| {
+            let deposit = Request::Deposit(describe_as(digest(file), provenance));
+            world.request(0, deposit, |_, outcome| assert!(outcome.is_ok(), "{outcome:?}"));
+        });
+        self.run_for(ms(15_000));
+    }
+}
+
+#[test]
+fn a_later_disk_brings_back_no_replacement_of_a_run_that_was_withdrawn_since() {
+    for (mut world, restarts_directory) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
+        world.replace(shorten(&digest(1)), 2);
+        world.replace(shorten(&digest(2)), 3);
+        world.save([4]);
+        let later = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        if restarts_directory {
+            world.directory.begin_era();
+        }
+        world.start_lab_on(later);
+        assert_eq!(world.published(), (4, vec![1, 2, 3]));
+    }
+}
+
+#[test]
+fn only_a_replacement_that_begins_after_a_retirement_brings_the_run_back() {
+    for (mut world, is_recorded) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save([1]);
+        world.mean_to_replace(digest(2));
+        world.promises[0].asked_to_retire.insert(digest(1));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 1 };
+        world.directory.state.apply(retirement).unwrap();
+        if is_recorded {
+            world.record_replacement(2);
+        }
+        world.find_replacement(digest(2), None);
+        let (count, mut withdrawn) = if is_recorded { (2, vec![2]) } else { (1, vec![]) };
+        assert_eq!(world.published(), (count, withdrawn.clone()));
+        world.replace(world.first_machine().revival_of(1).unwrap().1, 3);
+        withdrawn.insert(0, 1);
+        assert_eq!(world.published(), (count + 1, withdrawn));
+    }
+}
+
+#[test]
+fn an_abandoned_replacement_gives_way_to_one_that_has_its_number() {
+    for (mut world, is_recorded) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save([1]);
+        world.mean_to_replace(digest(3));
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.replace(shorten(&digest(1)), 2);
+        if is_recorded {
+            world.record_replacement(3);
+        }
+        world.find_replacement(digest(3), None);
+        assert_eq!(world.published(), if is_recorded { (3, vec![1, 3]) } else { (2, vec![1]) });
+        assert!(world.nodes.iter().all(|node| node.disk.files.keys().eq([&digest(2)])));
+    }
+}
