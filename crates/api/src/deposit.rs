@@ -82,6 +82,9 @@ pub struct FileWithdrawal {
 pub struct Removals {
     /// It changes with each withdrawal and retirement, but not with a replacement.
     pub tag: String,
+    /// How many deposits the node has, with those that await their numbers.
+    #[serde(default)]
+    pub deposits: u32,
     /// The node's time, in seconds since 1970.
     pub now: i64,
 }
@@ -91,7 +94,7 @@ impl Removals {
     pub const NONE: &str = "0";
 }
 
-/// The header that has a [`Removals::tag`].
+/// The header that has a [`Removals::tag`], and perhaps a slash and [`Removals::deposits`].
 pub const SEEN: &str = "spectramesh-seen";
 /// The header that has the start of a run by its instrument's clock, in seconds since 1970.
 pub const MEASURED_AT: &str = "spectramesh-measured-at";

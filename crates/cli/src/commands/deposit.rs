@@ -73,10 +73,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
         let sending = async {
             let mut prepared = prepared?;
-            prepared.seen = seen.clone();
             // A pipe cannot be read twice.
             if arguments.identifications.is_some() && file.is_file() {
                 prepared.measured_at = measured_at(file)?;
+            }
+            if replace.is_some() {
+                prepared.seen = with_deposits_so_far(seen.clone(), &lab).await?;
             }
             prepared.send(&lab, &answer).await
         };
@@ -114,6 +116,19 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{outcome}");
     }
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// So that a copy of the upload which arrives late replaces no reading that was saved after this.
+async fn with_deposits_so_far(
+    tag: Option<String>,
+    lab: &client::Lab,
+) -> Result<Option<String>, client::Error> {
+    match lab.removals().await {
+        Ok(now) => Ok(Some(format!("{}/{}", tag.unwrap_or(now.tag), now.deposits))),
+        // A lab of 0.3.0.
+        Err(client::Error::Rejected(problem)) if problem.status == 404 => Ok(tag),
+        Err(error) => Err(error),
+    }
 }
 
 /// The withdrawals that came before this command. If the lab does not say at once, none is known to.

@@ -120,7 +120,12 @@ pub async fn deposit(
         return Err(Problem::bad_request(detail));
     }
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
-    let seen = header(api::SEEN).map(String::from);
+    let seen = header(api::SEEN);
+    let mut seen = seen.iter().flat_map(|it| it.splitn(2, '/'));
+    let (seen, seen_deposits) = (seen.next().map(String::from), seen.next().map(str::parse));
+    let seen_deposits = seen_deposits.transpose().map_err(|_| {
+        Problem::bad_request("SpectraMesh-Seen takes TAG or TAG/DEPOSITS, from /v1/removals")
+    })?;
     let measured_at = header(api::MEASURED_AT).map(|it| it.parse()).transpose().map_err(|_| {
         Problem::bad_request("SpectraMesh-Measured-At takes whole seconds since 1970")
     })?;
@@ -151,6 +156,7 @@ pub async fn deposit(
             marks,
             only_new,
             seen,
+            seen_deposits,
             measured_at,
             answer,
             revival,
@@ -201,7 +207,8 @@ pub async fn removals(
     api.authorize(&headers)?;
     // The same exchange brings the peers' withdrawals.
     api.driver.request(Request::HearPolicies).await?;
-    Ok(Json(api::Removals { tag: api.driver.query(|machine| machine.removals_tag()), now: now() }))
+    let (tag, deposits) = api.driver.query(|it| (it.removals_tag(), it.deposits_so_far()));
+    Ok(Json(api::Removals { tag, deposits, now: now() }))
 }
 
 pub async fn leave(

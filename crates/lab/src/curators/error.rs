@@ -65,6 +65,11 @@ pub enum DepositError {
          the command if you still want to publish them"
     )]
     MayBeWithdrawn,
+    #[error(
+        "another reading of these files has become deposit {0} since this upload began, so nothing \
+         was replaced or deposited. To replace that one too, add --replace={0} (replace={0})"
+    )]
+    Overtaken(u32),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -101,6 +106,7 @@ impl From<DepositError> for Problem {
             DepositError::Outdated => StatusCode::PRECONDITION_FAILED,
             DepositError::Removed(_)
             | DepositError::MayBeWithdrawn
+            | DepositError::Overtaken(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,

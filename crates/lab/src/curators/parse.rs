@@ -32,6 +32,7 @@ pub struct DepositRequest {
     pub only_new: bool,
     /// See [`api::SEEN`].
     pub seen: Option<String>,
+    pub seen_deposits: Option<u32>,
     /// See [`api::MEASURED_AT`].
     pub measured_at: Option<i64>,
     pub answer: Answer,

@@ -118,12 +118,14 @@ async fn stage(
     request: DepositRequest,
 ) -> Result<(Staged, Option<Digest>), DepositError> {
     let request = Arc::new(request);
+    let mut finished = None;
     for _ in 0..MAX_JUDGEMENTS {
-        let earlier = match try_to_stage(api, request.clone()).await? {
+        let earlier = match try_to_stage(api, request.clone(), finished).await? {
             (Staging::Done(staged), known) => return Ok((staged, known)),
             (Staging::After(earlier), _) => earlier,
         };
         request.parser.lock().take();
+        finished = Some(earlier.digest);
         match api.driver.request(Request::Deposit(earlier)).await {
             // These say what has become of the earlier upload, and nothing of this one.
             Ok(_) | Err(Refusal::OtherRules | Refusal::Withdrawn | Refusal::Retired(_)) => {}
@@ -135,9 +137,11 @@ async fn stage(
     Err(DepositError::AfterAnother)
 }
 
+/// The upload that this one has `finished` came before it, whatever number it has got.
 async fn try_to_stage(
     api: &Arc<CuratorApi>,
     request: Arc<DepositRequest>,
+    finished: Option<Digest>,
 ) -> Result<(Staging, Option<Digest>), DepositError> {
     let (driver, sources) = (&api.driver, request.conversion.map(|it| it.sources));
     let recognise = || driver.query(|machine| machine.recognise(request.upload.digest, sources));
@@ -170,6 +174,8 @@ async fn try_to_stage(
     }
 
     let known = found.record.as_ref().map(|record| record.digest);
+    let numbers = request.seen_deposits.zip(found.record.as_ref().map(|it| it.number));
+    found.is_unseen = known != finished && numbers.is_some_and(|(seen, own)| seen < own);
     let touched = [found.digest, found.next];
     let (turn, own) = (api.parsers.clone().acquire_owned().await, api.clone());
     *request.parser.lock() = turn.ok();

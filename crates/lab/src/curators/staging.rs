@@ -64,6 +64,7 @@ impl From<Objection> for DepositError {
             Objection::Replaced { old, new } => DepositError::Replaced { old, new },
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
             Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
+            Objection::Overtaken(number) => DepositError::Overtaken(number),
             Objection::AfterAnother => DepositError::AfterAnother,
         }
     }

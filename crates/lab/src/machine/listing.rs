@@ -87,6 +87,12 @@ impl LabMachine {
         format!("{:x}", words.fold(0, |sum, it| u128::from_le_bytes(*it).wrapping_add(sum)))
     }
 
+    /// See [`api::Removals::deposits`].
+    pub fn deposits_so_far(&self) -> u32 {
+        let inventory = &self.services.inventory;
+        inventory.ledger().count() + inventory.uncommitted().len() as u32
+    }
+
     /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.
     pub fn numbering(&self) -> (directory::Era, bool) {
         self.services.reconciler.numbering()

@@ -30,6 +30,8 @@ pub struct Recognised {
     pub is_lost: bool,
     /// A restore may have undone the record, and the log may hold the reading that takes its place.
     pub is_in_doubt: bool,
+    /// The deposit was made after the upload's sender had looked at the lab. The caller sets this.
+    pub is_unseen: bool,
     /// The digest that a replacement gets.
     pub next: Digest,
 }
@@ -84,6 +86,7 @@ impl LabMachine {
             replaced_by: inventory.lines().searched_instead_of(digest).map(|it| it.number).max(),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
+            is_unseen: false,
             record,
             next,
         }

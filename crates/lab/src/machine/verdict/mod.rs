@@ -46,6 +46,8 @@ pub struct Candidate {
     /// Nothing if the node does not have the deposit's spectra.
     pub shares_spectra: Option<bool>,
     pub has_same_name: bool,
+    /// It has as many spectra as the upload. That is looked at only where nothing else can tell.
+    pub has_same_count: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -89,6 +91,8 @@ pub enum Objection {
     NotOfTheseFiles(u32),
     AfterAnother,
     MayBeWithdrawn,
+    /// That deposit may be a later reading than the upload.
+    Overtaken(u32),
 }
 
 /// `provenance` is that of a new deposit of the upload.
@@ -139,7 +143,12 @@ pub fn judge_upload(
         (_, true, true) => Verdict::Same,
         _ if found.is_in_doubt => Verdict::Refuse(Objection::Refusal(Refusal::NotReconciled)),
         (_, false, true) => Verdict::Restores,
-        _ if answer.replace.is_some() => Verdict::Replaces(found.digest),
+        _ if answer.replace.is_some() => match &found.record {
+            Some(record) if found.is_unseen && named != Some(record.number) => {
+                Verdict::Refuse(Objection::Overtaken(record.number))
+            }
+            _ => Verdict::Replaces(found.digest),
+        },
         (_, true, false) if is_earlier || provenance.converted.is_none() => Verdict::Same,
         (_, true, false) => Verdict::Ask(Doubt::OtherFlags),
         _ if was_same => Verdict::Restores,
@@ -194,7 +203,7 @@ fn judge_unknown(
 /// A mistyped number must withdraw nothing.
 fn same_run(number: u32, all: &[Candidate]) -> Result<&RecordedDeposit, Objection> {
     let named = all.iter().find(|it| it.number() == number);
-    let Candidate { deposit, shares_spectra, has_same_name } =
+    let Candidate { deposit, shares_spectra, has_same_name, has_same_count } =
         named.ok_or(Objection::NotOfTheseFiles(number))?;
     let is_rival =
         |it: &Candidate| it.number() != number && it.shares_spectra.unwrap_or(it.has_same_name);
@@ -203,7 +212,7 @@ fn same_run(number: u32, all: &[Candidate]) -> Result<&RecordedDeposit, Objectio
         // Nothing is left to compare, and nothing to lose.
         None if deposit.is_withdrawn => true,
         None if deposit.is_lost || deposit.is_retired => {
-            *has_same_name && !all.iter().any(is_rival)
+            *has_same_name && *has_same_count && !all.iter().any(is_rival)
         }
         None => return Err(Objection::Refusal(Refusal::Refilling)),
     };

@@ -19,24 +19,29 @@ fn verdict(
     verdict_on(CONVERTED, replace, record, evidence)
 }
 
-fn verdict_on(
-    upload: Provenance,
-    replace: Option<Replace>,
-    record: Option<RecordedDeposit>,
-    evidence: Evidence<'_>,
-) -> Verdict {
-    let found = Recognised {
+fn recognised(record: Option<RecordedDeposit>, is_known: bool) -> Recognised {
+    Recognised {
         digest: [1; 32],
         bytes: [8; 16],
-        is_known: matches!(evidence, Evidence::Known { .. }),
+        is_known,
         record,
         replaced: None,
         replaced_by: None,
         removal: None,
         is_lost: false,
         is_in_doubt: false,
+        is_unseen: false,
         next: [9; 32],
-    };
+    }
+}
+
+fn verdict_on(
+    upload: Provenance,
+    replace: Option<Replace>,
+    record: Option<RecordedDeposit>,
+    evidence: Evidence<'_>,
+) -> Verdict {
+    let found = recognised(record, matches!(evidence, Evidence::Known { .. }));
     judge_upload(&Answer { replace, ..Answer::default() }, upload, &found, evidence)
 }
 
@@ -56,7 +61,7 @@ fn compared(deposits: &[(Option<bool>, bool)], provenance: Provenance) -> Compar
             is_lost,
             context: None,
         };
-        Candidate { deposit, shares_spectra, has_same_name }
+        Candidate { deposit, shares_spectra, has_same_name, has_same_count: true }
     };
     let candidates = (1..).zip(deposits).map(candidate).collect();
     Comparison { candidates, ..Comparison::default() }
@@ -116,4 +121,32 @@ fn a_namesake_with_shared_spectra_needs_its_number_unless_it_may_be_an_old_conve
         assert_eq!(judge(Replace::Known), Verdict::Ask(doubt));
         assert_eq!(judge(Replace::Deposit(1)), Verdict::Replaces([1; 32]));
     }
+}
+
+#[test]
+fn a_lost_namesake_with_another_count_of_spectra_is_not_replaced() {
+    let mut comparison = compared(&[(None, true)], OF_020);
+    comparison.candidates[0].has_same_count = false;
+    let verdict = verdict(Some(Replace::Deposit(1)), None, Evidence::Unknown(&comparison));
+    assert_eq!(verdict, Verdict::Refuse(Objection::NotOfTheseFiles(1)));
+}
+
+#[test]
+fn a_reading_that_the_sender_has_not_seen_is_replaced_only_by_its_own_number() {
+    let found =
+        Recognised { replaced: Some(1), is_unseen: true, ..recognised(Some(record(2)), true) };
+    let judge = |replace| {
+        let other =
+            Evidence::Known { is_held: true, has_same_entries: false, had_same_entries: false };
+        judge_upload(
+            &Answer { replace: Some(replace), ..Answer::default() },
+            CONVERTED,
+            &found,
+            other,
+        )
+    };
+    for late in [Replace::Known, Replace::Deposit(1)] {
+        assert_eq!(judge(late), Verdict::Refuse(Objection::Overtaken(2)));
+    }
+    assert_eq!(judge(Replace::Deposit(2)), Verdict::Replaces(found.digest));
 }
