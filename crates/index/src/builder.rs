@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use spectra::{Bins, Entry};
 
+use crate::layer::ReadingId;
 use crate::sort::{Sorted, Sorter};
 use crate::writer::{Unlisted, Writer};
 use crate::{Result, Room};
@@ -18,6 +19,7 @@ pub struct SegmentBuilder {
 /// A deposit's finished segments, waiting for its number. Dropping it removes their files.
 pub struct Staged {
     pub(crate) unlisted: Unlisted,
+    pub(crate) reading: ReadingId,
     spectra: u64,
     bins: Bins,
 }
@@ -42,6 +44,7 @@ impl SegmentBuilder {
         let sorted = Sorted::new([self.sorter])?;
         let spectra = sorted.spectra();
         Ok(Staged {
+            reading: ReadingId::default(),
             unlisted: self.writer.write_layer(
                 sorted,
                 |_| true,
@@ -66,6 +69,11 @@ fn threads_for(spectra: u64) -> usize {
 }
 
 impl Staged {
+    /// The index keeps that with the deposit.
+    pub fn of_reading(self, reading: ReadingId) -> Staged {
+        Staged { reading, ..self }
+    }
+
     pub fn bins(&self) -> &Bins {
         &self.bins
     }

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, cast_slice, pod_read_unaligned};
 
 use crate::folder::Name;
 use crate::segment::Segment;
@@ -15,7 +15,12 @@ use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result, checksum};
 
-const MAGIC: &[u8] = b"SpectraMesh layer 2\n";
+const MAGIC: &[u8] = b"SpectraMesh layer 3\n";
+/// Its deposits end before their `reading`.
+const MAGIC_OF_030: &[u8] = b"SpectraMesh layer 2\n";
+
+/// Tells apart two deposits that have one digest and other entries. Zeros stand for an unknown one.
+pub type ReadingId = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -23,6 +28,7 @@ pub(crate) struct HeldDeposit {
     pub number: u32,
     pub spectra: u32,
     pub digest: [u8; 32],
+    pub reading: ReadingId,
 }
 
 /// What a layer's own file says. It is written once.
@@ -65,13 +71,21 @@ impl Header {
 
     pub fn decode(file: &[u8]) -> Result<Header> {
         let parse = |bytes: &[u8]| {
-            let (stamp, rest) = bytes.strip_prefix(MAGIC)?.split_at_checked(size_of::<Stamp>())?;
+            let (rest, deposit_bytes) = match bytes.strip_prefix(MAGIC_OF_030) {
+                Some(rest) => (rest, std::mem::offset_of!(HeldDeposit, reading)),
+                None => (bytes.strip_prefix(MAGIC)?, size_of::<HeldDeposit>()),
+            };
+            let (stamp, rest) = rest.split_at_checked(size_of::<Stamp>())?;
             let (counts, rest) = rest.split_first_chunk::<16>()?;
             let [id, inputs]: [u64; 2] = pod_read_unaligned(counts);
             let (inputs, deposits) = rest.split_at_checked((inputs as usize).checked_mul(8)?)?;
             let inputs = inputs.chunks_exact(8).map(pod_read_unaligned).collect();
-            let deposits = deposits.chunks_exact(size_of::<HeldDeposit>());
-            let deposits = deposits.map(pod_read_unaligned).collect();
+            let padded = |stored: &[u8]| {
+                let mut deposit = HeldDeposit::zeroed();
+                bytes_of_mut(&mut deposit)[..deposit_bytes].copy_from_slice(stored);
+                deposit
+            };
+            let deposits = deposits.chunks_exact(deposit_bytes).map(padded).collect();
             let header = Header::new(id, pod_read_unaligned(stamp), inputs, deposits);
             let numbers = header.deposits.iter().map(|deposit| deposit.number);
             let is_rising = [0].into_iter().chain(numbers).is_sorted_by(|a, b| a < b);

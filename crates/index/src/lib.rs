@@ -39,6 +39,7 @@ pub use builder::{SegmentBuilder, Staged};
 pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
 pub use error::{Error, Result, Stopped};
 pub use index_query::{IndexQuery, Scope};
+pub use layer::ReadingId;
 pub use room::{MemoryUse, Room};
 pub use search::Searcher;
 pub use simd::Simd;

@@ -4,9 +4,10 @@ use std::convert::Infallible;
 use std::sync::Mutex;
 use std::thread;
 
-use index::Sorter;
+use index::{ReadingId, Sorter};
 use spectra::{Entry, Provenance};
 
+use crate::library::id_of;
 use crate::{Digest, Error, Library, Manifest};
 
 /// Each has a run of the index's sort in hand, so more would show in a lab's peak of memory.
@@ -39,8 +40,9 @@ impl Library {
             let (name, bins) = (name.clone(), sorter.take_bins());
             let manifest =
                 self.commit(writer, Manifest { name, spectra, bins, order: number, provenance })?;
+            let reading = id_of(manifest.provenance);
             self.prefilled.lock().unwrap().insert(digest, manifest);
-            Ok(Some((digest, spectra)))
+            Ok(Some((digest, reading, spectra)))
         })
     }
 
@@ -54,17 +56,17 @@ impl Library {
         self.build(&numbers, threads, |nth, sorter| {
             let (number, digest) = *deposits[nth];
             let replayed = self.replay(&digest, |entry| sorter.push(number, entry));
-            Ok(replayed.ok().map(|manifest| (digest, manifest.spectra)))
+            Ok(replayed.ok().map(|it| (digest, id_of(it.provenance), it.spectra)))
         })
     }
 
     /// Has `read` give a sorter the entries of each deposit that the index lacks, and installs
-    /// those for which it returns a digest and a count.
+    /// those for which it returns a digest, a reading and a count.
     fn build<E: From<Error> + Send>(
         &self,
         numbers: &[u32],
         threads: usize,
-        read: impl Fn(usize, &mut Sorter) -> Result<Option<(Digest, u64)>, E> + Sync,
+        read: impl Fn(usize, &mut Sorter) -> Result<Option<(Digest, ReadingId, u64)>, E> + Sync,
     ) -> Result<(), E> {
         let bulk = self.index().bulk(numbers);
         let waiting: Vec<usize> =
@@ -77,8 +79,8 @@ impl Library {
             while let Some(nth) = next() {
                 let found =
                     read(nth, &mut sorter).inspect_err(|_| waiting.lock().unwrap().clear())?;
-                let Some((digest, spectra)) = found else { continue };
-                whole.lock().unwrap().push((numbers[nth], digest, spectra));
+                let Some((digest, reading, spectra)) = found else { continue };
+                whole.lock().unwrap().push((numbers[nth], digest, reading, spectra));
                 // A cache that fills the memory leaves it in pieces too small for huge pages.
                 if self.index().is_in_memory() {
                     self.log.evict(&digest);

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use index::{Index, Room, SegmentBuilder, Staged};
+use index::{Index, ReadingId, Room, SegmentBuilder, Staged};
 use spectra::{Entry, Provenance, Revision, ShortDigest};
 
 use crate::disk::{Disk, RealDisk};
@@ -16,6 +16,11 @@ use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log, block};
 use crate::{Damage, Digest, EntriesDigest, Error, Manifest};
 
 pub const INDEX_FOLDER: &str = "index";
+
+/// The readings of the releases that kept no digest of their entries all count as one.
+pub(crate) fn id_of(reading: Provenance) -> ReadingId {
+    reading.entries.unwrap_or([u8::MAX; _])
+}
 
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {
@@ -105,7 +110,7 @@ impl Library {
         let segment = builder.finish()?;
         let (name, bins) = (name.to_owned(), segment.bins().clone());
         let manifest = self.commit(writer, Manifest { name, spectra, bins, order, provenance })?;
-        self.staged.lock().unwrap().insert(digest, segment);
+        self.staged.lock().unwrap().insert(digest, segment.of_reading(id_of(manifest.provenance)));
         Ok(Ok(manifest))
     }
 
@@ -158,7 +163,7 @@ impl Library {
         let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
         let segment = builder.finish()?;
         let manifest = self.keep(copy, &digest, manifest)?;
-        self.staged.lock().unwrap().insert(digest, segment);
+        self.staged.lock().unwrap().insert(digest, segment.of_reading(id_of(manifest.provenance)));
         Ok(manifest)
     }
 
@@ -326,8 +331,17 @@ impl Library {
 
     fn rebuild(&self, digest: &Digest) -> Result<Staged, Error> {
         let mut builder = self.index.builder();
-        self.log.replay(digest, |entry| builder.push(entry))?;
-        Ok(builder.finish()?)
+        let manifest = self.log.replay(digest, |entry| builder.push(entry))?;
+        Ok(builder.finish()?.of_reading(id_of(manifest.provenance)))
+    }
+
+    /// Whether the index was built from other entries than are `recorded` for one of these files.
+    pub fn has_indexed_other_reading(
+        &self,
+        recorded: impl IntoIterator<Item = (Digest, Provenance)>,
+    ) -> bool {
+        let indexed = HashMap::<_, _>::from_iter(self.index.snapshot().readings());
+        recorded.into_iter().any(|(file, it)| indexed.get(&file).is_some_and(|id| *id != id_of(it)))
     }
 
     /// Empties the index. Every deposit must then be installed again.

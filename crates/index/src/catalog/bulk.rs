@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::{Index, lock};
 use crate::Result;
-use crate::layer::HeldDeposit;
+use crate::layer::{HeldDeposit, ReadingId};
 use crate::sort::{Sorted, Sorter};
 
 /// Holds some deposits' numbers, so that nothing else installs them meanwhile.
@@ -35,12 +35,12 @@ impl Bulk<'_> {
         Sorter::new(self.index.writer.tuning.run_bytes, self.index.room.clone())
     }
 
-    /// Makes the `deposits` searchable, each a (number, digest, count of spectra) that this
+    /// Makes the `deposits` searchable, each a (number, digest, reading, count of spectra) that this
     /// [`wants`](Self::wants). What the sorters have of any other deposit is left out.
     pub fn install(
         self,
         sorters: Vec<Sorter>,
-        deposits: &[(u32, [u8; 32], u64)],
+        deposits: &[(u32, [u8; 32], ReadingId, u64)],
         threads: usize,
     ) -> Result<()> {
         let whole: HashSet<u32> = deposits.iter().map(|&(number, ..)| number).collect();
@@ -51,8 +51,12 @@ impl Bulk<'_> {
         let is_whole = |number| whole.contains(&number);
         let Index { writer, room, .. } = self.index;
         let unlisted = writer.write_layer(Sorted::new(sorters)?, is_whole, threads, room)?;
-        let held =
-            |&(number, digest, spectra)| HeldDeposit { number, spectra: spectra as u32, digest };
+        let held = |&(number, digest, reading, spectra)| HeldDeposit {
+            number,
+            spectra: spectra as u32,
+            digest,
+            reading,
+        };
         self.index.list(
             &mut lock(&self.index.state),
             unlisted,

@@ -157,7 +157,12 @@ impl Index {
         if state.current.has_spectra_of(number) {
             return Err(Error::NumberTaken(number));
         }
-        let deposit = HeldDeposit { number, spectra: staged.spectra() as u32, digest };
+        let deposit = HeldDeposit {
+            number,
+            spectra: staged.spectra() as u32,
+            digest,
+            reading: staged.reading,
+        };
         self.list(&mut state, staged.unlisted, vec![deposit]);
         Ok(())
     }

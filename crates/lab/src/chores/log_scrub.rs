@@ -21,10 +21,14 @@ const REST: u32 = 9;
 
 /// Blocks.
 pub fn check_at_start(library: &Library, ledger: &[Fact]) {
-    for fact in ledger {
-        if let Fact::Recorded(record) = fact {
-            library.expect_reading(record.digest, record.reading.provenance);
-        }
+    let recorded = ledger.iter().filter_map(|fact| match fact {
+        Fact::Recorded(record) => Some((record.digest, record.reading.provenance)),
+        _ => None,
+    });
+    recorded.clone().for_each(|(digest, reading)| library.expect_reading(digest, reading));
+    if library.has_indexed_other_reading(recorded) {
+        tracing::warn!("the index has another reading than is recorded; rebuilding");
+        library.clear_index();
     }
     let began = Instant::now();
     let mut digests = library.digests();
@@ -67,6 +71,46 @@ pub async fn run(driver: Arc<Driver>) {
         if Instant::now() >= next_pass {
             digests.extend(storage.library.digests());
             next_pass = Instant::now() + INTERVAL;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Reading, RecordedDeposit};
+    use spectra::{Entry, Provenance, Spectrum};
+
+    use super::*;
+
+    #[test]
+    fn a_start_keeps_the_index_only_if_it_has_the_recorded_reading() {
+        let (folder, digest) = (tempfile::tempdir().unwrap(), [1; 32]);
+        let open = || Library::open(folder.path()).unwrap();
+        let (mz, intensity) = (vec![200.0], vec![1.0]);
+        let spectrum = Spectrum { precursor_mz: 500.0, charge: Some(2), mz, intensity };
+        let entry = Entry { index: 0, peptide: "PEPTIDEK".into(), usi: None, spectrum };
+        let ways: [fn(&Library); 3] = [
+            |_| (),
+            |it| it.unstage(&[1; 32]),
+            |it| {
+                it.unstage(&[1; 32]);
+                it.rebuild_all(&[(1, [1; 32])], 1).unwrap();
+            },
+        ];
+        for prepare in ways {
+            let library = open();
+            let staged = library.stage("run", digest, [Ok::<_, ()>(entry.clone())].into_iter());
+            let own = staged.unwrap().unwrap().provenance;
+            prepare(&library);
+            library.install(&digest, 1).unwrap();
+            drop(library);
+            for recorded in [own, Provenance { entries: Some([7; 16]), ..own }] {
+                let (library, reading) = (open(), Reading::new(1, recorded));
+                let record =
+                    RecordedDeposit { number: 1, digest, name: Default::default(), reading };
+                check_at_start(&library, &[Fact::Recorded(record)]);
+                assert_eq!(library.index().digest_of(1).is_some(), recorded == own);
+            }
         }
     }
 }

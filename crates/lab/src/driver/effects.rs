@@ -286,7 +286,8 @@ fn check_index(library: &Library, deposits: &[UnprovenDeposit]) -> Result<(), Er
         indexed.contains(&(it.number, it.digest))
             && !(it.has_file_stayed && library.reading_of(&it.digest) == Some(it.recorded))
     };
-    if deposits.iter().any(may_be_wrong) {
+    let recorded = deposits.iter().map(|it| (it.digest, it.recorded));
+    if deposits.iter().any(may_be_wrong) || library.has_indexed_other_reading(recorded) {
         tracing::warn!("the index may have another reading than is recorded; rebuilding");
         library.clear_index();
     }

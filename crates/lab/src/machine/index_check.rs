@@ -1,6 +1,7 @@
 //! Makes sure that the index was built from the recorded reading of a file.
 //!
-//! The index knows a deposit only by its number and digest. What it took in under a record that the
+//! An index of 0.3.0 knows a deposit only by its number and digest. A later one also knows its
+//! reading, and a start drops it if the ledger has another. What it took in under a record that the
 //! ledger still has is that record's reading. Anything else is *unproven*: it was prefilled, or its
 //! record was dropped or lost. When such a file gets a record, the log shows which reading was indexed.
 //! Until then the deposit is not searched, and the record is not saved, or a restart would trust it.
