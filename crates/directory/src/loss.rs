@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spectra::{History, LabId};
 
-use crate::{Era, Revocation, SealedRevocation};
+use crate::{DirectoryError, Era, NewDeposit, Revocation, SealedRevocation, extend_running_hash};
 
 /// No member's name has a space.
 const PREFIX: &str = "loss ";
 const REMOVAL: &str = "removal";
+/// How a refusal for the sake of a lost number begins. Level 15 has no kind of error for it.
+const NO_NEW_NUMBER: &str = "it gives no new number";
 /// How many removals a message names.
 const MAX_NAMED: usize = 5;
 
@@ -141,6 +143,41 @@ impl Losses {
         self.closed.contains(loss)
     }
 
+    /// In how many eras the lab was found to have gone back, whatever has become of those losses.
+    pub fn setbacks(&self) -> usize {
+        BTreeSet::from_iter(self.open.union(&self.closed).map(|loss| loss.era)).len()
+    }
+
+    /// How many of these `files` may get the next numbers, after the `count` records that lead to
+    /// this running `hash`. Lost numbers go only to files that together give a hash which a gateway
+    /// has seen. That hash says nothing of a converted run's entries, so no such run proves itself.
+    pub fn admitted<'a>(
+        &self,
+        (count, mut hash): (u32, [u8; 32]),
+        files: impl IntoIterator<Item = &'a NewDeposit>,
+    ) -> usize {
+        let awaited = Vec::from_iter(self.open().filter_map(|loss| match loss.what {
+            Sighting::Deposits(seen) if seen.deposits > count => Some(seen.hash),
+            _ => None,
+        }));
+        if awaited.is_empty() {
+            return files.into_iter().count();
+        }
+        let plain = files.into_iter().take_while(|it| it.reading.provenance.converted.is_none());
+        let proven = (1..).zip(plain).filter(|(_, file)| {
+            hash = extend_running_hash(&hash, &file.digest);
+            awaited.contains(&History::shorten(&hash))
+        });
+        proven.fold(0, |_, (length, _)| length)
+    }
+
+    /// A word that stands for just these open losses.
+    pub fn name(&self) -> String {
+        let records = Vec::from_iter(self.open().map(|loss| loss.record(LossMark::Found)));
+        let bytes = postcard::to_stdvec(&records).expect("a record can be encoded");
+        blake3::hash(&bytes).to_hex()[..12].to_owned()
+    }
+
     /// What one lab has lost, in words, if any loss is open.
     pub fn describe(&self) -> Option<String> {
         let (mut highest, mut removals) = (None, BTreeSet::new());
@@ -170,9 +207,50 @@ impl Losses {
     }
 }
 
+impl DirectoryError {
+    pub(crate) fn for_lost_number(losses: &Losses) -> DirectoryError {
+        let complaint = losses.complaint().unwrap_or_default();
+        DirectoryError::Unavailable(format!("{NO_NEW_NUMBER}, since {complaint}"))
+    }
+
+    /// Whether a file was refused only because the next number is kept for a lost one.
+    pub fn is_for_lost_number(&self) -> bool {
+        matches!(self, DirectoryError::Unavailable(why) if why.contains(NO_NEW_NUMBER))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The files 1 and 2 are lost.
+    fn found_in(era: u64) -> Loss {
+        let hash = extend_running_hash(&extend_running_hash(&[0; 32], &[1; 32]), &[2; 32]);
+        let what = Sighting::Deposits(History { deposits: 2, hash: History::shorten(&hash) });
+        Loss { lab: LabId(1), era: Era::numbered(era), what }
+    }
+
+    #[test]
+    fn lost_numbers_go_only_to_files_that_prove_to_be_the_lost_ones() {
+        let file = |byte| {
+            let (name, bins) = Default::default();
+            NewDeposit { digest: [byte; 32], name, reading: crate::Reading::of(1), bins }
+        };
+        let losses = Losses::from_iter([(found_in(7), LossMark::Found)]);
+        let admitted = |files: &[NewDeposit]| losses.admitted((0, [0; 32]), files);
+        assert_eq!(admitted(&[1, 2, 3].map(file)), 2);
+        assert_eq!(admitted(&[1, 3, 2].map(file)), 0);
+        let mut with_a_run = [1, 2].map(file);
+        with_a_run[1].reading.provenance.converted = Some([9; 16]);
+        assert_eq!(admitted(&with_a_run), 0);
+        assert_eq!(Losses::default().admitted((0, [0; 32]), &with_a_run), 2);
+    }
+
+    #[test]
+    fn what_is_lost_again_has_another_name() {
+        let name = |era| Losses::from_iter([(found_in(era), LossMark::Found)]).name();
+        assert!(name(7) == name(7) && name(7) != name(8));
+    }
 
     /// Logs and snapshots hold these texts.
     #[test]

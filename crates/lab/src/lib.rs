@@ -82,7 +82,7 @@ pub async fn run(
     let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
     let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
-    let driver = Driver::start(boot, storage.clone(), directory.clone(), peers, access.clone());
+    let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();

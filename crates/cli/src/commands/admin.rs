@@ -119,7 +119,12 @@ enum Task {
     /// End a lab's suspension.
     ReinstateLab { name: String },
     /// Do what `lab settle --accept-loss` does, for a lab whose release lacks that.
-    AcceptLoss { name: String },
+    AcceptLoss {
+        name: String,
+        /// Accept only the loss that `admin log` names so, and no later one.
+        #[arg(long, value_name = "WORD")]
+        loss: Option<String>,
+    },
     /// Remove a lab from the mesh permanently, with all its nodes.
     ///
     /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
@@ -218,7 +223,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Task::Invite(_) | Task::AddResearcher(_) | Task::AddResearchers(_) | Task::AddToGroup(_)
     );
     let outcome = match log::refuse_tokens(&act, gives_names, &path) {
-        Ok(()) => carry_out(task, &path, &mut act.subjects).await,
+        Ok(()) => carry_out(task, &path, &mut act.subjects, &mut act.command).await,
         Err(refusal) => Err(refusal),
     };
     act.outcome = Some(match &outcome {
@@ -231,10 +236,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// `subjects` gets whom or what the task has changed, where its arguments do not say.
+/// The logged `command` gets any argument without which a repeat would do more.
 async fn carry_out(
     task: Task,
     path: &Path,
     subjects: &mut Vec<String>,
+    command: &mut Vec<String>,
 ) -> anyhow::Result<ExitCode> {
     let folder = || AdminFolder::open(path);
     let directory = async || folder()?.directory().await;
@@ -312,11 +319,20 @@ async fn carry_out(
             directory().await?.set_suspended(&name, false).await?;
             println!("Reinstated {name}.");
         }
-        Task::AcceptLoss { name } => {
+        Task::AcceptLoss { name, loss } => {
             let directory = directory().await?;
             let lab = directory.roster().await?.labs.into_iter().find(|lab| lab.name == name);
             let lab = lab.ok_or_else(|| anyhow::anyhow!("no lab is named {name}"))?;
-            let lost = directory.accept_losses(lab.id).await?.describe();
+            let losses = directory.losses_of(lab.id).await?;
+            match (loss, losses.describe()) {
+                (None, _) => command.push(format!("--loss={}", losses.name())),
+                (Some(meant), Some(lost)) if meant != losses.name() => anyhow::bail!(
+                    "nothing was accepted, since {name} has had another loss: it has lost {lost}. \
+                     To give that up too, leave out --loss"
+                ),
+                _ => {}
+            }
+            let lost = directory.accept(losses).await?.describe();
             println!("{}", super::lab::settle::after_accepting(&name, lost));
         }
         Task::RevokeLab(LabToRemove { name, forgotten }) => {

@@ -54,13 +54,21 @@ impl DirectoryClient {
 
     /// A lab's losses, once those that it has made good are closed. For that lab and administrators.
     pub async fn losses_of(&self, lab: LabId) -> Result<Losses, DirectoryError> {
-        let recorded = Losses::from_iter(self.review_losses(&[Loss::enquiry(lab)]).await?);
-        self.mark_open(&recorded, LossMark::Found).await
+        self.mark_open(&self.recorded_losses(lab).await?, LossMark::Found).await
+    }
+
+    /// All that the lab has ever lost, as it stands on record. Likewise.
+    pub async fn recorded_losses(&self, lab: LabId) -> Result<Losses, DirectoryError> {
+        self.review_losses(&[Loss::enquiry(lab)]).await.map(Losses::from_iter)
     }
 
     /// Lets the lab go on without all that it is known to have lost, and returns that. Likewise.
     pub async fn accept_losses(&self, lab: LabId) -> Result<Losses, DirectoryError> {
-        let losses = self.losses_of(lab).await?;
+        self.accept(self.losses_of(lab).await?).await
+    }
+
+    /// The same for just these.
+    pub async fn accept(&self, losses: Losses) -> Result<Losses, DirectoryError> {
         self.mark_open(&losses, LossMark::Accepted).await.map(|_| losses)
     }
 

@@ -1,9 +1,9 @@
 //! What follows from a lab's [losses](crate::Loss). No entry's outcome depends on any of it.
 
-use spectra::{History, LabId};
+use spectra::LabId;
 
 use super::{LabChange, State};
-use crate::{DirectoryError, Loss, LossMark, Losses, Revocation, Sighting, extend_running_hash};
+use crate::{DirectoryError, Loss, LossMark, Losses, Revocation, Sighting};
 
 impl State {
     pub fn losses_of(&self, id: LabId) -> Vec<(Loss, LossMark)> {
@@ -56,18 +56,10 @@ impl State {
             return Ok(());
         };
         let losses = Losses::from_iter(self.losses_of(id));
-        let awaited = Vec::from_iter(losses.open().filter_map(|loss| match loss.what {
-            Sighting::Deposits(seen) if seen.deposits > lab.count() => Some(seen.hash),
-            _ => None,
-        }));
-        let is_awaited = || {
-            let next = extend_running_hash(&lab.deposits.running_hash, &deposit.digest);
-            awaited.contains(&History::shorten(&next))
-        };
-        if awaited.is_empty() || lab.number_of(&deposit.digest).is_some() || is_awaited() {
-            return Ok(());
+        let is_admitted = losses.admitted((lab.count(), lab.deposits.running_hash), [deposit]) > 0;
+        match is_admitted || lab.number_of(&deposit.digest).is_some() {
+            true => Ok(()),
+            false => Err(DirectoryError::for_lost_number(&losses)),
         }
-        let complaint = losses.complaint().unwrap_or_default();
-        Err(DirectoryError::Unavailable(format!("it gives no new number, since {complaint}")))
     }
 }

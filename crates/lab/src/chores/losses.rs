@@ -15,14 +15,13 @@ pub struct LossWatch {
     lab: LabId,
     directory: DirectoryClient,
     has_news: Notify,
-    met: parking_lot::Mutex<Option<String>>,
     complaint: watch::Sender<Option<String>>,
 }
 
 impl LossWatch {
     pub fn start(lab: LabId, directory: DirectoryClient) -> Arc<LossWatch> {
-        let (has_news, met, complaint) = Default::default();
-        let watch = Arc::new(LossWatch { lab, directory, has_news, met, complaint });
+        let (has_news, complaint) = Default::default();
+        let watch = Arc::new(LossWatch { lab, directory, has_news, complaint });
         tokio::spawn(watch.clone().follow());
         watch
     }
@@ -37,18 +36,8 @@ impl LossWatch {
         self.complaint.subscribe()
     }
 
-    /// Asks the directory now, and calls `on_loss` if the lab has a loss that no earlier call has met.
-    pub async fn look_once(&self, on_loss: impl FnOnce()) -> Result<(), DirectoryError> {
-        let complaint = match self.directory.losses_of(self.lab).await {
-            Err(error) if !error.is_transient() => None,
-            losses => losses?.complaint(),
-        };
-        let mut met = self.met.lock();
-        if complaint.is_some() && complaint != *met {
-            on_loss();
-        }
-        *met = complaint;
-        Ok(())
+    pub async fn on_record(&self) -> Result<Losses, DirectoryError> {
+        on_record(&self.directory, self.lab).await
     }
 
     /// Returns what has been given up.
@@ -80,6 +69,14 @@ impl LossWatch {
                 self.complaint.send_replace(new);
             }
         }
+    }
+}
+
+/// Asks the directory now. One that will never tell is taken to know of none.
+pub async fn on_record(directory: &DirectoryClient, lab: LabId) -> Result<Losses, DirectoryError> {
+    match directory.recorded_losses(lab).await {
+        Err(error) if !error.is_transient() => Ok(Losses::default()),
+        losses => losses,
     }
 }
 

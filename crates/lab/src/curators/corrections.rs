@@ -38,10 +38,7 @@ pub async fn correct(
     let seen = headers.get(CONTEXT_VERSION).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
     let context = DepositContext::from_map(&fields)?;
     let saving = async {
-        losses
-            .look_once(|| api.driver.send(Event::WentBack))
-            .await
-            .map_err(Refusal::NotRecorded)?;
+        api.driver.send(Event::Losses(losses.on_record().await.map_err(Refusal::NotRecorded)?));
         set(&api.driver, ContextOf::Deposit(name, seen), context).await
     };
     let context = api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {

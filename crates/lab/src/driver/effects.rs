@@ -6,6 +6,7 @@ use std::sync::Arc;
 use directory::{DirectoryClient, Reading};
 use library::{Digest, Error, Library};
 
+use crate::chores::losses;
 use crate::machine::{
     Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit,
     VersionedContext,
@@ -20,7 +21,7 @@ const BRIEF_REBUILD: u64 = 500_000;
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
-    fn bars(&self, era: Option<directory::Era>, digests: Vec<Digest>);
+    fn tell(&self, event: Event);
     fn link_version(&self, peer: PeerId, version: u16);
     /// The reading that the ledger has for a deposit.
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
@@ -29,6 +30,7 @@ pub trait ProgressSink: Sync {
 }
 
 pub struct Effects {
+    pub lab: spectra::LabId,
     pub storage: Arc<Storage>,
     pub directory: DirectoryClient,
     pub peers: Vec<Arc<Peer>>,
@@ -37,7 +39,7 @@ pub struct Effects {
 impl Effects {
     /// Returns the event in which the action ends, if it has one.
     pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
-        let Effects { storage, directory, peers } = self;
+        let Effects { lab, storage, directory, peers } = self;
         let compare =
             |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
         Some(match action {
@@ -51,9 +53,11 @@ impl Effects {
             Action::Read { after, notes_start } => {
                 let reading = async {
                     if notes_start {
-                        let ((), (era, digests)) =
-                            tokio::try_join!(directory.note_start(), directory.bars())?;
-                        progress.bars(era, digests);
+                        let losses = losses::on_record(directory, *lab);
+                        let ((), (era, digests), losses) =
+                            tokio::try_join!(directory.note_start(), directory.bars(), losses)?;
+                        progress.tell(Event::Bars(era, digests));
+                        progress.tell(Event::Losses(losses));
                     }
                     directory.ledger(after).await
                 };

@@ -103,6 +103,7 @@ impl Drop for UploadUnderWay {
 impl Driver {
     /// `boot` has all but the index. Nothing is searchable until the directory has been read.
     pub fn start(
+        lab: spectra::LabId,
         boot: Boot,
         storage: Arc<Storage>,
         directory: DirectoryClient,
@@ -122,7 +123,7 @@ impl Driver {
             )),
             lease: watch::Sender::new(machine.lease()),
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
-            effects: Effects { storage, directory, peers },
+            effects: Effects { lab, storage, directory, peers },
             access,
             refreshing: tokio::sync::Mutex::default(),
         });
@@ -260,8 +261,8 @@ impl ProgressSink for Arc<Driver> {
         self.note_file(digest);
     }
 
-    fn bars(&self, era: Option<directory::Era>, digests: Vec<Digest>) {
-        self.send(Event::Bars(era, digests));
+    fn tell(&self, event: Event) {
+        self.send(event);
     }
 
     fn link_version(&self, peer: PeerId, version: u16) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use directory::{DepositPage, NewDeposit, RecordedDeposit, Restoration, SealedName};
+use directory::{DepositPage, Losses, NewDeposit, RecordedDeposit, Restoration, SealedName};
 use library::Digest;
 use spectra::Bins;
 
@@ -50,6 +50,7 @@ pub fn build(
     inventory: &Inventory,
     page: &DepositPage,
     mut files: Vec<FileDescription>,
+    losses: &Losses,
 ) -> Restoration {
     let (ledger, kept) = (inventory.ledger(), final_count(page));
     let mut lost = Restoration {
@@ -80,6 +81,8 @@ pub fn build(
             NewDeposit { digest: *digest, name, reading: *reading, bins }
         }));
     }
-    files.for_each(|file| lost.push(file));
+    let unrecorded = Vec::from_iter(files);
+    let admitted = losses.admitted((ledger.count(), ledger.running_hash()), &unrecorded);
+    unrecorded.into_iter().take(admitted).for_each(|file| lost.push(file));
     lost
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use directory::{
-    DepositPage, DirectoryError, Dispute, Era, RecordBasis, RecordedDeposit, Settlement,
+    DepositPage, DirectoryError, Dispute, Era, Losses, RecordBasis, RecordedDeposit, Settlement,
 };
 use library::Digest;
 
@@ -104,6 +104,8 @@ pub struct DirectoryReconciler {
     recorded: (u32, usize),
     /// The era of the latest read, and whether it said that the lab's numbers were given anew.
     numbering: (Era, bool),
+    /// As of the node's first read, or later.
+    pub losses: Losses,
 }
 
 impl DirectoryReconciler {
@@ -435,7 +437,7 @@ impl DirectoryReconciler {
     }
 
     /// A lone node that has just started cannot ask a peer what its ledger file may have lost. So it
-    /// takes every file without a record for one that was acknowledged.
+    /// takes every file without a record for one that was acknowledged, unless its number is a lost one.
     fn describe_to_confirm(
         &mut self,
         page: DepositPage,
@@ -488,7 +490,7 @@ impl DirectoryReconciler {
         }
         // A withdrawal that has come meanwhile must not go without the replacement that caused it.
         self.to_publish = self.to_publish.max(ledger.published());
-        let mut lost = directory_gaps::build(inventory, &page, files);
+        let mut lost = directory_gaps::build(inventory, &page, files, &self.losses);
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         lost.confirms = !page.is_confirmed && !has_new_numbers;

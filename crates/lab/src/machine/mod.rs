@@ -171,9 +171,11 @@ impl LabMachine {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
             Event::SyncRequested => reconciler.request(),
-            Event::WentBack => {
-                let epoch = inventory.ledger().contexts().epoch_after_a_loss();
-                inventory.ledger_mut().take_context(&VersionedContext::of_epoch(epoch));
+            Event::Losses(losses) => {
+                if let Some(epoch) = inventory.ledger().contexts().leap_after(losses.setbacks()) {
+                    inventory.ledger_mut().take_context(&VersionedContext::of_epoch(epoch));
+                }
+                reconciler.losses = losses;
             }
             Event::LeaseWanted => peers.want_word(),
             Event::CheckedIn { era, withdrawn, retired, has_left } => {

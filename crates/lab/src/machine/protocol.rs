@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use context::{DepositContext, Field};
 use directory::{
-    ContextVersion, DepositPage, DirectoryError, Era, NewDeposit, RecordBasis, RecordedDeposit,
-    Restoration, RetirementNotice, Settlement,
+    ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit, RecordBasis,
+    RecordedDeposit, Restoration, RetirementNotice, Settlement,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
@@ -115,8 +115,8 @@ pub enum Event {
     Request(RequestId, Request),
     /// Somebody expects more than what is searchable, so the directory should be read.
     SyncRequested,
-    /// The lab is known to have gone back, so a later copy of this node's disk may still turn up.
-    WentBack,
+    /// What the directory has on record. After a loss, a later copy of this disk may still turn up.
+    Losses(Losses),
     /// A search waits for word from the peers that is newer than all they have said so far.
     LeaseWanted,
     /// What the directory said of this lab when the node checked in.
@@ -207,7 +207,7 @@ pub enum Action {
     ///
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still
     /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
-    /// Such a read succeeds only after an [`Event::Bars`].
+    /// Such a read succeeds only after an [`Event::Bars`] and an [`Event::Losses`].
     Read { after: u32, notes_start: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },

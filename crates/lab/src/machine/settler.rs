@@ -22,6 +22,8 @@ use super::turn::{RETRY, Turn};
 /// little, since the peer may just have started.
 const MAX_REFUSALS: u32 = 2;
 const PUT_ASIDE_FOR: Duration = Duration::from_secs(20);
+/// A file that was refused for the sake of a lost number is tried again after this long.
+const AWAIT_LOSS_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Settler {
@@ -110,6 +112,15 @@ impl Settler {
                     Some(Ok(deposit)) => tracing::info!(deposit, "settled a deposit"),
                     // It is described once more, since a revival may have taken its digest by now.
                     Some(Err(Refusal::LineClosed | Refusal::Withheld)) => {}
+                    // It must not stand in the way of the file for which that number is kept.
+                    Some(Err(Refusal::Directory(error))) if error.is_for_lost_number() => {
+                        services.inventory.put_aside(
+                            first.digest,
+                            turn.after(AWAIT_LOSS_FOR),
+                            turn,
+                        );
+                        self.is_open = true;
+                    }
                     Some(Err(refusal)) => {
                         let (digest, hex) = (first.digest, library::hex(&first.digest));
                         tracing::warn!(digest = hex, %refusal, "a deposit stays unsettled");

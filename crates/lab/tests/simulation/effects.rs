@@ -37,13 +37,18 @@ impl World {
                         world.change_lab(lab, None, LabChange::Start)?;
                     }
                     let (state, lab) = (&world.directory.state, LabId(lab as u32));
-                    Ok((state.ledger(lab, after)?, state.bars_after(lab, None)?))
+                    Ok((
+                        state.ledger(lab, after)?,
+                        state.bars_after(lab, None)?,
+                        state.losses_of(lab),
+                    ))
                 },
                 move |world, read| {
-                    if let (true, Ok((page, bars))) = (notes_start, &read) {
+                    if let (true, Ok((page, bars, losses))) = (notes_start, &read) {
                         world.send(id, Event::Bars(Some(page.era), bars.clone()));
+                        world.send(id, Event::Losses(losses.iter().copied().collect()));
                     }
-                    world.send(id, Event::Read(read.map(|(page, _)| page)))
+                    world.send(id, Event::Read(read.map(|(page, ..)| page)))
                 },
             ),
             Action::Bar(era, digests) => self.call_directory(

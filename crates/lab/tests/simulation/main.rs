@@ -18,6 +18,7 @@ mod frozen_node;
 mod gateway;
 mod half_done_lines;
 mod lines;
+mod lost_numbers;
 mod lost_policy;
 mod node;
 mod operator;

@@ -29,7 +29,7 @@ pub struct Witnesses {
 }
 
 impl World {
-    pub fn plan_witnesses(&mut self, length: Duration) {
+    pub fn start_witnesses(&mut self) {
         // A directory keeps no loss until it has a key.
         for state in self.directory.backups.iter_mut().chain([&mut self.directory.state]) {
             state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
@@ -38,6 +38,10 @@ impl World {
             self.witnesses.all.push(Witness::default());
             self.ask_for_verdicts(id);
         }
+    }
+
+    pub fn plan_witnesses(&mut self, length: Duration) {
+        self.start_witnesses();
         for _ in 0..self.random.random_range(0..3) {
             let (time, lab) = (
                 length.mul_f64(self.random.random()),

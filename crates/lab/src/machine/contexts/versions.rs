@@ -62,10 +62,11 @@ impl Contexts {
         if known.counter >= counter { known } else { self.signed(counter) }
     }
 
-    /// An epoch beyond all that a lost copy of the ledger may have reached by counting starts.
-    pub fn epoch_after_a_loss(&self) -> ContextVersion {
-        let known = self.epoch().counter;
-        self.signed((known - known % LEAP).checked_add(LEAP).unwrap_or(known) | 1)
+    /// An epoch beyond all that a lost copy of the ledger may have reached by counting starts, once
+    /// the lab has had so many [setbacks](directory::Losses::setbacks). Nothing if it is there already.
+    pub fn leap_after(&self, setbacks: usize) -> Option<ContextVersion> {
+        let counter = (setbacks as u64).min(u64::MAX / LEAP) * LEAP;
+        (self.epoch().counter < counter).then(|| self.signed(counter | 1))
     }
 
     pub fn next_version(&self, Basis { epoch, known }: Basis) -> ContextVersion {
@@ -95,7 +96,8 @@ mod tests {
             contexts.next_version(Basis { epoch: contexts.epoch_after(starts), ..Basis::default() })
         };
         let lost = next(&contexts, 5000);
-        contexts.take(&VersionedContext::of_epoch(contexts.epoch_after_a_loss()), None);
+        contexts.take(&VersionedContext::of_epoch(contexts.leap_after(1).unwrap()), None);
+        assert!(contexts.leap_after(1).is_none() && contexts.leap_after(2).is_some());
         assert!(lost < next(&contexts, 2) && next(&contexts, 2) < next(&contexts, 3));
     }
 }

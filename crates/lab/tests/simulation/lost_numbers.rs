@@ -1,0 +1,57 @@
+//! Scenes in which a lab has gone back together with the directory, and its loss is on record.
+
+use spectra::{LabId, Provenance};
+use spectramesh_lab::machine::Event;
+
+use crate::disk::Disk;
+use crate::files::digest;
+use crate::two_histories::worlds;
+use crate::world::{World, ms};
+
+impl World {
+    /// The lab loses file 2, and all that it did `meanwhile`. Returns the disks that have it.
+    fn lose_second_file(&mut self, meanwhile: fn(&mut World)) -> Vec<Disk> {
+        self.start_witnesses();
+        self.save([1]);
+        let (backup, earlier) = self.back_up_all();
+        meanwhile(self);
+        self.save([2]);
+        let later = self.copy_disks();
+        self.go_back(backup, earlier);
+        self.start_lab();
+        assert!(!self.directory.state.losses_of(LabId(0)).is_empty());
+        later
+    }
+}
+
+#[test]
+fn a_refused_file_neither_gets_a_lost_number_at_a_start_nor_keeps_the_lost_file_out() {
+    for (mut world, restarts_directory) in worlds().zip([false, true].into_iter().cycle()) {
+        world.lose_second_file(|_| ());
+        world.nodes[0].disk.write_file(digest(3), Provenance::default());
+        if restarts_directory {
+            world.directory.begin_era();
+        }
+        world.start_lab_on(world.copy_disks());
+        assert_eq!(world.directory.present_history(0), [digest(1)]);
+        world.save([2]);
+        world.run_for(ms(15_000));
+        assert_eq!(world.directory.present_history(0), [1, 2, 3].map(digest));
+    }
+}
+
+#[test]
+fn a_later_disk_undoes_no_correction_that_follows_an_accepted_loss() {
+    for mut world in worlds() {
+        let later = world.lose_second_file(|world| {
+            (0..3).for_each(|_| world.start_lab_on(world.copy_disks()));
+            world.give_first_deposit("mouse");
+        });
+        world.accept_losses(0);
+        let losses = world.directory.state.losses_of(LabId(0));
+        world.send(0, Event::Losses(losses.into_iter().collect()));
+        let corrected = world.give_first_deposit("human");
+        world.start_lab_on(later);
+        assert_eq!(world.first_machine().context_of(&digest(1)).unwrap().context, corrected);
+    }
+}
