@@ -84,7 +84,15 @@ impl ContextMirror {
     /// Reads the contexts of the directory's history, which differs from this `number` on.
     pub fn read_disputed(&mut self, era: Era, number: u32) -> Ticket {
         self.dispute = Some((era, number));
+        self.read_again()
+    }
+
+    pub fn read_again(&mut self) -> Ticket {
         self.reads.ask()
+    }
+
+    pub fn has_failed_since(&self, time: Instant) -> bool {
+        self.retry_at >= Some(time + RETRY)
     }
 
     pub fn has_read_for(&self, ticket: Ticket) -> bool {

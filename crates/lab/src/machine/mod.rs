@@ -54,6 +54,7 @@ mod rounds;
 mod saver;
 mod services;
 mod settler;
+mod silent_peer;
 mod status;
 mod sync_message;
 mod turn;
@@ -127,6 +128,7 @@ impl LabMachine {
             policy: PolicyKeeper::new(boot.decisions, boot.author),
             policy_marks: Default::default(),
             peers: Peers::new(boot.peers),
+            silent_peer: Default::default(),
             reconciler: Default::default(),
             publisher: Default::default(),
             indexer: Default::default(),
@@ -282,6 +284,10 @@ impl LabMachine {
             }
         }
         upkeep.catch_up(services, turn);
+        let Services { inventory, silent_peer, peers, reconciler, mirror, .. } = services;
+        if !inventory.ledger().has_left() {
+            silent_peer.step(peers, reconciler, mirror, turn);
+        }
         let standing = services.standing();
         let has_inherited = inheritance::record_inherited(services);
         let Services {
@@ -327,7 +333,8 @@ impl LabMachine {
     pub fn lease(&self) -> Lease {
         let published = self.services.inventory.ledger().published();
         let published = self.upkeep.may_vouch(&self.services).then_some(published);
-        self.services.peers.lease(published, self.services.standing().has_contexts)
+        let is_sure = !self.services.silent_peer.is_unsure();
+        self.services.peers.lease(published, is_sure && self.services.standing().has_contexts)
     }
 
     /// The changes of policy that are in force at this node.

@@ -109,6 +109,11 @@ impl Peers {
     /// Has every peer asked anew, as soon as it can be.
     pub fn ask_all(&mut self) -> Ticket {
         self.all.iter_mut().for_each(|peer| peer.next_at = None);
+        self.next_round()
+    }
+
+    /// For the comparisons that begin from now on, at their usual times.
+    pub fn next_round(&mut self) -> Ticket {
         self.round = self.round.next();
         self.round
     }

@@ -10,6 +10,7 @@ use super::policy::PolicyKeeper;
 use super::policy_marks::PolicyMarks;
 use super::publisher::Publisher;
 use super::saver::LedgerSaver;
+use super::silent_peer::SilentPeer;
 use super::sync_message::LedgerTrust;
 
 pub struct Services {
@@ -19,6 +20,7 @@ pub struct Services {
     pub policy: PolicyKeeper,
     pub policy_marks: PolicyMarks,
     pub peers: Peers,
+    pub silent_peer: SilentPeer,
     pub reconciler: DirectoryReconciler,
     pub publisher: Publisher,
     pub indexer: Indexer,

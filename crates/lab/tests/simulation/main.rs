@@ -27,6 +27,7 @@ mod recovery;
 mod search_links;
 mod tails;
 mod two_histories;
+mod unlisted_node;
 mod witnesses;
 mod world;
 

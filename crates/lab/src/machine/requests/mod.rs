@@ -106,6 +106,7 @@ impl Requests {
                 Progress::ContextChange(ContextChange::begin(subject, context, services, turn))
             }
             Request::Compare(theirs) => {
+                services.silent_peer.on_asked(&services.reconciler);
                 Progress::Comparison(Box::new(Comparison::begin(theirs, services, turn)))
             }
         };
