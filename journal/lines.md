@@ -12,8 +12,8 @@ Those numbers overstate the release's rate, since the simulation did not play th
 
 ## The rules
 
-1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the deposits that it replaces. Two replacements of one deposit both stay, and are reported.
-2. **A withdrawal closes the line.** A replacement that is not published by then never is.
+1. **A line has one live deposit.** A node that holds a published, live replacement withdraws the deposits that it replaces.
+2. **A deposit that was withdrawn, retired or replaced takes no more replacements.** One that is not published by then never is.
 
 `machine/line_keeper.rs` has both, with the argument for labs of up to three nodes.
 
@@ -33,6 +33,19 @@ There are three marks. `Closed` bars a deposit's unpublished replacements. `Publ
 A barred file without a number is erased, and its digest is not withdrawn. So recognition did not change, and `--replace=NUMBER` can use that digest again.
 Such a **revival** must not be mistaken for the barred file. We first planned a mark for it, but its record can reach a node through the directory before any mark does, and that node would withdraw it.
 So the record itself tells: the last two bytes of `replaces` are changed by a count. Each further withdrawal closes the next count.
+
+## What ends a line
+
+At first only a withdrawal did. So a replacement could outlive a retirement ([G10](bugs/G10-unfinished-replacement-revives-a-retired-run.md)), a quicker replacement ([S15](bugs/S15-replacements-after-a-lost-disk.md)), and a withdrawal that a restore had hidden it from ([G9](bugs/G9-later-disk-revives-a-withdrawn-run.md)).
+Rule 2 now covers all three. Each needs its own evidence, because no node may withdraw a replacement to which another gives a receipt.
+
+| The deposit was | Evidence | What we did not choose |
+|---|---|---|
+| Retired | `Closed`, which each node marks when it hears of that | A refusal by the directory would stop a deliberate replacement at a lab of 0.3.0 for ever |
+| Replaced | An earlier record with the same `replaces`, which every publisher has | A mark would race with the other's publication, and could erase a deposit that has a receipt. Withholding the file would keep its digest from ever being sent again |
+| Withdrawn after a restore | `Ended`, which a withdrawal marks once it has found no replacement | `Closed` alone is also left by a withdrawal that lost a race. Ending published replacements too would let an old disk erase one that was made after an accepted loss |
+
+The options were judged by reading. Of 600 schedules, 61 had a run searched twice before, and 2 a retired run that came back.
 
 ## Notes
 

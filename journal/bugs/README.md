@@ -8,22 +8,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
-| H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
-| G8 | [A `damaged` lab that has refused a file, and is restarted, no longer takes its lost one](G8-refused-file-blocks-the-lost-one.md) |
-| G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
-| G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
 | G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
 | G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |
-| G15 | [A node that was taken out of `peers` gives `complete` answers with a removed disease](G15-unlisted-node-vouches-for-an-old-context.md) |
 | G16 | [`lab watch` publishes a file that was deleted while the lab was down](G16-watch-sends-a-deleted-file.md) |
-| G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
-| G18 | [An index that outlasts a restore gives another reading's peptides](G18-index-of-another-reading-outlasts-a-restore.md) |
 | P42 | [`lab doctor` calls an unreadable file lost](P42-unreadable-backup-is-called-lost.md) |
 | P41 | [After a change of host, `admin found` does not say to revoke the old key](P41-found-is-silent-about-a-replaced-replica.md) |
 | P37 | [On an old folder, `join` ignores its flags](P37-join-ignores-its-flags-on-an-old-folder.md) |
 | P34 | [A lab whose disk refuses every write passes for well](P34-status-calls-a-lab-with-a-dead-disk-well.md) |
 | P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
-| P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
@@ -34,17 +26,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K93 | [A thin line beside a stopped replica keeps a revoked token working](K93-thin-line-beside-a-stopped-replica-keeps-a-token.md) |
 | S30 | [A restore undoes a removal from an allow-list that was made without the directory](S30-restore-undoes-a-removal-from-an-allow-list.md) |
 | S31 | [A node that has lost a block shows its precursors to the blocked researcher](S31-restored-node-shows-its-bins-to-the-blocked.md) |
-| S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | S33 | [A restore just after the level has risen still forgets a block](S33-block-is-unguarded-after-the-level-rises.md) |
 | S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K95 | [Revoking a gateway can fail in a mesh that has just begun](K95-revocation-fails-in-a-new-mesh.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
-| K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
-| K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
@@ -666,6 +655,17 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1122 | [A guessed batch that concerns few labs is searched twice](F1122-small-batch-is-searched-twice.md) |
 | F1330 | [A lab that is searching again at the cut-off is called `unproven`](F1330-lab-that-searches-again-is-unproven.md) |
 | S1, N3 | [An unfinished `--replace` brought a withdrawn run back](S1-unfinished-replacement-revives-a-run.md) |
+| G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
+| G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
+| G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
+| K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
+| G18 | [An index that outlasts a restore gives another reading's peptides](G18-index-of-another-reading-outlasts-a-restore.md) |
+| G15 | [A node that was taken out of `peers` gives `complete` answers with a removed disease](G15-unlisted-node-vouches-for-an-old-context.md) |
+| H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
+| G8 | [A `damaged` lab that has refused a file, and is restarted, no longer takes its lost one](G8-refused-file-blocks-the-lost-one.md) |
+| K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
+| S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
+| P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | Z3 | [An abandoned `--replace` erased a later one that had a receipt](Z3-abandoned-replacement-erases-a-later-one.md) |
 | Z4 | [A new node withdrew a revival for which 0.3.0 had given a receipt](Z4-new-node-withdraws-a-revival.md) |
 | Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |

@@ -4,12 +4,16 @@ It was found by the lab's simulation and by reading, as what the fixes of [S1](S
 
 ## How it shows
 
-Two replacements of one deposit are both searched until a curator withdraws one ([Z3](Z3-abandoned-replacement-erases-a-later-one.md)). The lab reports them. If their marks are lost, withdrawing one does not name the other.
+Two replacements of one deposit are both searched if a node of 0.3.0 publishes the second, or if their marks are lost. In the latter case, withdrawing one does not name the other.
+A later disk can bring back the replacement of a run that was removed at a `damaged` lab, in three scenes that [G9](G9-later-disk-revives-a-withdrawn-run.md)'s fix leaves: every disk is exchanged at level 15, the run was only retired, or the lost replacement was a revival.
 By reading, if an abandoned replacement was made of the same files with other flags, and is withdrawn, those files pass for withdrawn although their first deposit was kept. Reviving them would double the run.
 A replacement that 0.3.0 accepted is searched if it is recorded just after the withdrawal.
 In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement. A node of 0.3.0 obeys no mark. [The design](../lines.md#what-stays-open) lists every case.
 
 ## What is fixed
+
+A failed `--replace` that finished late doubled the run beside a later one ([Z3](Z3-abandoned-replacement-erases-a-later-one.md)). Now [the replacement that gets its number first](../lines.md#what-ends-a-line) is the only one that is published, and the other gets no receipt.
+The simulation no longer excuses two live readings, which 61 of 600 schedules had. The quick test is `an_abandoned_replacement_gives_way_to_one_that_has_its_number`, and the probe is `abandoned_replacement_doubles_the_run`.
 
 Two more cases erased a deposit after its receipt. Both were found by reading, and are staged only in the simulation (`half_done_lines.rs`).
 
@@ -24,19 +28,19 @@ At level 15, the marks that tie a replacement to its deposit are only in the lab
 
 ## Leads
 
-A replacement's receipt could leave a note that bars each rival which has no receipt. An earlier draft that discarded the slower file [lost deposits](../lines.md#what-failed-on-the-way).
+The note of a deposit that was kept could bar the abandoned replacement too. Every node would have to judge that alike, or one could erase a deposit that has a receipt.
 
 ## Tests
 
-The probe `abandoned_replacement_doubles_the_run` shows the first case, and is expected to fail. The others have not been staged on real processes. These excuses stay in `simulation/lines.rs`:
+`at_level_15_a_later_disk_still_brings_a_replacement_back` in `simulation/ended_lines.rs` is expected to fail. No open case has been staged on real processes. These excuses stay in `simulation/lines.rs`:
 
 | Excuse | What it accepts |
 |---|---|
-| `is_double` | Two live readings, if neither replaces the other and every node reports the pair |
 | `may_be_double` | A doubled run with two sets of files, after two ledgers or a lab's only one were lost at level 15 |
 | `has_rivals_in` | After the same loss, a withdrawn run that is searched, if it had two replacements of one deposit |
 | `may_have_forgotten_lines` | Any count of live readings, after both a lost disk and a restore of the directory |
 | `is_gone` | A withdrawn run's file or context on a disk, after any lost disk |
 | `allow_erasing` | The erasure of any reading, once a curator has asked to withdraw its run |
+| `contested` | The erasure of a replacement that has no receipt |
 
 At level 15, without the second and the third, 21 of 20,000 schedules fail. Before level 16 was added, seed 3897 failed even with them. By its trace, a record commits after the withdrawal, and the lab's only disk is then lost with its marks.

@@ -23,4 +23,4 @@ The quick test is `an_abandoned_replacement_spares_a_later_one_and_either_can_be
 
 ## Cost
 
-The run is searched twice until its curator chooses. That is open, as a part of [S15](S15-replacements-after-a-lost-disk.md).
+The run was searched twice until its curator chose. That has since been fixed, as a part of [S15](S15-replacements-after-a-lost-disk.md).

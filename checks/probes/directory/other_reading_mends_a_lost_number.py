@@ -1,7 +1,7 @@
 """H12. "A number in a receipt or an answer never changes its content." "A file with other entries gets 409."
 
 A lab goes back together with the directory, and is `damaged`, since the gateways have seen its deposit 2. The curator sends that run again, as the
-guide says, but with another `--column`. It gets number 2 and ends the loss, which nobody has accepted. The control repeats the first command.
+guide says, but with another `--column`. It gets number 2 and ends the loss, which nobody has accepted. The control accepts it, and repeats the first command.
 """
 import sys
 import time
@@ -39,6 +39,7 @@ with staged("--labs", 1) as mesh:
     for node in nodes:
         start(mesh, node)
     until("the lab is damaged", lambda: mesh.ask("AEFVEVTK")[1]["missing"] == {"lab-0000": "damaged"})
+    need("the loss is accepted", "control" not in sys.argv or command(mesh, "lab", "settle", "--accept-loss"))
     deposit("Best" if "control" in sys.argv else "Second")
     print("as of 2 deposits, a complete answer had", before, "and now has", after := within(10, hits))
     need("the same reading mends the lab", after or "control" not in sys.argv)

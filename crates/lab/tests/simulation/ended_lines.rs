@@ -42,7 +42,19 @@ impl World {
 
 #[test]
 fn a_later_disk_brings_back_no_replacement_of_a_run_that_was_withdrawn_since() {
+    withdraw_and_find_a_later_disk(false);
+}
+
+/// S15, which is open.
+#[test]
+#[should_panic(expected = "the run is back")]
+fn at_level_15_a_later_disk_still_brings_a_replacement_back() {
+    withdraw_and_find_a_later_disk(true);
+}
+
+fn withdraw_and_find_a_later_disk(is_at_level_15: bool) {
     for (mut world, restarts_directory) in worlds().zip([false, true].into_iter().cycle()) {
+        world.directory.is_at_level_15 = is_at_level_15;
         world.save([1]);
         let (backup, earlier) = world.back_up_all();
         world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
@@ -57,7 +69,7 @@ fn a_later_disk_brings_back_no_replacement_of_a_run_that_was_withdrawn_since() {
             world.directory.begin_era();
         }
         world.start_lab_on(later);
-        assert_eq!(world.published(), (4, vec![1, 2, 3]));
+        assert_eq!(world.published(), (4, vec![1, 2, 3]), "the run is back");
     }
 }
 
