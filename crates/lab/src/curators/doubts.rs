@@ -4,12 +4,12 @@
 //! of a run has other sources. The lab looks for the run's spectra in the deposits that it holds,
 //! and asks the curator about the rest. All of this blocks.
 
-use api::{DepositName, Question, Replace};
+use api::{DepositName, Question};
 use library::Digest;
 
 use super::error::DepositError;
 use super::known_files::name_of;
-use super::parse::{DepositRequest, survey};
+use super::parse::DepositRequest;
 use super::samples::{Samples, repeated_by, repeats_any};
 use crate::machine::{Candidate, Comparison, ListedDeposit, ToCompare};
 use crate::storage::Storage;
@@ -27,13 +27,8 @@ pub fn compare(
         let record = &deposit.record;
         let name = disk.names.open(record).or_else(|| disk.library.name_of(&record.digest));
         let has_same_name = name.is_some_and(|name| name == request.name);
-        let sample = samples.of(disk, &deposit);
-        let has_same_count = sample.is_none()
-            && request.answer.replace == Some(Replace::Deposit(record.number))
-            && !deposit.is_withdrawn
-            && survey(request, |_| ())?.spectra == record.reading.spectra();
-        sampled.extend(sample.map(|sample| (place, sample)));
-        candidates.push(Candidate { deposit, shares_spectra: None, has_same_name, has_same_count });
+        sampled.extend(samples.of(disk, &deposit).map(|sample| (place, sample)));
+        candidates.push(Candidate { deposit, shares_spectra: None, has_same_name });
     }
     let same = repeated_by(request, &sampled)?;
     for (place, _) in sampled {

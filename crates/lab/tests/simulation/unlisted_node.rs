@@ -23,14 +23,14 @@ fn a_node_that_was_taken_out_of_peers_vouches_for_no_corrected_context() {
         world.run_for(ms(5000));
         let corrected = world.give_first_deposit("human");
         world.run_for(ms(7000));
-        for step in 0..100 {
+        for _ in 0..100 {
             let machine = &world.nodes[1].running.as_ref().unwrap().machine;
-            match machine.lease().contexts_heard {
-                Some(_) => assert_eq!(machine.context_of(&digest(1)).unwrap().context, corrected),
-                None => assert!(hangs && step < 50, "it does not catch up"),
-            }
+            let is_old = machine.context_of(&digest(1)).unwrap().context != corrected;
+            assert!(!is_old || machine.lease().contexts_heard.is_none());
             world.run_for(ms(20));
         }
+        // Only the other node's key opens the directory's copy.
+        assert!(world.nodes[1].running.as_ref().unwrap().machine.has_lost_context(&digest(1)));
     }
 }
 

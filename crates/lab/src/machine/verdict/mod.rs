@@ -46,8 +46,6 @@ pub struct Candidate {
     /// Nothing if the node does not have the deposit's spectra.
     pub shares_spectra: Option<bool>,
     pub has_same_name: bool,
-    /// It has as many spectra as the upload. That is looked at only where nothing else can tell.
-    pub has_same_count: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -203,7 +201,7 @@ fn judge_unknown(
 /// A mistyped number must withdraw nothing.
 fn same_run(number: u32, all: &[Candidate]) -> Result<&RecordedDeposit, Objection> {
     let named = all.iter().find(|it| it.number() == number);
-    let Candidate { deposit, shares_spectra, has_same_name, has_same_count } =
+    let Candidate { deposit, shares_spectra, has_same_name } =
         named.ok_or(Objection::NotOfTheseFiles(number))?;
     let is_rival =
         |it: &Candidate| it.number() != number && it.shares_spectra.unwrap_or(it.has_same_name);
@@ -212,7 +210,7 @@ fn same_run(number: u32, all: &[Candidate]) -> Result<&RecordedDeposit, Objectio
         // Nothing is left to compare, and nothing to lose.
         None if deposit.is_withdrawn => true,
         None if deposit.is_lost || deposit.is_retired => {
-            *has_same_name && *has_same_count && !all.iter().any(is_rival)
+            *has_same_name && !all.iter().any(is_rival)
         }
         None => return Err(Objection::Refusal(Refusal::Refilling)),
     };

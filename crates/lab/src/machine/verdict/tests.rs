@@ -61,7 +61,7 @@ fn compared(deposits: &[(Option<bool>, bool)], provenance: Provenance) -> Compar
             is_lost,
             context: None,
         };
-        Candidate { deposit, shares_spectra, has_same_name, has_same_count: true }
+        Candidate { deposit, shares_spectra, has_same_name }
     };
     let candidates = (1..).zip(deposits).map(candidate).collect();
     Comparison { candidates, ..Comparison::default() }
@@ -121,14 +121,6 @@ fn a_namesake_with_shared_spectra_needs_its_number_unless_it_may_be_an_old_conve
         assert_eq!(judge(Replace::Known), Verdict::Ask(doubt));
         assert_eq!(judge(Replace::Deposit(1)), Verdict::Replaces([1; 32]));
     }
-}
-
-#[test]
-fn a_lost_namesake_with_another_count_of_spectra_is_not_replaced() {
-    let mut comparison = compared(&[(None, true)], OF_020);
-    comparison.candidates[0].has_same_count = false;
-    let verdict = verdict(Some(Replace::Deposit(1)), None, Evidence::Unknown(&comparison));
-    assert_eq!(verdict, Verdict::Refuse(Objection::NotOfTheseFiles(1)));
 }
 
 #[test]
