@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
@@ -354,11 +354,12 @@ impl DirectoryClient {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
         }
         let began = Instant::now();
-        // A revocation may wait behind a long page, and the next replica's line may be better.
+        // A revocation may wait behind a long page, and another replica's line may be better.
         let may_race = count > 1 && matches!(request, Request::Changes { .. });
         let next = async {
             sleep(ASK_NEXT_AFTER).await;
-            self.ask((slot + 1) % count, request).await
+            let others = (1..count).map(|nth| Box::pin(self.ask((slot + nth) % count, request)));
+            select_ok(others).await.map(|(reply, _)| reply)
         };
         let (response, is_slow) = tokio::select! {
             response = self.ask(slot, request) => (response, began.elapsed() > TIMEOUT),

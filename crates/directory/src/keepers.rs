@@ -75,6 +75,8 @@ pub enum KeeperCall {
     GoOnWithoutTheRest,
     /// The caller is stopping on purpose. The reply waits while a change of the panel needs it.
     Leaving(Keeper),
+    /// Asks which of these names do not yet count in every quorum.
+    WhoIsUnseated(Awaited),
 }
 
 /// The keepers that a quorum still waits for, by name. It is empty if the quorum is there.
@@ -110,9 +112,10 @@ impl Panels {
         self.awaited(|size| size / 2 + 1, strictly)
     }
 
-    /// Whether several nodes are known to bear this keeper's name.
-    pub fn is_name_shared(&self, keeper: &Keeper) -> bool {
-        self.all.iter().any(|panel| panel.range(keeper.namesakes()).count() > 1)
+    pub fn unseated_among(&self, mut names: Awaited) -> Awaited {
+        let lacks = |panel: &Panel, name: &String| panel.iter().all(|one| one.name != *name);
+        names.retain(|name| self.all.is_empty() || self.all.iter().any(|it| lacks(it, name)));
+        names
     }
 
     fn awaited(

@@ -20,6 +20,15 @@ impl DirectoryClient {
         self.ask_of_keepers(KeeperCall::GoOnWithoutTheRest).await.map(drop)
     }
 
+    /// Those of these gateways and aggregators that have still to get a seat. Until none has, a new
+    /// mesh bears the loss of fewer nodes than it should.
+    pub async fn unseated_among(&self, names: Awaited) -> Result<Awaited, DirectoryError> {
+        if self.roster().await?.level < keepers::LEVEL {
+            return Ok(Awaited::new());
+        }
+        self.ask_of_keepers(KeeperCall::WhoIsUnseated(names)).await
+    }
+
     /// A keeper calls this before it stops on purpose, and goes on saving meanwhile. It takes at most a second.
     pub async fn take_leave(&self, keeper: &Endpoint) {
         if keeper.level().in_force() >= keepers::LEVEL {

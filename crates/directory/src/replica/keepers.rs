@@ -63,7 +63,9 @@ impl Core {
         let is_a_keepers = match &call {
             KeeperCall::Word(_) => true,
             KeeperCall::Leaving(keeper) => *keeper == caller.clone().into(),
-            KeeperCall::WhoHasSaved(_) | KeeperCall::GoOnWithoutTheRest => false,
+            KeeperCall::WhoHasSaved(_)
+            | KeeperCall::GoOnWithoutTheRest
+            | KeeperCall::WhoIsUnseated(_) => false,
         };
         if !(caller.role == Role::Admin || is_a_keepers && is_keeper(caller.role)) {
             return Err(DirectoryError::Forbidden("speak for the keepers".into()));
@@ -102,6 +104,9 @@ impl Core {
             KeeperCall::WhoHasSaved(cursor) => return self.awaited_to_save(cursor).await,
             KeeperCall::GoOnWithoutTheRest => self.give_up_silent_keepers().await?,
             KeeperCall::Leaving(keeper) => self.see_off(&keeper).await?,
+            KeeperCall::WhoIsUnseated(names) => {
+                return Ok(self.machine.read().state.panels().unseated_among(names));
+            }
         }
         Ok(Awaited::new())
     }
@@ -188,8 +193,7 @@ impl Core {
                 _ => Standing::Awaited,
             }
         };
-        let panels = now.state.panels();
-        panels.awaited_to_open(|seat| heard.standing(seat, &panels, &now, judge))
+        heard.panels(&now).awaited_to_open(|keeper| heard.standing(keeper, &now, judge))
     }
 
     async fn write_what_is_due(self: &Arc<Core>) -> Result<(), DirectoryError> {
@@ -215,6 +219,9 @@ impl Core {
             let may_open = (knows_keepers || !self.is_on_probation())
                 && self.awaited_to_open(heard).is_empty();
             return may_open.then_some(Revocation::Opened(era));
+        }
+        if heard.is_a_succession_in_doubt(&now) {
+            return None;
         }
         let next = now.state.panels().step_towards(heard.wanted(&now))?;
         let is_first = next.number == 1;

@@ -21,6 +21,12 @@ impl State {
         self.revocations.panels()
     }
 
+    /// Two keys that have had a seat each in one panel are two nodes, whatever their names.
+    pub(crate) fn have_sat_together(&self, one: &Keeper, other: &Keeper) -> bool {
+        let mut ever = self.revocations.all_panels().flat_map(|(_, panels)| panels);
+        ever.any(|panel| panel.contains(one) && panel.contains(other))
+    }
+
     pub(crate) fn has_opened(&self) -> bool {
         self.holds(&Revocation::Opened(self.eras.current))
     }

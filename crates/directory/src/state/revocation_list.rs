@@ -1,12 +1,12 @@
 //! The revocations in the order in which they were made, with an index by what they say.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::keepers::Panels;
+use crate::keepers::{Panel, Panels};
 use crate::revocation::{expiry_of, in_force, level_of};
 use crate::{Exclusion, Loss, LossMark, Revocation, Stamp};
 
@@ -62,20 +62,21 @@ impl RevocationList {
         level_of(&self.revisions)
     }
 
+    /// With their numbers, the highest first.
+    pub fn all_panels(&self) -> impl Iterator<Item = (u64, &BTreeSet<Panel>)> {
+        let numbered = |number| Revocation::from(Panels { number, ..Panels::default() });
+        let records = self.revisions.range(numbered(0)..numbered(u64::MAX)).rev();
+        records.filter_map(|(record, _)| match record {
+            Revocation::Panels(number, all) => Some((*number, all)),
+            _ => None,
+        })
+    }
+
     /// Two histories may each have given the highest number to other panels. Then all of them count.
     pub fn panels(&self) -> Panels {
-        let numbered = |number| Revocation::from(Panels { number, ..Panels::default() });
-        let mut latest = Panels::default();
-        for (record, _) in self.revisions.range(numbered(0)..numbered(u64::MAX)).rev() {
-            match record {
-                Revocation::Panels(number, all) if *number >= latest.number => {
-                    latest.number = *number;
-                    latest.all.extend(all.iter().cloned());
-                }
-                _ => break,
-            }
-        }
-        latest
+        let number = self.all_panels().next().map_or(0, |(number, _)| number);
+        let latest = self.all_panels().take_while(|(its, _)| *its == number);
+        Panels { number, all: latest.flat_map(|(_, all)| all).cloned().collect() }
     }
 
     pub fn losses_of(&self, lab: LabId) -> Vec<(Loss, LossMark)> {

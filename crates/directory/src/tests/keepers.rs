@@ -305,6 +305,44 @@ async fn a_keeper_with_a_new_certificate_keeps_its_seat() {
 }
 
 #[tokio::test]
+async fn namesakes_with_new_certificates_keep_a_seat_each() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    mesh.certify(Role::Aggregator, "keeper-0");
+    mesh.heal().await;
+    for from in [1, 0] {
+        mesh.stop_keepers(from).await;
+        for keeper in &mut mesh.keepers[from..] {
+            let role = keeper.endpoint.identity().role;
+            keeper.endpoint = mesh.cluster.endpoint(&Identity::node(role, "keeper-0"));
+        }
+        mesh.heal().await;
+        assert!(mesh.revoke(7 + from as u64, FOR_EVER).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_drops_keepers_that_stopped_before_its_time() {
+    let mut mesh = Mesh::start(9, Duration::ZERO).await;
+    mesh.stop_keepers(6).await;
+    mesh.keepers.truncate(6);
+    restart_all(&mut mesh.cluster, None).await;
+    mesh.heal().await;
+    mesh.stop_keepers(3).await;
+    restart_all(&mut mesh.cluster, None).await;
+    persist(|| mesh.admin.roster()).await;
+}
+
+#[tokio::test]
+async fn a_keeper_is_unseated_until_the_panel_has_it() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    let both = BTreeSet::from(["keeper-0", "keeper-1"].map(String::from));
+    let unseated = persist(|| mesh.admin.unseated_among(both.clone())).await;
+    assert_eq!(Vec::from_iter(unseated), ["keeper-1"]);
+    mesh.add_keepers(1).await;
+    assert!(persist(|| mesh.admin.unseated_among(both.clone())).await.is_empty());
+}
+
+#[tokio::test]
 async fn a_power_cut_waits_for_no_keepers_that_have_taken_their_leave() {
     let mut mesh = Mesh::start(11, Duration::ZERO).await;
     let backup = mesh.back_up().await;

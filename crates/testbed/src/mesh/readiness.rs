@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{Coverage, QuerySpectrum, SearchAnswer, SearchRequest, Status};
+use api::{Coverage, NodeRole, QuerySpectrum, SearchAnswer, SearchRequest, Status};
 use bytes::Bytes;
 use directory::Roster;
 use futures::StreamExt;
@@ -91,7 +91,7 @@ impl<'a> Readiness<'a> {
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
-    /// that covers all prefilled deposits.
+    /// that covers all prefilled deposits. In a new mesh, every local keeper must have its seat too.
     pub async fn lack(&mut self) -> Option<Lack> {
         let mut health_checks = Vec::new();
         for node in std::mem::take(&mut self.unheard) {
@@ -111,11 +111,24 @@ impl<'a> Readiness<'a> {
             description: format!("{} nodes are not healthy, as {}", self.unheard.len(), node.name),
             answering: true,
         });
-        lacks.chain(unhealthy).reduce(|first, other| Lack {
+        let lack = lacks.chain(unhealthy).reduce(|first, other| Lack {
             amount: first.amount + other.amount,
             answering: first.answering && other.answering,
             ..first
-        })
+        });
+        if lack.is_some() || self.is_resumed { lack } else { self.lack_of_seats().await }
+    }
+
+    async fn lack_of_seats(&self) -> Option<Lack> {
+        let nodes = self.mesh.file.nodes.iter();
+        let keepers =
+            nodes.filter(|node| matches!(node.role, NodeRole::Gateway | NodeRole::Aggregator));
+        let names = keepers.map(|node| node.name.clone()).collect();
+        let description = match self.mesh.directory().ok()?.unseated_among(names).await {
+            Ok(names) => format!("{} is not yet one of the directory's keepers", names.first()?),
+            Err(error) => error.to_string(),
+        };
+        Some(Lack { amount: 0, description, answering: true })
     }
 
     /// Asks with the first token that works, and gives nothing if none does.

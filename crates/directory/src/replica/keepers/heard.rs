@@ -10,7 +10,7 @@ use crate::storage::Applied;
 const PRESENT_FOR: Duration = Duration::from_secs(5);
 /// So long must a leader have heard others, and not this keeper. No safety rests on it.
 const DROPPED_AFTER: Duration = Duration::from_secs(3600);
-/// Clean stops leave so many seats, or a mesh that is shut down would depend on its last node alone.
+/// The absent leave so many seats, or a mesh that is shut down would depend on its last node alone.
 const FEWEST_SEATS: usize = 6;
 
 #[derive(Clone, Default)]
@@ -19,6 +19,7 @@ pub struct Heard {
     voices: BTreeMap<Keeper, Voice>,
     /// Since when words have come without a pause, as they do only at a leader.
     since: Option<Instant>,
+    latest: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -43,7 +44,7 @@ impl Voice {
 impl Heard {
     pub fn note(&mut self, keeper: Keeper, word: Word) {
         let now = Instant::now();
-        if self.present().next().is_none() {
+        if self.latest.replace(now).is_none_or(|before| now - before >= PRESENT_FOR) {
             self.since = Some(now);
         }
         let new = || Voice { word: word.clone(), first: now, last: now, took_leave: None };
@@ -68,28 +69,61 @@ impl Heard {
         self.voices.iter().filter(|(_, voice)| voice.is_present())
     }
 
-    /// The key that speaks for a seat, and that is never one for two. A node may have been certified
-    /// again, so it is the latest of the seat's name, unless that name has several seats.
-    fn holder<'a>(&'a self, seat: &'a Keeper, panels: &Panels, now: &Applied) -> &'a Keeper {
-        if panels.is_name_shared(seat) {
-            return seat;
-        }
-        let namesakes = self.voices.range(seat.namesakes());
-        let valid = namesakes.filter(|(key, _)| !now.state.has_revoked_keeper(key));
-        valid.max_by_key(|(_, voice)| voice.last).map_or(seat, |(key, _)| key)
+    fn last_heard(&self, keeper: &Keeper) -> Option<Instant> {
+        self.voices.get(keeper).map(|voice| voice.last)
     }
 
-    /// `judge` is given the holder's word in the present era, if there is one.
+    /// The other valid keys of this one's name that may be the same node, certified again.
+    fn successors<'a>(
+        &'a self,
+        keeper: &'a Keeper,
+        now: &'a Applied,
+    ) -> impl Iterator<Item = (&'a Keeper, &'a Voice)> {
+        self.voices.range(keeper.namesakes()).filter(move |(key, _)| {
+            *key != keeper
+                && !now.state.has_revoked_keeper(key)
+                && !now.state.have_sat_together(key, keeper)
+        })
+    }
+
+    /// Whether a new key has spoken, and a namesake has since neither spoken nor been missed. A panel
+    /// that was made now could seat a node twice.
+    pub fn is_a_succession_in_doubt(&self, now: &Applied) -> bool {
+        let is_in_doubt = |seat: &Keeper| {
+            !self.is_absent(seat)
+                && self.successors(seat, now).any(|(_, it)| Some(it.first) > self.last_heard(seat))
+        };
+        now.state.panels().all.iter().flatten().any(is_in_doubt)
+    }
+
+    /// The panels in force, with each seat given to the key that speaks for it. That is a successor
+    /// if one has spoken since. It takes the seat that has been silent longest, and never two.
+    pub fn panels(&self, now: &Applied) -> Panels {
+        let as_held = |panel: &Panel| {
+            let (mut seats, mut holders) = (Vec::from_iter(panel), Panel::new());
+            seats.sort_by_key(|seat| self.last_heard(seat));
+            for seat in seats {
+                let own = self.last_heard(seat).filter(|_| !now.state.has_revoked_keeper(seat));
+                let heir = (self.successors(seat, now))
+                    .filter(|(key, voice)| Some(voice.last) > own && !holders.contains(key))
+                    .max_by_key(|(_, voice)| voice.last);
+                holders.insert(heir.map_or(seat, |(key, _)| key).clone());
+            }
+            holders
+        };
+        let Panels { number, all } = now.state.panels();
+        Panels { number, all: all.iter().map(as_held).collect() }
+    }
+
+    /// `judge` is given the keeper's word in the present era, if there is one.
     pub fn standing(
         &self,
-        seat: &Keeper,
-        panels: &Panels,
+        keeper: &Keeper,
         now: &Applied,
         judge: impl Fn(&Word) -> Standing,
     ) -> Standing {
-        let holder = self.holder(seat, panels, now);
-        match self.voices.get(holder).filter(|it| it.word.era == now.state.cursor().era) {
-            _ if now.state.has_revoked_keeper(holder) => Standing::Spent,
+        match self.voices.get(keeper).filter(|it| it.word.era == now.state.cursor().era) {
+            _ if now.state.has_revoked_keeper(keeper) => Standing::Spent,
             Some(voice) => judge(&voice.word),
             None => Standing::Awaited,
         }
@@ -101,47 +135,68 @@ impl Heard {
             Some(saved) if saved.era == word.era && saved.revision >= needed => Standing::Counts,
             _ => Standing::Awaited,
         };
-        let panels = now.state.panels();
+        let panels = self.panels(now);
         if panels.all.is_empty() {
             // The first panel is on its way, unless the mesh has no keepers.
             return self.present().map(|(keeper, _)| keeper.name.clone()).collect();
         }
-        panels.awaited_to_save(|seat| self.standing(seat, &panels, now, judge))
+        panels.awaited_to_save(|keeper| self.standing(keeper, now, judge))
     }
 
-    /// Those that are present and can save. Two keys of one name are two nodes if they speak by turns.
-    pub fn able(&self, now: &Applied) -> Panel {
-        let panels = now.state.panels();
-        let is_able = |(keeper, voice): &(&Keeper, &Voice)| {
-            voice.word.saved.is_some()
-                && voice.left().is_none()
+    /// Those that run. Two keys of one name are two nodes if they speak by turns.
+    fn at_work<'a>(&'a self, now: &'a Applied) -> impl Iterator<Item = (&'a Keeper, &'a Voice)> {
+        self.present().filter(move |(keeper, voice)| {
+            voice.left().is_none()
                 && !now.state.has_revoked_keeper(keeper)
-                && self.voices[self.holder(keeper, &panels, now)].first <= voice.last
-        };
-        self.present().filter(is_able).map(|(keeper, _)| keeper.clone()).collect()
+                && self.successors(keeper, now).all(|(_, next)| next.first <= voice.last)
+        })
+    }
+
+    /// Those that run and can save.
+    pub fn able(&self, now: &Applied) -> Panel {
+        let able = self.at_work(now).filter(|(_, voice)| voice.word.saved.is_some());
+        able.map(|(keeper, _)| keeper.clone()).collect()
     }
 
     pub fn wanted(&self, now: &Applied) -> Panel {
-        let (mut wanted, panels) = (self.able(now), now.state.panels());
-        for seat in panels.all.iter().flatten() {
-            let holder = self.holder(seat, &panels, now);
-            let silent_since = self.voices.get(holder).map(|it| it.last).max(self.since);
-            if silent_since.is_none_or(|since| since.elapsed() < DROPPED_AFTER)
-                && !now.state.has_revoked_keeper(holder)
-            {
-                wanted.insert(holder.clone());
-            }
+        let (able, panels) = (self.able(now), self.panels(now));
+        if panels.all.is_empty() && !able.is_empty() {
+            // Or the whole mesh would rest on the one whose disk was quickest.
+            return self.at_work(now).map(|(keeper, _)| keeper.clone()).collect();
         }
-        self.without_those_that_left(wanted)
+        let has_made_way = |keeper: &Keeper| {
+            self.left(keeper).is_some() && able.range(keeper.namesakes()).next().is_some()
+        };
+        let stays = |keeper: &Keeper| {
+            self.silence_of(keeper) < DROPPED_AFTER
+                && !now.state.has_revoked_keeper(keeper)
+                && !has_made_way(keeper)
+        };
+        let seated = panels.all.into_iter().flatten().filter(stays);
+        self.without_the_absent(seated.chain(able.iter().cloned()).collect())
+    }
+
+    /// How long this leader has heard others, and not this keeper.
+    fn silence_of(&self, keeper: &Keeper) -> Duration {
+        let ends = self.latest.zip(self.last_heard(keeper).max(self.since));
+        ends.map_or(Duration::ZERO, |(latest, since)| latest - since)
+    }
+
+    fn left(&self, keeper: &Keeper) -> Option<Instant> {
+        self.voices.get(keeper).and_then(Voice::left)
+    }
+
+    /// A new leader has been told of no stops, so silence counts as well.
+    fn is_absent(&self, keeper: &Keeper) -> bool {
+        self.left(keeper).is_some() || self.silence_of(keeper) >= PRESENT_FOR
     }
 
     /// They go once they are a quarter of it, so that restarts one at a time write no panels.
-    fn without_those_that_left(&self, mut panel: Panel) -> Panel {
-        let left = |keeper: &Keeper| Some((self.voices.get(keeper)?.left()?, keeper.clone()));
-        let mut gone = Vec::from_iter(panel.iter().filter_map(left));
+    fn without_the_absent(&self, mut panel: Panel) -> Panel {
+        let mut gone = Vec::from_iter(panel.iter().filter(|it| self.is_absent(it)).cloned());
         if 4 * gone.len() >= panel.len() {
-            gone.sort();
-            for (_, keeper) in gone.iter().take(panel.len().saturating_sub(FEWEST_SEATS)) {
+            gone.sort_by_key(|it| self.left(it).or(self.last_heard(it)));
+            for keeper in gone.iter().take(panel.len().saturating_sub(FEWEST_SEATS)) {
                 panel.remove(keeper);
             }
         }
