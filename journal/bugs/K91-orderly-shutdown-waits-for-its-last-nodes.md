@@ -10,6 +10,11 @@ Nine of thirteen keepers start again, and cannot open the mesh. After SIGKILL th
 
 Stopped keepers leave the panel, so only the last six to stop have seats.
 
+## Why waiting is right
+
+The last six ran as a mesh of their own, and four of them could have confirmed a removal. The nine cannot know that they did not, so this is a case of [K84](K84-most-keepers-are-lost-together.md).
+It could be narrowed if a panel shrank only after a delay, and only once all who stay had saved that. Any one of them could then vouch that it had not shrunk. We have not built that.
+
 ## Tests
 
 The probe `orderly_shutdown_waits_for_its_last_nodes` is expected to fail, and its control to pass.

@@ -1,6 +1,6 @@
-# K92: A new leader forgets which keepers were stopped cleanly
+# K92: A new leader forgot which keepers were stopped cleanly
 
-An independent tester of the keepers' fixes found it. It is a gap in [the fix of K81](K81-power-cut-waits-for-stopped-gateways.md). It is open.
+An independent tester of the keepers' fixes found it. It is a gap in [the fix of K81](K81-power-cut-waits-for-stopped-gateways.md).
 
 ## How it shows
 
@@ -10,6 +10,15 @@ Replicas restart while gateways are drained. After a power cut, the directory wa
 
 Only the leader's memory has a clean stop, until a quarter of the panel has stopped.
 
+## Fix
+
+A keeper that has been silent for 5 s, while others spoke, counts like one that has taken its leave. Every leader can see that for itself, so nothing more is saved. The panel changes by the usual two steps, and no safety rests on the 5 s.
+
+## Cost
+
+A cut that takes a quarter of a panel of over six keepers now writes four panels.
+
 ## Tests
 
-The probe `new_leader_forgets_clean_stops` is expected to fail, and its control to pass.
+- `a_new_leader_drops_keepers_that_stopped_before_its_time`, in `crates/directory/src/tests/keepers.rs`
+- The probe `new_leader_forgets_clean_stops`

@@ -1,6 +1,6 @@
-# K93: A thin line beside a stopped replica keeps a revoked token working
+# K93: A thin line beside a stopped replica kept a revoked token working
 
-An independent tester of the keepers' fixes found it. It is a gap in [the fix of V9](V9-thin-line-to-one-replica-keeps-a-revoked-token.md). It is open.
+An independent tester of the keepers' fixes found it. It is a gap in [the fix of V9](V9-thin-line-to-one-replica-keeps-a-revoked-token.md).
 
 ## How it shows
 
@@ -10,6 +10,14 @@ At level 15, the line to a gateway's replica is thin, and the next replica is do
 
 A slow read goes only to the next replica too, and never to the third.
 
+## Fix
+
+After 3 s, the read goes to all the other replicas.
+
+## Cost
+
+If the gateway's own line is the thin one, such a page competes there with a copy from each replica.
+
 ## Tests
 
-The probe `thin_line_beside_a_stopped_replica_keeps_a_token` is expected to fail, and its control to pass.
+The probe `thin_line_beside_a_stopped_replica_keeps_a_token`.

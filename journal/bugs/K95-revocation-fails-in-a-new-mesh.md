@@ -1,11 +1,24 @@
-# K95: Revoking a gateway can fail in a mesh that has just begun
+# K95: A new mesh could rest on one keeper
 
-The probe `up_cannot_resume_with_a_revoked_gateway` showed it in one run of three, on busy cores. It is open.
+Two of our own tests showed it on busy cores. It was never released.
 
 ## How it shows
 
-`admin revoke-certificate` of a gateway, just after `up`, did not exit with 0. Its message was not kept. The probe is unchanged, so it can fail again.
+Just after `up`, revoking a gateway did not exit with 0. In a test of custody, both gateways were killed just after the start, and the restored directory never opened.
 
-## Suspected cause
+## Cause
 
-The first panel may hold only the few keepers that had spoken. Revoking one of them could then leave too few to save the removal. That is a guess.
+The first panel had only the keeper whose disk was quickest, and the others came in by further steps. `up` did not wait for those. We have this from reading: neither failure kept its logs.
+
+## Fix
+
+The first panel has every keeper that has spoken, whether or not it has saved anything yet. `up` calls a new mesh ready only once each of its keepers has a seat.
+
+## Cost
+
+`up` makes two more calls, and may wait for two changes of the panel.
+
+## Tests
+
+- `a_keeper_is_unseated_until_the_panel_has_it`, in `crates/directory/src/tests/keepers.rs`
+- The probe `up_cannot_resume_with_a_revoked_gateway`

@@ -20,16 +20,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
-| K90 | [A keeper with a new key can get no seat](K90-new-key-of-a-namesake-gets-no-seat.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
-| K92 | [A new leader forgets which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
-| K93 | [A thin line beside a stopped replica keeps a revoked token working](K93-thin-line-beside-a-stopped-replica-keeps-a-token.md) |
 | S30 | [A restore undoes a removal from an allow-list that was made without the directory](S30-restore-undoes-a-removal-from-an-allow-list.md) |
 | S31 | [A node that has lost a block shows its precursors to the blocked researcher](S31-restored-node-shows-its-bins-to-the-blocked.md) |
 | S33 | [A restore just after the level has risen still forgets a block](S33-block-is-unguarded-after-the-level-rises.md) |
 | S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
-| K95 | [Revoking a gateway can fail in a mesh that has just begun](K95-revocation-fails-in-a-new-mesh.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -487,6 +483,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q12 | [After two restores, `--after` skipped a deposit of a lab that was cut off](Q12-after-trusts-an-unconfirmed-renumbered-lab.md) |
 | K94 | [`admin invite` overwrote an invitation that a restored folder had forgotten](K94-invite-overwrites-a-forgotten-invitation.md) |
 | V12 | [An administrator's command gave up at a replica of a minority](V12-command-gives-up-at-a-minority.md) |
+| K90 | [A keeper with a new key could get no seat](K90-new-key-of-a-namesake-gets-no-seat.md) |
+| K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
+| K93 | [A thin line beside a stopped replica kept a revoked token working](K93-thin-line-beside-a-stopped-replica-keeps-a-token.md) |
+| K95 | [A new mesh could rest on one keeper](K95-revocation-fails-in-a-new-mesh.md) |
+| P52 | [A damaged backup was restored as if it were sound](P52-damaged-backup-is-restored-in-silence.md) |
+| P53 | [A restore lost the contact of every lab that had joined since the backup](P53-restore-loses-a-running-labs-contact.md) |
+| P55 | [Repeating a revocation, as its warning advised, revoked the new key](P55-repeating-to-check-revokes-the-new-key.md) |
+| P56 | [A removal exited with 0 although a gateway had not confirmed it](P56-removal-overlooks-a-silent-gateway.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -34,19 +34,25 @@ pub struct Keeper {
     pub name: String,
     pub serial: u64,
     pub generation: u32,
+    pub is_gateway: bool,
 }
 
 impl From<Identity> for Keeper {
-    fn from(Identity { name, serial, generation, .. }: Identity) -> Keeper {
-        Keeper { name, serial, generation }
+    fn from(Identity { name, serial, generation, role, .. }: Identity) -> Keeper {
+        Keeper { name, serial, generation, is_gateway: role == Role::Gateway }
     }
 }
 
 impl Keeper {
     /// Every key that has this one's name.
     pub(crate) fn namesakes(&self) -> RangeInclusive<Keeper> {
-        let key = |serial, generation| Keeper { name: self.name.clone(), serial, generation };
-        key(0, 0)..=key(u64::MAX, u32::MAX)
+        let key = |serial, generation, is_gateway| Keeper {
+            name: self.name.clone(),
+            serial,
+            generation,
+            is_gateway,
+        };
+        key(0, 0, false)..=key(u64::MAX, u32::MAX, true)
     }
 }
 
@@ -77,6 +83,8 @@ pub enum KeeperCall {
     Leaving(Keeper),
     /// Asks which of these names do not yet count in every quorum.
     WhoIsUnseated(Awaited),
+    /// Asks which gateways with a seat have neither saved the records up to here, nor spoken for so long.
+    SilentGateways(Cursor, Duration),
 }
 
 /// The keepers that a quorum still waits for, by name. It is empty if the quorum is there.
@@ -152,7 +160,12 @@ mod tests {
     use super::*;
 
     fn panel(bits: u32) -> Panel {
-        let keeper = |serial: u64| Keeper { name: serial.to_string(), serial, generation: 0 };
+        let keeper = |serial: u64| Keeper {
+            name: serial.to_string(),
+            serial,
+            generation: 0,
+            is_gateway: true,
+        };
         (0..6).filter(|serial| bits >> serial & 1 == 1).map(keeper).collect()
     }
 

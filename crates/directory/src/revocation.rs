@@ -45,8 +45,8 @@ pub enum Revocation {
     /// The mesh has reached this [level](net::Level), so its nodes can no longer go back to a release
     /// that lacks it.
     Level(u16),
-    /// A lab of this name has joined, so no answer is complete without it.
-    Member(LabId, String),
+    /// A lab of this name and contact has joined, so no answer is complete without it.
+    Member(LabId, String, String),
     /// These panels of [keepers] take the place of all that have a lower number.
     Panels(u64, BTreeSet<Panel>),
     /// Enough keepers have handed over their records in this era.

@@ -142,6 +142,10 @@ enum Task {
     /// Exits with 3 if the retirement is recorded, but nodes that have not heard could still give hits,
     /// or too few nodes have saved it.
     Retire(retire::Retirement),
+    /// Check that every removal which the directory has recorded is confirmed. It changes nothing.
+    ///
+    /// Exits with 3 if a gateway has not confirmed them, or too few nodes have saved them.
+    CheckRemovals,
     /// Move all labs or leaves off an aggregator or a region, so that stopping it costs nothing.
     ///
     /// It goes on draining after a restart, until --undo. Exits with 3 if some nodes are still there.
@@ -208,7 +212,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (task, log, mut act) = (arguments.task, ActLog::in_folder(&path), log::own_act());
     let only_reads = matches!(
         task,
-        Task::Researchers { .. } | Task::Groups { .. } | Task::Log(_) | Task::Metrics(_)
+        Task::Researchers { .. }
+            | Task::Groups { .. }
+            | Task::Log(_)
+            | Task::Metrics(_)
+            | Task::CheckRemovals
     );
     // The registrar logs each lab that it admits.
     let is_act = !only_reads && !matches!(task, Task::Serve { .. });
@@ -350,6 +358,13 @@ async fn carry_out(
             );
         }
         Task::Retire(retirement) => return retirement.run(&folder()?).await,
+        Task::CheckRemovals => {
+            let code = removal::finish(&folder()?, folder()?.era().await?).await?;
+            if code == ExitCode::SUCCESS {
+                println!("Every removal that the directory has recorded is confirmed.");
+            }
+            return Ok(code);
+        }
         Task::Drain(drain) => return drain.run(&folder()?).await,
         Task::RaiseLevel(raise) => raise.run(&folder()?).await?,
         Task::Recover { without_keepers: true, .. } => {

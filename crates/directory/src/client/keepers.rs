@@ -60,7 +60,7 @@ impl DirectoryClient {
         self.ask_of_keepers(KeeperCall::WhoHasSaved(cursor)).await
     }
 
-    async fn ask_of_keepers(&self, call: KeeperCall) -> Result<Awaited, DirectoryError> {
+    pub(super) async fn ask_of_keepers(&self, call: KeeperCall) -> Result<Awaited, DirectoryError> {
         match self.call(Request::Keepers(call)).await? {
             Reply::Awaited(names) => Ok(names),
             _ => Err(out_of_turn()),

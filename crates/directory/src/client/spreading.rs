@@ -8,7 +8,7 @@ use net::{Identity, Role};
 use tokio::time::{Instant, sleep};
 
 use super::{DirectoryClient, out_of_turn};
-use crate::keepers::{self, Awaited, has_restarted};
+use crate::keepers::{self, Awaited, KeeperCall, has_restarted};
 use crate::protocol::{Reply, Request};
 use crate::{Cursor, DirectoryError, Era, LastCheckIn};
 
@@ -58,10 +58,17 @@ impl DirectoryClient {
             let mut check_ins = self.last_check_ins().await;
             check_ins.retain(|seen| !revoked.covers(&seen.node));
             let certified = Vec::from_iter(certified.iter().filter(|node| !revoked.covers(node)));
-            let mut unheard = unheard_among(&certified, &check_ins, retired_at, latest);
+            let (mut keepers, mut silent) = Default::default();
             if roster.level >= keepers::LEVEL {
-                unheard.keepers = self.awaited_to_save(latest).await?;
+                (keepers, silent) = tokio::try_join!(
+                    self.awaited_to_save(latest),
+                    self.ask_of_keepers(KeeperCall::SilentGateways(latest, began.elapsed()))
+                )?;
             }
+            let unheard = Unheard {
+                keepers,
+                ..unheard_among(&certified, &check_ins, silent, retired_at, latest)
+            };
             if unheard.is_settled() {
                 return Ok(unheard);
             }
@@ -107,9 +114,11 @@ impl DirectoryClient {
     }
 }
 
+/// Check-ins go by names and are soon forgotten. The keepers' panel knows each of the `silent_gateways` by its key.
 fn unheard_among(
     certified: &[&Identity],
     check_ins: &[LastCheckIn],
+    silent_gateways: Awaited,
     lab: Option<&str>,
     latest: Cursor,
 ) -> Unheard {
@@ -126,7 +135,9 @@ fn unheard_among(
         }
         (is_any_known && names.is_empty(), names)
     };
-    let (all_gateways, gateways) = unheard(&|node| node.role == Role::Gateway);
+    let (mut all_gateways, mut gateways) = unheard(&|node| node.role == Role::Gateway);
+    all_gateways &= silent_gateways.is_empty();
+    gateways.extend(silent_gateways);
     let (all_lab_nodes, lab_nodes) = unheard(&|node| {
         node.role == Role::Lab
             && node.lab.as_ref().is_some_and(|(_, name)| Some(name.as_str()) == lab)

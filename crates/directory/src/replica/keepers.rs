@@ -65,7 +65,8 @@ impl Core {
             KeeperCall::Leaving(keeper) => *keeper == caller.clone().into(),
             KeeperCall::WhoHasSaved(_)
             | KeeperCall::GoOnWithoutTheRest
-            | KeeperCall::WhoIsUnseated(_) => false,
+            | KeeperCall::WhoIsUnseated(_)
+            | KeeperCall::SilentGateways(..) => false,
         };
         if !(caller.role == Role::Admin || is_a_keepers && is_keeper(caller.role)) {
             return Err(DirectoryError::Forbidden("speak for the keepers".into()));
@@ -104,6 +105,10 @@ impl Core {
             KeeperCall::WhoHasSaved(cursor) => return self.awaited_to_save(cursor).await,
             KeeperCall::GoOnWithoutTheRest => self.give_up_silent_keepers().await?,
             KeeperCall::Leaving(keeper) => self.see_off(&keeper).await?,
+            KeeperCall::SilentGateways(cursor, so_long) => {
+                let heard = self.keepers.heard().clone();
+                return Ok(heard.silent_gateways(cursor.revision, so_long, &self.machine.read()));
+            }
             KeeperCall::WhoIsUnseated(names) => {
                 return Ok(self.machine.read().state.panels().unseated_among(names));
             }

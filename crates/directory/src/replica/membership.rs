@@ -212,8 +212,8 @@ fn describe(action: &Action) -> String {
                             or see `spectramesh admin recover --help`"
             .into(),
         Action::AwaitWholeLog => "the operator, since the best disk's log does not follow its \
-                                  snapshot; restore another backup, or see `spectramesh admin \
-                                  recover --help`"
+                                  snapshot or is damaged; restore another backup, or see \
+                                  `spectramesh admin recover --help`"
             .into(),
         Action::Undecided => "the operator, since the disks hold different histories, from before \
                               and after a restore; empty those from before it"

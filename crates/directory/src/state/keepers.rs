@@ -51,14 +51,15 @@ impl State {
 
     pub(super) fn note_member(&mut self, id: LabId) {
         if self.has_keepers() {
-            self.note(Revocation::Member(id, self.labs[&id].name.clone()));
+            let lab = &self.labs[&id];
+            self.note(Revocation::Member(id, lab.name.clone(), lab.contact.clone()));
         }
     }
 
-    /// A lab that has since got the id or the name keeps it.
-    pub(super) fn recall_member(&mut self, id: LabId, name: String) {
-        if !self.labs.contains_key(&id) {
-            let _ = self.add_lab(NewLab { id, name, contact: String::new() });
+    /// A lab that has since got the id, the name or another contact keeps it.
+    pub(super) fn recall_member(&mut self, id: LabId, name: String, contact: String) {
+        if self.labs.get(&id).is_none_or(|lab| lab.contact.is_empty()) {
+            let _ = self.add_lab(NewLab { id, name, contact });
         }
     }
 }

@@ -164,7 +164,7 @@ impl State {
             Revocation::Renumbered(_) | Revocation::Unplaced(_) => {}
             Revocation::Panels(..) | Revocation::Opened(_) => {}
             Revocation::Level(_) => self.note_members(),
-            Revocation::Member(id, name) => self.recall_member(id, name),
+            Revocation::Member(id, name, contact) => self.recall_member(id, name, contact),
             Revocation::TakenName(_) | Revocation::Expiry(..) | Revocation::Replaced(_) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {

@@ -82,6 +82,11 @@ fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     (checksum(encoded) == *expected).then_some((encoded, rest))
 }
 
+/// The records that are whole, wherever they lie among damaged bytes.
+pub fn records_among<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    (0..bytes.len()).filter_map(|start| take_record(&mut &bytes[start..]))
+}
+
 /// For what is left when a record could not be taken. One that is whole is no damage, and dropping
 /// it could lose what was acknowledged.
 pub fn refuse_unknown_record(unread: &[u8], path: &Path) -> io::Result<()> {
@@ -116,8 +121,12 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
     replace_through(&path.with_extension("draft"), path, bytes)
 }
 
-/// Likewise with a header and these records, of which only one is ever in memory.
-pub fn replace_with_records(path: &Path, records: &[impl Serialize]) -> io::Result<File> {
+/// Likewise with a header and these records, of which only one is ever in memory, and then `tail`.
+pub fn replace_with_records(
+    path: &Path,
+    records: &[impl Serialize],
+    tail: &[u8],
+) -> io::Result<File> {
     write_through(&path.with_extension("draft"), path, |file| {
         let (mut out, mut bytes) = (BufWriter::with_capacity(1 << 18, file), header());
         for record in records {
@@ -126,6 +135,7 @@ pub fn replace_with_records(path: &Path, records: &[impl Serialize]) -> io::Resu
             push_record(&mut bytes, record);
         }
         out.write_all(&bytes)?;
+        out.write_all(tail)?;
         out.flush()
     })
 }

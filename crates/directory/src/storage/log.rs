@@ -43,6 +43,8 @@ struct RaftLogState {
     /// Where a log began that did not follow the snapshot. The file keeps that until there is a new
     /// entry, so that every start finds the gap again.
     dropped: Option<LogId>,
+    /// A damaged record and all after it, if that has later entries. The file keeps this likewise.
+    cut_off: Vec<u8>,
 }
 
 impl RaftLogState {
@@ -51,7 +53,7 @@ impl RaftLogState {
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::Entry(entry) => {
                 self.entries.insert(entry.log_id.index, entry.clone());
-                self.dropped = None;
+                (self.dropped, self.cut_off) = (None, Vec::new());
             }
             Record::TruncateAfter(last) => {
                 self.entries.split_off(&last.map_or(0, |last| last.index + 1));
@@ -78,6 +80,10 @@ impl RaftLogState {
         (self.purged, self.spare) = (snapshot, Spare { after: snapshot, ..Spare::default() });
     }
 
+    fn has_gap(&self) -> bool {
+        self.dropped.is_some() || !self.cut_off.is_empty()
+    }
+
     fn in_file(&self) -> impl DoubleEndedIterator<Item = &Arc<Entry>> {
         self.spare.entries.iter().chain(self.entries.values())
     }
@@ -92,8 +98,8 @@ impl RaftLogState {
 
 struct Job {
     records: Vec<Record>,
-    /// The records replace the file's, and do not follow them.
-    rewrite: bool,
+    /// The records and then these bytes replace the file's, and do not follow them.
+    rewrite: Option<Vec<u8>>,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -120,6 +126,14 @@ impl Log {
         if !unread.is_empty() {
             tracing::warn!(bytes = unread.len(), "dropping the damaged end of the directory's log");
         }
+        // A crash tears only the last write. With a damaged header, nothing has been read.
+        let rest = if bytes.starts_with(&file::header_of(version)) { unread } else { &bytes };
+        let kept = contents.entries.keys().last().copied().max(snapshot.map(|end| end.index));
+        let is_lost = |record| matches!(record, Record::Entry(it) if Some(it.log_id.index) > kept);
+        if file::records_among(rest).any(is_lost) {
+            tracing::error!("the directory's log is damaged before its end");
+            contents.cut_off = rest.to_vec();
+        }
         if contents.purged > snapshot {
             tracing::warn!("the directory's snapshot is lost, and its log is of no use without it");
             contents.dropped = contents.purged;
@@ -140,7 +154,7 @@ impl Log {
             contents.vote = Some(Vote { leader_id, committed: false });
         }
 
-        let file = file::replace_with_records(path, &contents.records())?;
+        let file = file::replace_with_records(path, &contents.records(), &contents.cut_off)?;
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let writer = Writer { path: path.to_owned(), file, _lock: lock };
         std::thread::Builder::new().name("directory-log".into()).spawn(|| writer.run(queue))?;
@@ -153,7 +167,7 @@ impl Log {
 
     /// Whether this disk has lost entries in plain sight, and got none since.
     pub fn was_dropped(&self) -> bool {
-        self.contents().dropped.is_some()
+        self.contents().has_gap()
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -246,7 +260,8 @@ impl Log {
             contents.erase_names(is_erased);
             // Even if no entry changed: the file may hold one that was since overruled.
             let done = Box::new(|result| drop(done.send(result)));
-            slot.send(Job { records: contents.records(), rewrite: true, done });
+            let rewrite = Some(contents.cut_off.clone());
+            slot.send(Job { records: contents.records(), rewrite, done });
         }
         written.await.map_err(|_| writer_stopped())?
     }
@@ -268,11 +283,11 @@ impl Log {
     ) -> io::Result<()> {
         let slot = self.jobs.reserve().await.map_err(|_| writer_stopped())?;
         let mut contents = self.contents();
-        let has_gap = contents.dropped.is_some();
+        let has_gap = contents.has_gap();
         records.iter().for_each(|record| contents.apply(record));
-        let rewrite = has_gap || matches!(records[..], [Record::Purge(_)]);
-        if rewrite {
-            records = contents.records();
+        let mut rewrite = None;
+        if has_gap || matches!(records[..], [Record::Purge(_)]) {
+            (records, rewrite) = (contents.records(), Some(contents.cut_off.clone()));
         }
         slot.send(Job { records, rewrite, done: Box::new(done) });
         Ok(())
@@ -320,8 +335,8 @@ impl Writer {
 
     fn write(&mut self, jobs: &[Job]) -> io::Result<()> {
         for job in jobs {
-            if job.rewrite {
-                self.file = file::replace_with_records(&self.path, &job.records)?;
+            if let Some(tail) = &job.rewrite {
+                self.file = file::replace_with_records(&self.path, &job.records, tail)?;
             } else {
                 self.file.write_all(&encode(&job.records))?;
             }

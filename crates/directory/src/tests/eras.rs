@@ -43,7 +43,7 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
     assert!(news.has_gone_back);
     let revoked = news.revocations.into_iter().map(|sealed| sealed.revocation);
     let level = Revocation::Level(net::WireVersions::SPOKEN.newest);
-    let member = Revocation::Member(new_lab(0).id, new_lab(0).name);
+    let member = Revocation::Member(new_lab(0).id, new_lab(0).name, new_lab(0).contact);
     assert!(revoked.eq([level, member].into_iter().chain((1..=5).map(Revocation::Certificate))));
 }
 

@@ -321,6 +321,30 @@ async fn namesakes_with_new_certificates_keep_a_seat_each() {
 }
 
 #[tokio::test]
+async fn a_gateway_confirms_no_removal_for_its_namesake() {
+    let mut mesh = Mesh::start(3, Duration::ZERO).await;
+    mesh.certify(Role::Gateway, "keeper-0");
+    mesh.heal().await;
+    mesh.stop_keepers(3).await;
+    mesh.revoke(7, FOR_EVER).await;
+    let era = persist(|| mesh.admin.era()).await;
+    let unheard = persist(|| mesh.admin.wait_until_heard(era, None, &[], Duration::ZERO)).await;
+    assert!(!unheard.have_hits_stopped && unheard.gateways.contains("keeper-0"), "{unheard:?}");
+}
+
+#[tokio::test]
+async fn a_lab_that_a_restore_forgot_comes_back_with_its_contact() {
+    let mut mesh = Mesh::start(1, Duration::ZERO).await;
+    let backup = mesh.back_up().await;
+    let lab = NewLab { contact: "hill@example.org".into(), ..new_lab(77) };
+    persist(|| mesh.admin.add_labs(vec![lab.clone()])).await;
+    mesh.heal().await;
+    restart_all(&mut mesh.cluster, Some(&backup)).await;
+    let labs = persist(|| mesh.admin.roster()).await.labs;
+    assert_eq!(labs.iter().find(|it| it.id == lab.id).unwrap().contact, lab.contact);
+}
+
+#[tokio::test]
 async fn a_new_leader_drops_keepers_that_stopped_before_its_time() {
     let mut mesh = Mesh::start(9, Duration::ZERO).await;
     mesh.stop_keepers(6).await;

@@ -41,6 +41,33 @@ async fn a_copy_across_a_snapshot_has_all_that_came_before_it() {
 async fn a_copy_whose_log_is_of_no_use_waits_for_the_operator() {
     let mut cluster = Cluster::start(1, SNAPSHOT_EVERY).await;
     let (backup, _) = copy_across(&cluster, 2).await;
+    waits_for_the_operator(&mut cluster, backup).await;
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
+    persist(|| admin.force_recovery(Vec::new())).await;
+    let number = record(&lab, 999).await;
+    cluster.restart(&[(0, None)]).await;
+    assert_eq!(persist(|| lab.ledger(0)).await.count, number);
+}
+
+#[tokio::test]
+async fn a_copy_whose_log_is_damaged_before_its_end_waits_for_the_operator() {
+    for is_header in [false, true] {
+        let mut cluster = Cluster::start(1, 1000).await;
+        let admin = cluster.admin();
+        persist(|| admin.add_labs(vec![new_lab(0)])).await;
+        let lab = cluster.lab(0);
+        record(&lab, 1).await;
+        let place = if is_header { 0 } else { cluster.copy_disk(0).0["log"].len() };
+        for number in 2..=3 {
+            record(&lab, number).await;
+        }
+        let mut backup = cluster.copy_disk(0);
+        backup.0.get_mut("log").unwrap()[place] ^= 1;
+        waits_for_the_operator(&mut cluster, backup).await;
+    }
+}
+
+async fn waits_for_the_operator(cluster: &mut Cluster, backup: Disk) {
     for disk in [Some(&backup), None] {
         cluster.restart(&[(0, disk)]).await;
         let waits = eventually("it waits or serves", || {
@@ -50,9 +77,4 @@ async fn a_copy_whose_log_is_of_no_use_waits_for_the_operator() {
         });
         assert!(waits.await);
     }
-    let (admin, lab) = (cluster.admin(), cluster.lab(0));
-    persist(|| admin.force_recovery(Vec::new())).await;
-    let number = record(&lab, 999).await;
-    cluster.restart(&[(0, None)]).await;
-    assert_eq!(persist(|| lab.ledger(0)).await.count, number);
 }

@@ -35,8 +35,8 @@ pub fn exit_code(unheard: &Unheard) -> ExitCode {
         eprintln!(
             "warning: too few gateways and aggregators have saved this, so a restore of the \
              directory could undo it. These have not: {}. Each saves it by itself once it is \
-             connected again. Repeat this command to check. If they are revoked or gone for good, \
-             see `spectramesh admin recover --help`.",
+             connected again. Check with `spectramesh admin check-removals`. If they are revoked or \
+             gone for good, see `spectramesh admin recover --help`.",
             listed(&unheard.keepers)
         );
     }
@@ -50,7 +50,7 @@ pub async fn finish(folder: &AdminFolder, era: Era) -> anyhow::Result<ExitCode> 
         eprintln!(
             "warning: this is recorded, but these gateways have not confirmed it, and may go on as \
              before: {}. Each hears by itself once it is connected again. Stop them if you cannot \
-             wait, or repeat this command to check.",
+             wait, or check with `spectramesh admin check-removals`.",
             listed(&unheard.gateways)
         );
     }

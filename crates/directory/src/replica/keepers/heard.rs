@@ -129,18 +129,30 @@ impl Heard {
         }
     }
 
-    pub fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {
+    fn saving(&self, keeper: &Keeper, revision: u64, now: &Applied) -> Standing {
         let needed = now.state.last_record_by(revision);
-        let judge = |word: &Word| match word.saved {
+        self.standing(keeper, now, |word| match word.saved {
             Some(saved) if saved.era == word.era && saved.revision >= needed => Standing::Counts,
             _ => Standing::Awaited,
+        })
+    }
+
+    pub fn silent_gateways(&self, revision: u64, so_long: Duration, now: &Applied) -> Awaited {
+        let is_silent = |keeper: &Keeper| {
+            keeper.is_gateway
+                && self.saving(keeper, revision, now) == Standing::Awaited
+                && self.last_heard(keeper).is_none_or(|last| last.elapsed() > so_long)
         };
+        self.panels(now).all.into_iter().flatten().filter(is_silent).map(|it| it.name).collect()
+    }
+
+    pub fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {
         let panels = self.panels(now);
         if panels.all.is_empty() {
             // The first panel is on its way, unless the mesh has no keepers.
             return self.present().map(|(keeper, _)| keeper.name.clone()).collect();
         }
-        panels.awaited_to_save(|keeper| self.standing(keeper, now, judge))
+        panels.awaited_to_save(|keeper| self.saving(keeper, revision, now))
     }
 
     /// Those that run. Two keys of one name are two nodes if they speak by turns.
