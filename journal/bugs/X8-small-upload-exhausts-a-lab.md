@@ -17,6 +17,7 @@ And [the limit on a statement](X7-looping-database-stops-all-deposits.md) stoppe
 
 `formats/expansion.rs` keeps one account for a file. All that its entries unpack, or read from a database (`sqlite/metered.rs`), is held to the ratio that gzip has, against the file's own bytes.
 A row may have 100,000 cells. A schema may have 1 MiB, which is measured before SQLite parses it.
+The first version missed three ways to spend time without output: a long column that SQLite only passes over, a long key in an index, and mzML's groups of parameters. Now whole rows and groups count, and a key may have 8 KiB.
 
 We first meant to count the peaks of finished entries. A faulty entry has none and costs as much, so the decoders count. SQLite's `hard_heap_limit` was rejected, since it holds for the whole process, and one file could make another fail.
 
@@ -27,4 +28,4 @@ We first meant to count the peaks of finished entries. A faulty entry has none a
 ## Cost
 
 A file beyond these limits is refused. The time of the counting was not measured. An upload may still become 500 times its size, and 64 MiB more.
-SQLite's time to pass over a long column that we do not read is not counted.
+An attribute set of mzSpecLib is not counted each time that it is named, but its few values have 8 KiB at most.

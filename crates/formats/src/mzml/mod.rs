@@ -82,7 +82,7 @@ impl<'a> MzMl<'a> {
         let expansion = self.elements.expansion.clone();
         loop {
             match self.elements.next()? {
-                Step::Open(element) => scan.open_element(&element, &self.groups)?,
+                Step::Open(element) => scan.open_element(&element, &self.groups, &expansion)?,
                 Step::Text(text) => scan.add_text(&text),
                 Step::Close(end) if end.name() == "spectrum" => return Ok(()),
                 Step::Close(end) => scan.close_element(end.name(), &expansion),
@@ -150,7 +150,12 @@ impl Scan {
         self.level.map_or(self.precursors > 0, |level| level == 2.0)
     }
 
-    fn open_element(&mut self, element: &Element<'_>, groups: &Groups) -> Result<(), Fault> {
+    fn open_element(
+        &mut self,
+        element: &Element<'_>,
+        groups: &Groups,
+        expansion: &Expansion,
+    ) -> Result<(), Fault> {
         match element.name() {
             "cvParam" => {
                 let (accession, value) = element.parameter()?;
@@ -164,6 +169,8 @@ impl Scan {
             "referenceableParamGroupRef" => {
                 let group = element.attribute("ref")?.and_then(|id| groups.by_id.get(&*id));
                 for (accession, value) in group.into_iter().flatten() {
+                    expansion
+                        .add_decoded(size_of::<(String, String)>() + accession.len() + value.len());
                     self.add_parameter(accession, value);
                 }
             }

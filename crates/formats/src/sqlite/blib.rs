@@ -70,7 +70,7 @@ pub(super) fn has_other_proteins(database: &Connection, table: &str) -> bool {
 
 fn proteins(database: &Database, id: i64) -> rusqlite::Result<Proteins> {
     let listed =
-        "SELECT accession FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins
+        "SELECT accession, * FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins
          LEFT JOIN Proteins INDEXED BY by_spectrum_Proteins ON Proteins.id = +ProteinId
          WHERE RefSpectraId = ?1 LIMIT 1024";
     let verdict =
@@ -86,7 +86,7 @@ fn peaks(
     plain: Plain,
 ) -> rusqlite::Result<Result<Peaks, Fault>> {
     let arrays =
-        "SELECT peakMZ, peakIntensity FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
+        "SELECT peakMZ, peakIntensity, * FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
          WHERE RefSpectraID = ?1 LIMIT 1";
     let decode = |row: &Row<'_>| {
         let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
@@ -108,7 +108,7 @@ fn peaks(
 
 /// `peptideModSeq` may round a mass to one decimal. This table has it in full.
 fn modifications(database: &Database, id: i64) -> rusqlite::Result<Vec<(i64, String)>> {
-    let listed = "SELECT position, mass FROM Modifications INDEXED BY by_spectrum_Modifications
+    let listed = "SELECT position, mass, * FROM Modifications INDEXED BY by_spectrum_Modifications
          WHERE RefSpectraID = ?1 LIMIT 1024";
     database.rows(listed, [id], |row| Ok((row.get(0)?, peptide::shift(row.get(1)?, 4))))
 }

@@ -15,6 +15,8 @@ pub(super) struct Database {
 impl Database {
     /// What `read` makes of each row of a query. It stops early once the file has expanded too far,
     /// so the result counts only after [`Expansion::check_decoded`].
+    ///
+    /// SQLite also reads the columns that it passes over. So a query for shared rows selects them all.
     pub fn rows<T>(
         &self,
         query: &str,

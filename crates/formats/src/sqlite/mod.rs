@@ -38,6 +38,8 @@ const MAX_SCHEMA_STEPS: i32 = 50_000;
 const MAX_STATEMENT_BYTES: i32 = 64 << 10;
 /// A library's has a few kilobytes. Parsed, it may take 34 times as much.
 const MAX_SCHEMA_BYTES: i32 = 1 << 20;
+/// Longer than any peptide. Every search of an index reads the keys on its way in full.
+const MAX_KEY_BYTES: i32 = 8 << 10;
 /// Enough for the statements that read the schema as text.
 const SHORT_STATEMENT_BYTES: i32 = 200;
 
@@ -129,6 +131,11 @@ impl Library {
             // The file's own are never used, since the check does not compare them with their tables.
             for (table, column) in schema.looked_up {
                 if has(table)? && !blib::has_other_proteins(&database, table) {
+                    if has_long_key(&database, table, column).map_err(unreadable)? {
+                        let excess =
+                            format!("{table} has a key of over {} KiB", MAX_KEY_BYTES >> 10);
+                        return Err(FileError::unreadable(file, Fault::Excess(excess)));
+                    }
                     let index = format!("CREATE INDEX by_spectrum_{table} ON {table} ({column})");
                     database.execute_batch(&index).map_err(unreadable)?;
                     tables.push(*table);
@@ -301,6 +308,11 @@ fn first_damage(database: &Connection, schema: &Schema) -> rusqlite::Result<Opti
         }
     }
     Ok(None)
+}
+
+fn has_long_key(database: &Connection, table: &str, column: &str) -> rusqlite::Result<bool> {
+    let query = format!("SELECT EXISTS (SELECT 1 FROM {table} WHERE octet_length({column}) > ?1)");
+    database.query_row(&query, [MAX_KEY_BYTES], |row| row.get(0))
 }
 
 /// Neither a view nor a virtual table, and without computed columns.

@@ -90,3 +90,31 @@ fn packed_arrays_count_even_if_their_entries_are_faulty() {
         assert_expands_too_far(&packer.write_all(&file).and_then(|()| packer.finish()).unwrap());
     }
 }
+
+#[test]
+fn what_is_passed_over_for_each_entry_counts_too() {
+    let padded = |key: &str, padding: usize| {
+        blib(&format!(
+            "DROP TABLE RefSpectra; DROP TABLE RefSpectraPeaks;
+             CREATE TABLE RefSpectra AS {THOUSAND} SELECT 1 id, 'PEPK' peptideSeq, '' peptideModSeq,
+                 500 precursorMZ, 2 precursorCharge, 1 numPeaks FROM n;
+             CREATE TABLE RefSpectraPeaks AS
+                 SELECT {key} RefSpectraID, zeroblob({padding}), '@@@@@@@@' peakMZ, '@@@@' peakIntensity"
+        ))
+    };
+    assert_eq!(entries(padded("1", 100)).len(), 1000);
+    assert_expands_too_far(&padded("1", 1 << 20));
+    let refusal = read_library(&padded("zeroblob(1 << 20)", 0)[..], "file").err().unwrap();
+    assert!(refusal.to_string().contains("key of over 8 KiB"), "{refusal}");
+}
+
+#[test]
+fn a_group_of_parameters_counts_each_time_that_it_is_named() {
+    let file = format!(
+        r#"<mzML><referenceableParamGroup id="g"><cvParam accession="MS:1000511" value="{}2"/>
+           </referenceableParamGroup><spectrum id="a">{}</spectrum></mzML>"#,
+        "0".repeat(500_000),
+        r#"<referenceableParamGroupRef ref="g"/>"#.repeat(1000)
+    );
+    assert_expands_too_far(file.as_bytes());
+}
