@@ -2,7 +2,6 @@
 
 use super::unimod::{self, Known};
 use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
-use crate::sheet::fold;
 use crate::text::excerpt;
 
 const HYDROGEN: f64 = 1.007_825_032;
@@ -118,11 +117,13 @@ pub(super) fn as_named(text: &str, (site, found): &Placed, residues: &[u8]) -> O
         return Some((*site, Modification::Unknown(text.to_owned())));
     }
     // `Acetyl (Protein N-term)`, or `Acetyl@Any_N-term`.
-    let sites = fold(text.rsplit_once(" (").or(text.rsplit_once('@'))?.1);
-    let kind = ["protein", "peptide", "any"].iter().find_map(|it| sites.strip_prefix(it));
+    let sites =
+        unimod::fold(text.rsplit_once(" (").or(text.rsplit_once('@'))?.1.trim_end_matches(')'));
+    let kind =
+        ["protein", "peptide", "any"].iter().find_map(|it| sites.strip_prefix(it.as_bytes()));
     let terminus = match (kind.unwrap_or(&sites), site.within(residues)) {
-        ("nterm", Place { at_start: true, .. }) => Site::NTerminus,
-        ("cterm", Place { at_end: true, .. }) => Site::CTerminus,
+        (b"nterm", Place { at_start: true, .. }) => Site::NTerminus,
+        (b"cterm", Place { at_end: true, .. }) => Site::CTerminus,
         _ => return None,
     };
     Some((terminus, found.clone()))

@@ -133,7 +133,7 @@ static UNIMOD: LazyLock<Unimod> = LazyLock::new(|| {
 });
 
 /// `TMT_6plex` and `TMT6-plex` are one name.
-fn fold(name: &str) -> Vec<u8> {
+pub(super) fn fold(name: &str) -> Vec<u8> {
     let mut folded = name.as_bytes().to_ascii_lowercase();
     folded.retain(|byte| !b" _-".contains(byte));
     folded
