@@ -74,6 +74,14 @@ export function isOutdated(then, now) {
   });
 }
 
+/**
+ * Whether a lab has joined or deposited between the two.
+ * @param {Coverage} then
+ * @param {Coverage} now
+ */
+export const hasGrown = (then, now) =>
+  Object.entries(now.covered).some(([lab, count]) => !Object.hasOwn(then.missing, lab) && count > (then.covered[lab] ?? -1));
+
 /** @type {Record<string, string>} */
 export const ADVICE = {
   deadline: "The deadline was too short for them. Raise it in the settings.",

@@ -3,7 +3,7 @@
 
 import { checkFilter } from "./corrections.js";
 import { currentCoverage, qValuesOf } from "./gateway.js";
-import { isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
+import { hasGrown, isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { forgetSavedRun, SavedRun } from "./saved-run.js";
 import { batchesOf, searchBatches } from "./searching.js";
 
@@ -62,12 +62,12 @@ export class Run {
     this.isFinished = false;
     for (const result of this.results) result.qValues = undefined;
     const saved = wasFinished ? null : await this.#restore(how);
-    await this.#renew(how);
-    // A batch keeps its earlier answer if that covered more labs.
-    if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), labsOf, how);
+    const now = await this.#renew(how);
+    if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), losesNothing, how);
     else await this.#searchRest(saved, how);
     this.#mayBeCorrected ||= (await this.#checkFilter(how)).corrected.size > 0;
     this.#sumCoverage();
+    if (now) this.coverage.isUneven ||= this.batches.some(({ answer }) => hasGrown(answer.coverage, now));
     const competed = this.results.filter((result) => result.assessment?.winner);
     if (competed.length > 0) {
       const qValues = await qValuesOf(token, competed.map((result) => result.assessment?.winner), signal);
@@ -92,13 +92,13 @@ export class Run {
 
   /**
    * Searches again the batches from before a stop that rest on something which has been taken away or corrected since.
-   * A lab that is only missing keeps its hits.
+   * A lab that is only missing keeps its hits. It returns what the mesh holds, if there are such batches.
    * @param {How} how
    */
   async #renew(how) {
     const { marks, corrected, isInDoubt } = await this.#checkFilter(how);
     [this.#marks, this.#mayBeCorrected] = [marks, isInDoubt];
-    if (this.batches.length === 0) return;
+    if (this.batches.length === 0) return null;
     const now = await currentCoverage(how.token, how.options.deadline_ms, how.signal);
     const outdated = this.batches.filter(({ answer }) => corrected.has(answer) || isOutdated(answer.coverage, now));
     const kept = this.batches.filter((batch) => !outdated.includes(batch)).flatMap(({ answer }) => answer.results);
@@ -106,7 +106,8 @@ export class Run {
     this.unchecked = [...labs].filter((lab) => !Object.hasOwn(now.covered, lab)).sort();
     this.#sumCoverage();
     this.restored = Math.min(this.restored, outdated[0]?.first ?? Infinity);
-    await this.#askAgain(outdated, () => 0, how);
+    await this.#askAgain(outdated, () => true, how);
+    return now;
   }
 
   /** @param {How} how */
@@ -138,10 +139,10 @@ export class Run {
 
   /**
    * @param {Batch[]} batches It is used up.
-   * @param {(earlier: Answer) => number} leastLabs How many labs a new answer must cover to replace that one.
+   * @param {(answer: Answer, earlier: Answer) => boolean} mayReplace
    * @param {How} how
    */
-  async #askAgain(batches, leastLabs, how) {
+  async #askAgain(batches, mayReplace, how) {
     /** @type {Batch[]} The new answers for the first of `batches`. */
     let parts = [];
     await searchBatches(batches.map((batch) => this.source.spectra.slice(batch.first, endOf(batch))), how, (answer) => {
@@ -150,7 +151,7 @@ export class Run {
       const part = { first: last ? endOf(last) : earlier.first, answer };
       parts.push(part);
       if (endOf(part) < endOf(earlier)) return;
-      if (parts.every((each) => labsOf(each.answer) >= leastLabs(earlier.answer))) {
+      if (parts.every((each) => mayReplace(each.answer, earlier.answer))) {
         this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
         for (const each of parts) this.#keep(each);
         this.#sumCoverage();
@@ -197,6 +198,14 @@ const endOf = ({ first, answer }) => first + answer.results.length;
 
 /** @param {Answer} answer */
 const labsOf = (answer) => Object.keys(answer.coverage.covered).length;
+
+/**
+ * Whether it covers as many labs as the earlier one, and among them all that had hits.
+ * @param {Answer} answer
+ * @param {Answer} earlier
+ */
+const losesNothing = (answer, earlier) =>
+  labsOf(answer) >= labsOf(earlier) && earlier.results.every(({ hits }) => hits.every(({ lab }) => Object.hasOwn(answer.coverage.covered, lab)));
 
 /** @param {Answer} answer */
 const unanswered = (answer) => new Error(`No lab answered. ${whyUnanswered(answer)}`);

@@ -109,6 +109,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U34 | [`follow` forgets a rival if its file changes while the rival's lab is down](U34-follow-forgets-rivals-when-a-spectrum-is-added.md) |
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
+| U42 | [A resumed `identify` is complete and even, though it lacks a deposit and a lab](U42-resumed-run-is-complete-without-a-deposit.md) |
+| U43 | [A repeated `identify --require-complete` throws away the matches that it had](U43-repeated-identify-swaps-a-labs-matches-away.md) |
+| U44 | [Asking again on the page swaps one lab's hits for another's](U44-asking-again-swaps-a-labs-hits-away.md) |
+| U45 | [Naming another gateway first erases an unfinished `identify`](U45-other-gateway-wipes-an-unfinished-run.md) |
+| U46 | [Python's `as_of` repeats an identification at another false discovery rate](U46-python-as-of-forgets-the-fdr.md) |
 | K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |
 | P35, P36, P40 | [A sheet undid a revocation, or did not know a revoked name](P35-sheet-lets-a-revoked-researcher-back.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |

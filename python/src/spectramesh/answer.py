@@ -225,6 +225,8 @@ class Answer:
     skipped: Sequence[str]
     #: The options that were given, which `as_of` takes over.
     options: Mapping[str, Any] = field(default_factory=dict, compare=False)
+    #: That of an identification.
+    fdr: float | None = field(default=None, compare=False)
 
     @classmethod
     def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str], options: Mapping[str, Any]) -> Answer:

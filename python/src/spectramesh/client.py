@@ -22,6 +22,7 @@ from .variants import Variants
 
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
+DEFAULT_FDR = 0.01
 RESTORED = "the directory may have been restored since, and have given numbers again"
 
 
@@ -108,7 +109,7 @@ class Client:
         self,
         spectra: Any,
         *,
-        fdr: float = 0.01,
+        fdr: float | None = None,
         precursor_ppm: float | None = None,
         precursor_da: float | None = None,
         isotope_errors: Sequence[int] | None = None,
@@ -127,8 +128,10 @@ class Client:
         The options are those of `search`, but the isotope errors are 0, 1 and 2 by default. Give a
         whole run at once, since the q-values are counted over it. Among a few spectra none can be
         `identified`. A match that is only `confident` is a candidate, and `confident_q_value`
-        estimates how many of those are wrong.
+        estimates how many of those are wrong. `fdr` is that of `as_of` by default, or else 0.01.
         """
+        if fdr is None:
+            fdr = as_of.fdr if isinstance(as_of, Answer) and as_of.fdr else DEFAULT_FDR
         if not 0 < fdr < 1:
             raise ValueError("fdr must lie between 0 and 1; 0.01 is 1%")
         options = {
@@ -148,9 +151,10 @@ class Client:
         if options["isotope_errors"] is None:
             options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
         matches = MatchCollector()
-        return matches.finish(self._search_all("identify", spectra, options, skip_invalid, as_of, after, matches), fdr)
+        answer = self._search_all("identify", spectra, options, skip_invalid, as_of, after, matches)
+        return matches.finish(replace(answer, fdr=fdr), fdr)
 
-    def variants(self, spectra: Any, fasta: str | os.PathLike[str], *, fdr: float = 0.01, **options: Any) -> Variants:
+    def variants(self, spectra: Any, fasta: str | os.PathLike[str], *, fdr: float | None = None, **options: Any) -> Variants:
         """Identifies the spectra, and searches those without a confident match for one substitution or modification.
 
         `fasta` has the known proteins, and stays on this computer. The options are those of `identify`.

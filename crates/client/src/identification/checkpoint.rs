@@ -3,6 +3,8 @@
 //! The first line says which search it is, and each further line is a batch or a check of the filter.
 //! Nothing is synced: a line that a crash tore is dropped, and its batch is searched again.
 
+mod resuming;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
@@ -34,6 +36,12 @@ pub struct Checkpoint {
     /// Those of all hits of this try, which the file does not keep.
     pub sources: Sources,
     filter: FilterWatch,
+    /// The batches that are being asked for again, each with the parts of its new answer so far.
+    repeats: BTreeMap<BatchKey, Vec<(BatchKey, IdentifyAnswer)>>,
+    /// How many of those have kept their earlier answers.
+    pub repeated_in_vain: usize,
+    /// The labs that have joined or deposited since a batch of an earlier try was searched.
+    pub grown_labs: BTreeSet<String>,
 }
 
 /// The batches of earlier lines that are `outdated` no longer count.
@@ -47,12 +55,7 @@ impl Checkpoint {
     pub const FILE_NAME: &str = "unfinished.jsonl";
 
     /// Takes up the folder's checkpoint if it is of the same `search`, and otherwise starts afresh.
-    /// Only the batches that `is_kept` accepts count as done.
-    pub fn open(
-        folder: &Path,
-        search: &serde_json::Value,
-        is_kept: impl Fn(&IdentifyAnswer) -> bool,
-    ) -> io::Result<Checkpoint> {
+    pub fn open(folder: &Path, search: &serde_json::Value) -> io::Result<Checkpoint> {
         let path = folder.join(Self::FILE_NAME);
         let mut file = File::options().read(true).append(true).create(true).open(&path)?;
         // Some network file systems have no locks, which is no reason to stop.
@@ -77,7 +80,7 @@ impl Checkpoint {
             }
             let batch = parse(&line).ok().filter(|_| line.ends_with(b"\n"));
             is_sound = batch.is_some();
-            if let Some((key, answer)) = batch.filter(|(_, answer)| is_kept(answer)) {
+            if let Some((key, answer)) = batch {
                 make_way(&mut lines, &mut sizes, key, &answer);
                 lines.insert(key, end..end + line.len() as u64);
             }
@@ -97,6 +100,9 @@ impl Checkpoint {
             is_removed: false,
             sources: Sources::default(),
             filter,
+            repeats: BTreeMap::new(),
+            repeated_in_vain: 0,
+            grown_labs: BTreeSet::new(),
         };
         checkpoint.filter.resume(checkpoint.most_covered(&[])?);
         Ok(checkpoint)
@@ -130,13 +136,18 @@ impl Checkpoint {
         self.lines.keys().map(|key| (*key, self.sizes[key])).collect()
     }
 
-    /// Of each spectrum's hits, only that of its best match is kept.
+    /// Of each spectrum's hits, only that of its best match is kept. A batch that was
+    /// [asked for again](Self::ask_again) may keep its earlier answer.
     pub fn add(&mut self, key: BatchKey, mut answer: IdentifyAnswer) -> io::Result<()> {
         for (result, assessment) in answer.search.results.iter_mut().zip(&answer.assessments) {
             let best =
                 assessment.target.as_ref().map(|best| result.hits.swap_remove(best.rank - 1));
             result.hits = best.into_iter().collect();
         }
+        self.weigh_repeat(key, answer)?.into_iter().try_for_each(|(key, it)| self.append(key, it))
+    }
+
+    fn append(&mut self, key: BatchKey, answer: IdentifyAnswer) -> io::Result<()> {
         make_way(&mut self.lines, &mut self.sizes, key, &answer);
         let mut line = serde_json::to_vec(&(key, answer.search, answer.assessments))?;
         line.push(b'\n');
@@ -347,7 +358,7 @@ mod tests {
     fn a_torn_batch_is_searched_again_and_another_search_starts_afresh() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(Checkpoint::FILE_NAME);
-        let open = |search: &str| Checkpoint::open(folder.path(), &json!(search), |_| true);
+        let open = |search: &str| Checkpoint::open(folder.path(), &json!(search));
         let mut first = open("run").unwrap();
         first.add((0, 100), answer(1)).unwrap();
         first.add((0, 0), answer(2)).unwrap();
@@ -372,7 +383,7 @@ mod tests {
             IdentifyAnswer { assessments: vec![assessment; size], ..answer(1) }
         };
         let folder = tempfile::tempdir().unwrap();
-        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run")).unwrap();
         let mut first = open();
         for (key, size) in
             [((0, 0), 50), ((0, 50), 50), ((0, 100), 50), ((0, 150), 9), ((1, 70), 5)]
@@ -389,7 +400,7 @@ mod tests {
     #[test]
     fn a_resumed_run_forgets_a_batch_whose_deposits_a_restore_has_lost() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run")).unwrap();
         let mut first = open();
         first.add((0, 0), answer(3)).unwrap();
         first.add((0, 100), answer(1)).unwrap();
@@ -404,7 +415,7 @@ mod tests {
     #[tokio::test]
     async fn a_resumed_run_keeps_the_batches_of_another_era_whose_numbers_hold() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run")).unwrap();
         let mut first = open();
         first.add((0, 0), answer(3)).unwrap();
         first.add((0, 100), answer(2)).unwrap();
@@ -427,7 +438,7 @@ mod tests {
             batch
         };
         let folder = tempfile::tempdir().unwrap();
-        let mut checkpoint = Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let mut checkpoint = Checkpoint::open(folder.path(), &json!("run")).unwrap();
         checkpoint.add((0, 0), omitting(20_000)).unwrap();
         checkpoint.add((0, 100), omitting(20_001)).unwrap();
         let missing = json!({"covered": {}, "missing": {"hill": "stalled"}});
@@ -451,5 +462,29 @@ mod tests {
         assert!(is_outdated(&batch, &retiring(&[1, 2])));
         assert!(is_outdated(&batch, &missing(json!({"hill": "suspended"}))));
         assert!(is_outdated(&batch, &missing(json!({}))));
+    }
+
+    #[test]
+    fn a_batch_that_is_asked_for_again_is_replaced_only_if_no_part_lacks_a_lab_with_its_matches() {
+        let from = |lab: &str, size| -> IdentifyAnswer {
+            let hit = json!({"score": 0.9, "peptide": "PEPK", "charge": 2, "precursor_mz": 235.6,
+                "matched_peaks": 4, "lab": lab, "deposit": 1, "index": 0});
+            let answer = json!({"status": "partial", "coverage": {"covered": {lab: 1}, "missing": {},
+                "stale_members": true}, "results": [{"id": "", "hits": [hit]}],
+                "assessments": vec![json!({"verdict": "no_hit"}); size]});
+            serde_json::from_value(answer).unwrap()
+        };
+        for (first_part, batches) in [("hill", 2), ("dale", 1)] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut checkpoint = Checkpoint::open(folder.path(), &json!("run")).unwrap();
+            checkpoint.append((0, 0), from("hill", 100)).unwrap();
+            checkpoint.ask_again(|_| true).unwrap();
+            checkpoint.add((0, 0), from(first_part, 50)).unwrap();
+            checkpoint.add((0, 50), from("hill", 50)).unwrap();
+            assert_eq!(
+                (checkpoint.done().len(), checkpoint.sizes().values().sum()),
+                (batches, 100u32)
+            );
+        }
     }
 }

@@ -3,6 +3,7 @@
 mod copies;
 mod corrections;
 mod reading;
+mod resumed;
 mod variants;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use api::{Coverage, IdentifyAnswer, SearchRequest};
+use api::{Coverage, SearchRequest};
 use client::identification::{Checkpoint, Identification, Settings};
 use client::{Credentials, Gateways, RunPlan};
 use futures::TryStreamExt;
@@ -195,8 +196,7 @@ fn what_is_searched(
         "readers": spectra::Revision::CURRENT,
         "files": files,
         "options": options,
-        "gateways": credentials.urls,
-        // Labs answer one researcher and decline another.
+        // Labs answer one researcher and decline another. The token also tells the mesh.
         "caller": blake3::derive_key("spectramesh identify caller", credentials.token.as_bytes()),
     }))
 }
@@ -214,15 +214,14 @@ fn identify_into_folder(
     let cannot_write = || format!("cannot write in {}", folder.display());
     let falls_short =
         |coverage: &Coverage| arguments.run.require_complete && !coverage.has_all_wanted();
-    let is_kept =
-        |batch: &IdentifyAnswer| !arguments.restart && !falls_short(&batch.search.coverage);
     if arguments.restart {
-        Checkpoint::open(folder, search, is_kept)
-            .and_then(Checkpoint::remove)
-            .with_context(cannot_write)?;
+        Checkpoint::open(folder, search).and_then(Checkpoint::remove).with_context(cannot_write)?;
     }
-    let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
-    if let done @ 1.. = checkpoint.done().len() {
+    let mut checkpoint = Checkpoint::open(folder, search).with_context(cannot_write)?;
+    checkpoint.ask_again(falls_short).context(UNREADABLE)?;
+    if let done @ 1.. =
+        checkpoint.done().iter().filter(|key| !checkpoint.is_asked_again(key)).count()
+    {
         eprintln!(
             "Resuming: {done} batches were searched before. --restart would search them again."
         );
@@ -257,6 +256,7 @@ fn identify_into_folder(
             "A deposit or a lab was taken away during the search for variants, so it is repeated."
         );
     };
+    resumed::note_gaps(&request, &checkpoint, &mut run);
     corrections::note_doubts(&request, &checkpoint, &mut run);
     if let Some(after) = after {
         let of_variants = run.variants.as_ref().map(|it| &it.summary).filter(|it| it.spectra > 0);
@@ -339,7 +339,7 @@ fn search_files(
     pause: Duration,
 ) -> anyhow::Result<(RunReader, Coverage)> {
     let plan = arguments.run.plan(settings.request.clone());
-    let mut reader = RunReader::new(checkpoint.sizes(), arguments.skip_invalid);
+    let mut reader = RunReader::new(checkpoint, arguments.skip_invalid);
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
     credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
@@ -387,6 +387,7 @@ async fn coverage_now(
         anyhow::Ok(labs.await?.is_empty())
     };
     checkpoint.carry_over(&now, still_holds).await?;
+    checkpoint.note_growth(&now).context(UNREADABLE)?;
     let in_doubt = checkpoint.labs_in_doubt(other, &now).context(UNREADABLE)?;
     gateways.list_retired(&mut now, |lab| in_doubt.contains(lab)).await?;
     // A lab that is missing now lists no retirements, but a batch may have seen them.

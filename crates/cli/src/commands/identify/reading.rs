@@ -6,15 +6,15 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use api::{MAX_IDENTIFY_SPECTRA, QuerySpectrum};
 use client::Batch;
-use client::identification::{BatchKey, Packed, Scan};
+use client::identification::{BatchKey, Checkpoint, Packed, Scan};
 use formats::{NamedSpectrum, QueryReader};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 
 /// The same files always give the same spectra, which is what lets a run be resumed.
 pub struct RunReader {
-    /// The batches that were searched before, and how many spectra each has.
-    done: BTreeMap<BatchKey, u32>,
+    /// The batches that were searched before, each with its count of spectra and whether it is asked for again.
+    earlier: BTreeMap<BatchKey, (u32, bool)>,
     skips_invalid: bool,
     /// Every spectrum, whether its batch was done before or not.
     pub scans: Packed<Scan>,
@@ -22,8 +22,11 @@ pub struct RunReader {
 }
 
 impl RunReader {
-    pub fn new(done: BTreeMap<BatchKey, u32>, skips_invalid: bool) -> RunReader {
-        RunReader { done, skips_invalid, scans: Packed::default(), skipped: 0 }
+    pub fn new(checkpoint: &Checkpoint, skips_invalid: bool) -> RunReader {
+        let sizes = checkpoint.sizes().into_iter();
+        let earlier =
+            sizes.map(|(key, size)| (key, (size, checkpoint.is_asked_again(&key)))).collect();
+        RunReader { earlier, skips_invalid, scans: Packed::default(), skipped: 0 }
     }
 
     /// Sends the spectra that are not done yet. Stops early once nobody takes them.
@@ -51,12 +54,14 @@ impl RunReader {
         Ok(())
     }
 
-    fn is_done(&self, file: usize, number: u32) -> bool {
-        let batch = self.done.range((file, 0)..=(file, number)).next_back();
-        batch.is_some_and(|((_, first), spectra)| number < first + spectra)
+    /// The start of the earlier batch that has this spectrum, and whether that is asked for again.
+    fn earlier_batch(&self, file: usize, number: u32) -> Option<(u32, bool)> {
+        let (&(_, first), &(spectra, is_asked_again)) =
+            self.earlier.range((file, 0)..=(file, number)).next_back()?;
+        (number < first + spectra).then_some((first, is_asked_again))
     }
 
-    /// A batch has no gaps. `before` is how many of the scans are from earlier files.
+    /// A batch ends where an earlier one begins or ends. `before` is how many of the scans are from earlier files.
     fn next_batch(
         &mut self,
         file: usize,
@@ -87,10 +92,12 @@ impl RunReader {
                         precursor_mz: spectrum.precursor_mz,
                         acquisition,
                     });
-                    if !self.is_done(file, number) {
+                    let earlier = self.earlier_batch(file, number);
+                    if earlier.is_none_or(|(_, is_asked_again)| is_asked_again) {
                         batch.push(number, String::new(), QuerySpectrum::new(id, spectrum));
-                    } else if !batch.spectra.is_empty() {
-                        break;
+                        if earlier != self.earlier_batch(file, number + 1) {
+                            break;
+                        }
                     }
                 }
                 Some(Err(problem)) if problem.fatal => bail!(problem),

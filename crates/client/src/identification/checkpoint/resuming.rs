@@ -1,0 +1,76 @@
+//! What a later try does with the batches that lack something, though all that they have still holds.
+
+use std::io;
+
+use api::{Coverage, IdentifyAnswer};
+
+use super::{BatchKey, Checkpoint, parse};
+
+impl Checkpoint {
+    /// Has the batches that fall short searched again. Until then they stay as they are.
+    pub fn ask_again(&mut self, falls_short: impl Fn(&Coverage) -> bool) -> io::Result<()> {
+        let mut repeats = Vec::new();
+        for (key, batch) in self.lines.keys().zip(self.coverages()) {
+            repeats.extend(falls_short(&batch?).then_some((*key, Vec::new())));
+        }
+        self.repeats.extend(repeats);
+        Ok(())
+    }
+
+    /// If so, a new batch must lie wholly within this one or outside it.
+    pub fn is_asked_again(&self, key: &BatchKey) -> bool {
+        self.repeats.contains_key(key)
+    }
+
+    /// The batches to write, now that this one has come. A new answer replaces an earlier one only if
+    /// each of its parts covers as many labs, and among them all members that gave a match.
+    pub(super) fn weigh_repeat(
+        &mut self,
+        key: BatchKey,
+        answer: IdentifyAnswer,
+    ) -> io::Result<Vec<(BatchKey, IdentifyAnswer)>> {
+        self.repeats.retain(|earlier, _| self.lines.contains_key(earlier));
+        let end_of = |earlier: &BatchKey| earlier.1 + self.sizes[earlier];
+        let around = self.repeats.range_mut((key.0, 0)..=key).next_back();
+        let Some((&earlier, parts)) = around.filter(|(earlier, _)| key.1 < end_of(earlier)) else {
+            return Ok(vec![(key, answer)]);
+        };
+        let is_last = key.1 + answer.assessments.len() as u32 >= end_of(&earlier);
+        parts.push((key, answer));
+        if !is_last {
+            return Ok(Vec::new());
+        }
+        let parts = self.repeats.remove(&earlier).expect("it was just found");
+        let earlier = parse(&self.read(&self.lines[&earlier])?)?.1.search;
+        let loses_nothing = |now: &Coverage| {
+            let members = earlier.coverage.covered.keys().filter(|lab| !now.has_taken_out(lab));
+            let mut sources = earlier.results.iter().flat_map(|it| &it.hits).map(|hit| &hit.lab);
+            now.covered.len() >= members.count()
+                && sources.all(|lab| now.covered.contains_key(lab) || now.has_taken_out(lab))
+        };
+        if parts.iter().all(|(_, part)| loses_nothing(&part.search.coverage)) {
+            return Ok(parts);
+        }
+        self.repeated_in_vain += 1;
+        Ok(Vec::new())
+    }
+
+    /// Sets [`Checkpoint::grown_labs`]. No later batch may be left that would show them.
+    pub fn note_growth(&mut self, now: &Coverage) -> io::Result<()> {
+        let mut grown = std::collections::BTreeSet::new();
+        for (place, batch) in self.lines.values().zip(self.coverages()) {
+            let then = batch?;
+            let has_grown = |lab: &&String| match then.covered.get(*lab) {
+                Some(deposits) => now.covered.get(*lab).is_some_and(|now| now > deposits),
+                None => !then.lists(lab),
+            };
+            if place.start < self.resumed_at {
+                grown.extend(
+                    now.covered.keys().chain(now.missing.keys()).filter(has_grown).cloned(),
+                );
+            }
+        }
+        self.grown_labs = grown;
+        Ok(())
+    }
+}
