@@ -110,6 +110,14 @@ Of 120,000 schedules from seed 100,000 on, six failed.
 
 The first two causes were read from traces, and the long run was not repeated after their fixes.
 
+Once retirements and rivals ended a line too, 3 of 24,000 schedules from seed 600,000 on failed. None is mended, and a change of the machine gives these seeds other schedules.
+
+| Seed | By its trace |
+|---|---|
+| 603343 | The lab and the directory both went back, and lost a replacement's receipt. Its file and an abandoned rival's were on the old disk, and the rival won |
+| 604686 | A retired deposit's file stayed, unsearched, when a revival of its barred replacement was withdrawn |
+| 607935 | Two abandoned rivals were both published. A lone node had lost a line of its ledger, which was probably the mark of one |
+
 ## The cost
 
 A withdrawal adds one mark of 32 bytes to each ledger, and so does each repeat of it. A replacement adds two or three. Nodes send each other the whole set when it differs, so their largest frame grew from 48 MB to 144 MB.

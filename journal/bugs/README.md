@@ -675,6 +675,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
+| P50 | [A lab that moved to a new machine lost every context](P50-new-machine-loses-every-context.md) |
+| P51 | [A lab forgot that it lacked contexts](P51-lab-forgets-that-it-lacks-contexts.md) |
 | Z3 | [An abandoned `--replace` erased a later one that had a receipt](Z3-abandoned-replacement-erases-a-later-one.md) |
 | Z4 | [A new node withdrew a revival for which 0.3.0 had given a receipt](Z4-new-node-withdraws-a-revival.md) |
 | Z6 | [Withdrawing a replacement left the first reading searched](Z6-withdrawn-replacement-leaves-the-first-reading.md) |

@@ -185,6 +185,8 @@ async fn join_again(
         }
         submitted => submitted?,
     };
+    let former = files.former_name_keys_path();
+    files.keep_name_key().with_context(|| format!("cannot write {}", former.display()))?;
     net::replace_file(&files.key, &credentials.key, 0o600)?;
     net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
     let names_a_place = !invitation.leaves.is_empty() || invitation.region.is_some();

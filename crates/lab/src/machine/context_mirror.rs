@@ -55,6 +55,10 @@ impl ContextMirror {
         self.read_in.is_some()
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.reading.is_some()
+    }
+
     pub fn write(&mut self, digest: Digest) {
         self.due.insert(digest);
     }

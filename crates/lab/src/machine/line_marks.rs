@@ -43,6 +43,8 @@ pub enum Topic {
     Overrules(Digest),
     /// The deposits whose run stated this start, which still lay in the future.
     Start(i64),
+    /// The versions of this deposit's context that a node has found to be lost.
+    LostContext(Digest),
     /// The [changes of policy](super::policy_marks) that some node has saved.
     PolicyChanged,
     /// Those of them that a curator has given up for lost.
@@ -63,6 +65,7 @@ impl Topic {
             Topic::StandsFor(sources) => (4, sources),
             Topic::Kept(digest) => (5, digest),
             Topic::Overrules(digest) => (6, digest),
+            Topic::LostContext(digest) => (25, digest),
             Topic::PolicyChanged => (17, Digest::default()),
             Topic::PolicyGivenUp => (18, Digest::default()),
             Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),

@@ -39,6 +39,7 @@ mod line_keeper;
 mod line_marks;
 mod lines;
 mod listing;
+mod lost_contexts;
 mod merging;
 mod peers;
 mod policy;
@@ -85,6 +86,7 @@ pub use self::recognition::{Recognised, ToCompare};
 pub use self::refusal::Refusal;
 use self::requests::admission::MAX_UNCOMMITTED;
 use self::requests::{Requests, comparison};
+use self::rounds::Ticket;
 use self::services::Services;
 pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
 pub use self::sync_message::SyncMessage;
@@ -121,6 +123,7 @@ impl LabMachine {
         let (mut ledger, turn) =
             (Ledger::from_facts(boot.facts, boot.is_ledger_whole), Turn::at(now));
         ledger.contexts_mut().held_mut().sign(&boot.author);
+        lost_contexts::recall(&mut ledger);
         let mut services = Services {
             inventory: Inventory::new(ledger, boot.files, boot.index, &turn),
             saver: Default::default(),
@@ -198,7 +201,10 @@ impl LabMachine {
             }
             Event::Read(page) => reconciler.on_read(page, inventory, peers, turn),
             Event::NamesRead(page) => {
-                mirror.on_read(page, inventory.ledger_mut(), reconciler, turn)
+                mirror.on_read(page, inventory.ledger_mut(), reconciler, turn);
+                if !mirror.is_reading() && peers.have_given_contexts(Ticket::FIRST) == Some(true) {
+                    lost_contexts::note(inventory.ledger_mut());
+                }
             }
             Event::ContextsRecorded(outcome) => {
                 mirror.on_written(outcome, inventory.ledger_mut(), reconciler, turn)

@@ -29,15 +29,15 @@ pub type NameKey = [u8; 32];
 /// The keys with which this node encrypts and decrypts the names of deposits.
 pub struct EncryptedNames {
     pub own_key: NameKey,
+    /// Those of the node's earlier private keys. What only they open is encrypted anew.
+    pub former_keys: Vec<NameKey>,
     peers_keys: Mutex<Vec<NameKey>>,
 }
 
 impl EncryptedNames {
     pub fn of_node(private_key_pem: &str) -> EncryptedNames {
-        // Without white space, which an editor or a backup may change.
-        let secret: String = private_key_pem.split_whitespace().collect();
-        let own_key = blake3::derive_key("spectramesh deposit names 1", secret.as_bytes());
-        EncryptedNames { own_key, peers_keys: Mutex::default() }
+        let own_key = net::name_key_of(private_key_pem);
+        EncryptedNames { own_key, former_keys: Vec::new(), peers_keys: Mutex::default() }
     }
 
     pub fn add_peers_key(&self, key: NameKey) {
@@ -53,9 +53,21 @@ impl EncryptedNames {
     }
 
     pub fn open_page(&self, page: DepositPage) -> NamesPage {
-        let contexts = page.deposits.iter().filter_map(|it| self.open_context(it)).collect();
-        let unnamed = page.deposits.iter().filter(|it| self.decrypt(it).is_none());
-        NamesPage { contexts, unnamed: unnamed.map(|it| it.digest).collect(), page }
+        let with_key = |&own_key| EncryptedNames {
+            own_key,
+            former_keys: Vec::new(),
+            peers_keys: Mutex::default(),
+        };
+        let (mut contexts, mut unnamed) = (Vec::new(), Vec::new());
+        for record in &page.deposits {
+            let present = self.open_context(record);
+            let mut former = self.former_keys.iter().filter(|_| present.is_none()).map(with_key);
+            let former = former.find_map(|names| names.open_context(record));
+            let is_due = former.is_some() || self.decrypt(record).is_none();
+            unnamed.extend(is_due.then_some(record.digest));
+            contexts.extend(present.or(former));
+        }
+        NamesPage { contexts, unnamed, page }
     }
 
     /// The record with the name that the directory must be given, if there is one. The directory
@@ -156,6 +168,26 @@ mod tests {
     use directory::{MAX_DEPOSIT_NAME, MAX_SEALED_NAME};
 
     use super::*;
+
+    #[test]
+    fn a_context_outlasts_two_new_keys_and_is_encrypted_anew() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = net::NetConfig::in_dir(folder.path());
+        for key in ["first", "second"] {
+            std::fs::write(&files.key, key).and_then(|()| files.keep_name_key()).unwrap();
+        }
+        let (digest, first) = ([1; 32], EncryptedNames::of_node("first"));
+        let context = DepositContext::decode("mouse").unwrap();
+        let given =
+            VersionedContext { digest, version: ContextVersion { counter: 2, author: 7 }, context };
+        let name = first.with_context(&first.seal(&digest, "a.mgf"), &given);
+        let reading = directory::Reading::of(1);
+        let deposits = vec![RecordedDeposit { number: 1, digest, name, reading }];
+        let former_keys = files.former_name_keys().unwrap();
+        let third = EncryptedNames { former_keys, ..EncryptedNames::of_node("third") };
+        let opened = third.open_page(DepositPage { deposits, ..DepositPage::default() });
+        assert_eq!((opened.contexts, opened.unnamed), (vec![given], vec![digest]));
+    }
 
     #[test]
     fn the_longest_context_fits_and_leaves_the_name_readable() {

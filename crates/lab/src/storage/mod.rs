@@ -74,7 +74,14 @@ impl Storage {
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
         let policy_file = PolicyFile::of(config, certificate, data_dir);
         ledger_file.erase_unfinished_copies();
-        let names = EncryptedNames::of_node(&key);
+        let mut names = EncryptedNames::of_node(&key);
+        match endpoint.config().former_name_keys() {
+            Ok(keys) => names.former_keys = keys,
+            Err(error) => {
+                let path = endpoint.config().former_name_keys_path();
+                tracing::warn!(?path, %error, "cannot read the keys of earlier contexts");
+            }
+        }
         Ok(Storage {
             library,
             names,

@@ -1,4 +1,4 @@
-//! Scenes in which a lab has gone back together with the directory, and its loss is on record.
+//! Scenes in which a lab and the directory have both gone back, and the loss has been noticed.
 
 use spectra::{LabId, Provenance};
 use spectramesh_lab::machine::Event;
@@ -53,5 +53,22 @@ fn a_later_disk_undoes_no_correction_that_follows_an_accepted_loss() {
         let corrected = world.give_first_deposit("human");
         world.start_lab_on(later);
         assert_eq!(world.first_machine().context_of(&digest(1)).unwrap().context, corrected);
+    }
+}
+
+#[test]
+fn a_node_remembers_that_a_context_is_lost_when_the_directory_forgets_it() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 1) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.give_first_deposit("mouse");
+        world.contexts.keys.insert(0, 1);
+        world.start_lab_on(earlier.unwrap());
+        world.go_back(backup, None);
+        world.start_lab();
+        assert!(world.first_machine().lease().contexts_heard.is_none());
+        world.give_first_deposit("human");
+        world.start_lab_on(world.copy_disks());
+        assert!(world.first_machine().lease().contexts_heard.is_some());
     }
 }
