@@ -1,8 +1,9 @@
 //! Scenes in which a replacement turns up after its deposit was withdrawn, retired or replaced.
 
+use context::DepositContext;
 use directory::{Command, LabChange};
 use spectra::{Provenance, ShortDigest, shorten};
-use spectramesh_lab::machine::Request;
+use spectramesh_lab::machine::{ContextOf, Request};
 
 use crate::disk::Disk;
 use crate::files::{describe_as, digest};
@@ -106,5 +107,27 @@ fn an_abandoned_replacement_gives_way_to_one_that_has_its_number() {
         world.find_replacement(digest(3), None);
         assert_eq!(world.published(), if is_recorded { (3, vec![1, 3]) } else { (2, vec![1]) });
         assert!(world.nodes.iter().all(|node| node.disk.files.keys().eq([&digest(2)])));
+    }
+}
+
+#[test]
+fn a_retired_replacement_passes_on_no_context_that_was_corrected_since() {
+    for mut world in worlds() {
+        let give = |world: &mut World, file, context| {
+            let (new, old) = (digest(file), digest(1));
+            let subject = ContextOf::Replacement { new, old, name: shorten(&old), emptied: vec![] };
+            world.mean_to_replace(new);
+            world.request(0, Request::SetContext(subject, context), |_, it| assert!(it.is_ok()));
+            world.run_for(ms(3000));
+        };
+        world.save([1]);
+        (0..2).for_each(|_| give(&mut world, 2, DepositContext::decode("mouse").unwrap()));
+        world.record_replacement(2);
+        world.promises[0].asked_to_retire.insert(digest(2));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        let corrected = world.give_first_deposit("human");
+        give(&mut world, 3, DepositContext::default());
+        assert_eq!(world.first_machine().context_of(&digest(3)).unwrap().context, corrected);
     }
 }

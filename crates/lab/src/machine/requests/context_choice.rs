@@ -92,7 +92,9 @@ pub fn to_outrank(subject: &ContextOf, digest: Digest, inventory: &Inventory) ->
             let own = ledger.number_of(&digest).and_then(|number| ledger.record(number));
             let earlier = own.into_iter().flat_map(|own| inventory.lines().earlier(own));
             let line = earlier.map(|it| it.digest).chain([digest]);
-            line.flat_map(|old| waiting_heirs(old, ledger)).collect()
+            // A replacement that was retired before it took over may still pass its context on.
+            let recorded = line_from(digest, inventory);
+            line.flat_map(|old| waiting_heirs(old, ledger)).chain(recorded).collect()
         }
     };
     others.iter().chain([&digest]).filter_map(|it| contexts.known(it)).max().unwrap_or_default()
