@@ -9,6 +9,8 @@ use spectra::LabId;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+use crate::driver::losses_on_record;
+
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct LossWatch {
@@ -37,7 +39,7 @@ impl LossWatch {
     }
 
     pub async fn on_record(&self) -> Result<Losses, DirectoryError> {
-        on_record(&self.directory, self.lab).await
+        losses_on_record(&self.directory, self.lab).await
     }
 
     /// Returns what has been given up.
@@ -69,14 +71,6 @@ impl LossWatch {
                 self.complaint.send_replace(new);
             }
         }
-    }
-}
-
-/// Asks the directory now. One that will never tell is taken to know of none.
-pub async fn on_record(directory: &DirectoryClient, lab: LabId) -> Result<Losses, DirectoryError> {
-    match directory.recorded_losses(lab).await {
-        Err(error) if !error.is_transient() => Ok(Losses::default()),
-        losses => losses,
     }
 }
 

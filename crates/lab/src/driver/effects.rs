@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::{DirectoryClient, Reading};
+use directory::{DirectoryClient, DirectoryError, Losses, Reading};
 use library::{Digest, Error, Library};
+use spectra::LabId;
 
-use crate::chores::losses;
 use crate::machine::{
     Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit,
     VersionedContext,
@@ -30,7 +30,7 @@ pub trait ProgressSink: Sync {
 }
 
 pub struct Effects {
-    pub lab: spectra::LabId,
+    pub lab: LabId,
     pub storage: Arc<Storage>,
     pub directory: DirectoryClient,
     pub peers: Vec<Arc<Peer>>,
@@ -53,7 +53,7 @@ impl Effects {
             Action::Read { after, notes_start } => {
                 let reading = async {
                     if notes_start {
-                        let losses = losses::on_record(directory, *lab);
+                        let losses = losses_on_record(directory, *lab);
                         let ((), (era, digests), losses) =
                             tokio::try_join!(directory.note_start(), directory.bars(), losses)?;
                         progress.tell(Event::Bars(era, digests));
@@ -280,6 +280,17 @@ impl Effects {
             }
             progress.index().await;
         }
+    }
+}
+
+/// Asks the directory now. One that will never tell is taken to know of none.
+pub async fn losses_on_record(
+    directory: &DirectoryClient,
+    lab: LabId,
+) -> Result<Losses, DirectoryError> {
+    match directory.recorded_losses(lab).await {
+        Err(error) if !error.is_transient() => Ok(Losses::default()),
+        losses => losses,
     }
 }
 

@@ -16,6 +16,7 @@ use search::{EraId, Lease, Retirements};
 use spectra::HistoryHash;
 use tokio::sync::{oneshot, watch};
 
+pub use self::effects::losses_on_record;
 use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
