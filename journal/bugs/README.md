@@ -496,6 +496,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P53 | [A restore lost the contact of every lab that had joined since the backup](P53-restore-loses-a-running-labs-contact.md) |
 | P55 | [Repeating a revocation, as its warning advised, revoked the new key](P55-repeating-to-check-revokes-the-new-key.md) |
 | P56 | [A removal exited with 0 although a gateway had not confirmed it](P56-removal-overlooks-a-silent-gateway.md) |
+| S41 | [One restart parted a lab's nodes for good, if the line between them was thin](S41-restart-parts-a-lab-on-a-thin-line.md) |
+| S42 | [After a restart of the directory, an old lab on a thin line could not deposit](S42-directory-restart-stops-a-lab-on-a-thin-line.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

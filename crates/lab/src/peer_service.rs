@@ -70,7 +70,7 @@ impl PeerService {
 
     async fn answer(&self, link: &mut PeerLink) -> Result<(), LinkError> {
         let storage = self.driver.storage();
-        match link.receive(IDLE).await? {
+        match link.next_question(IDLE).await? {
             Message::Compare(theirs, name_key, _) => {
                 storage.names.add_peers_key(name_key);
                 // It may wait for the ledger's write.

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,6 +28,9 @@ const MAX_CALLS_SERVED: usize = 256;
 const SILENCE: Duration = Duration::from_secs(3);
 /// A long reply of which nothing more has come for this long has stalled.
 const STALLED: Duration = Duration::from_secs(2);
+/// A request shows its sender no progress. One of over a second on this line is *long*.
+const THINNEST_LINE_BYTES_PER_S: usize = 8 << 10;
+const LONGEST_JOURNEY: Duration = Duration::from_secs(60);
 
 /// Answers the peer's calls concurrently, until it hangs up or sends something malformed.
 /// A call that has begun runs to its end, whatever becomes of the connection.
@@ -96,6 +100,8 @@ struct Dialer {
     service: Service,
     max_frame: usize,
     state: tokio::sync::Mutex<DialState>,
+    /// The last long request had no quick reply.
+    may_be_thin: AtomicBool,
 }
 
 #[derive(Default)]
@@ -124,6 +130,7 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
             service,
             max_frame,
             state: Default::default(),
+            may_be_thin: AtomicBool::new(false),
         };
         Self { dialer: Arc::new(dialer), messages: PhantomData }
     }
@@ -143,8 +150,8 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         Ok(self.exchange(request, limit, Duration::ZERO).await?.1)
     }
 
-    /// Like [`Client::call`], but it goes on past `limit` while a long reply keeps coming. That may
-    /// be another call's, behind which this one's has to wait.
+    /// Like [`Client::call`], but it goes on past `limit` while a long reply keeps coming, or while
+    /// a long request may be crossing a thin line. Either may be that of another call, ahead of this one.
     pub async fn call_patiently(&self, request: &Request, limit: Duration) -> Result<Reply> {
         Ok(self.exchange(request, limit, STALLED).await?.1)
     }
@@ -169,9 +176,19 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         let deadline = tokio::time::Instant::now() + limit;
         let channel = tokio::time::timeout_at(deadline, self.dialer.channel()).await;
         let channel = channel.map_err(|_| NetError::TimedOut)??;
+        let (began, (request, reply)) = (Instant::now(), channel.prepare(request));
+        let is_long = !grace.is_zero() && request.len() > THINNEST_LINE_BYTES_PER_S;
+        // The first gets no more time, so that a peer which has stalled is given up as soon as ever.
+        if is_long && self.dialer.may_be_thin.swap(true, Relaxed) {
+            channel.allow_time_for(request.len());
+        }
+        let exchange = async {
+            channel.sender.send(request).await.map_err(|_| NetError::Closed)?;
+            reply.await.map_err(|_| NetError::Closed)
+        };
         let frame = tokio::select! {
             biased;
-            frame = channel.exchange(request) => frame,
+            frame = exchange => frame?,
             () = channel.overdue(deadline, grace) => {
                 if channel.close_if_silent() {
                     self.dialer.endpoint.note_silent_link();
@@ -179,7 +196,10 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
                 return Err(NetError::TimedOut);
             }
         };
-        let (_, reply): (u64, Reply) = decode(&frame?)?;
+        if is_long && began.elapsed() < STALLED / 2 {
+            self.dialer.may_be_thin.store(false, Relaxed);
+        }
+        let (_, reply): (u64, Reply) = decode(&frame)?;
         Ok((channel, reply))
     }
 }
@@ -233,10 +253,15 @@ struct Calls {
     /// When the first request since the last reply was sent, or a part of a reply came after that.
     silent_since: Option<Instant>,
     last_part: Option<tokio::time::Instant>,
+    /// By then the long requests so far have crossed even the thinnest line.
+    sent_by: Option<tokio::time::Instant>,
+    /// A reply to this call or a later one shows that they have.
+    last_long: u64,
 }
 
 impl Channel {
-    async fn exchange(&self, request: &impl Serialize) -> Result<Bytes> {
+    /// The request's frame, and where its reply will come.
+    fn prepare(&self, request: &impl Serialize) -> (Bytes, oneshot::Receiver<Bytes>) {
         let (reply_to, reply) = oneshot::channel();
         let number = {
             let mut calls = self.calls.lock();
@@ -247,14 +272,22 @@ impl Channel {
             calls.waiting.insert(number, reply_to);
             number
         };
-        self.sender.send(encode(number, request)).await.map_err(|_| NetError::Closed)?;
-        reply.await.map_err(|_| NetError::Closed)
+        (encode(number, request), reply)
+    }
+
+    fn allow_time_for(&self, bytes: usize) {
+        let (mut calls, now) = (self.calls.lock(), tokio::time::Instant::now());
+        let journey = Duration::from_secs(bytes.div_ceil(THINNEST_LINE_BYTES_PER_S) as u64);
+        let start = calls.sent_by.map_or(now, |earlier| earlier.max(now));
+        calls.sent_by = Some((start + journey).min(now + LONGEST_JOURNEY));
+        calls.last_long = calls.last_number;
     }
 
     async fn overdue(&self, mut deadline: tokio::time::Instant, grace: Duration) {
         loop {
             tokio::time::sleep_until(deadline).await;
-            match self.calls.lock().last_part {
+            let calls = self.calls.lock();
+            match calls.last_part.max(calls.sent_by) {
                 Some(came) if came.elapsed() < grace => deadline = came + grace,
                 _ => return,
             }
@@ -263,8 +296,10 @@ impl Channel {
 
     /// Says whether it was.
     fn close_if_silent(&self) -> bool {
-        let is_silent =
-            self.calls.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE);
+        let calls = self.calls.lock();
+        let is_silent = calls.silent_since.is_some_and(|since| since.elapsed() >= SILENCE)
+            && calls.sent_by < Some(tokio::time::Instant::now());
+        drop(calls);
         if is_silent {
             self.sender.close();
         }
@@ -290,6 +325,9 @@ async fn route_replies(mut receiver: FrameReceiver, sender: FrameSender, calls: 
         calls.silent_since = None;
         if let Some(caller) = calls.waiting.remove(&number) {
             let _ = caller.send(frame);
+        }
+        if number >= calls.last_long {
+            calls.sent_by = None;
         }
     }
     // In this order, so that a call registered after the clearing fails to send.

@@ -65,13 +65,24 @@ pub async fn relay(
 
 /// Returns an address that leads to `target`, whose replies come no faster than this.
 pub async fn thin_line(target: String, bytes_per_second: u64) -> String {
+    line(target, [0, bytes_per_second]).await
+}
+
+/// Likewise for the requests.
+pub async fn thin_uplink(target: String, bytes_per_second: u64) -> String {
+    line(target, [bytes_per_second, 0]).await
+}
+
+/// The rates are those there and back, and zero is no limit.
+async fn line(target: String, rates: [u64; 2]) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((near, _)) = listener.accept().await {
             let target = target.clone();
-            let back = Inlet { bytes_per_second: bytes_per_second.into(), ..Inlet::default() };
-            tokio::spawn(async move { forward(near, &target, &Inlet::default(), &back).await });
+            let [there, back] =
+                rates.map(|it| Inlet { bytes_per_second: it.into(), ..Inlet::default() });
+            tokio::spawn(async move { forward(near, &target, &there, &back).await });
         }
     });
     address

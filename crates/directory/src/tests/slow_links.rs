@@ -3,7 +3,7 @@
 use net::{Identity, Role, rpc};
 
 use super::cluster::*;
-use super::relay::thin_line;
+use super::relay::{thin_line, thin_uplink};
 use crate::protocol::{MAX_MEMBER_REQUEST, Reply, Request, Response};
 use crate::*;
 
@@ -69,6 +69,17 @@ async fn a_reply_that_keeps_coming_is_not_given_up() {
         never = impatient => never,
     };
     assert_eq!(tokens_in(page).count(), 5000);
+}
+
+#[tokio::test]
+async fn a_long_request_gets_the_time_to_cross_a_thin_line() {
+    let cluster = Cluster::start(1, 1000).await;
+    let admin = cluster.admin();
+    persist(|| admin.add_labs(vec![new_lab(0)])).await;
+    let line = thin_uplink(cluster.addresses[0].clone(), 12_000).await;
+    let lab = DirectoryClient::new(cluster.endpoint(&lab_identity(0)), vec![line]);
+    let digests = Vec::from_iter((0..1500).map(|seed| deposit(seed).digest));
+    assert!(persist(|| lab.bar(&digests)).await);
 }
 
 #[tokio::test]

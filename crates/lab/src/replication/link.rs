@@ -125,9 +125,21 @@ impl PeerLink {
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)
     }
 
+    /// The peer has queued a long question long before its end arrives, and is kept waiting meanwhile.
+    pub async fn next_question(&mut self, time_limit: Duration) -> Result<Message, LinkError> {
+        let (PeerLink { sender, receiver, .. }, mut spoke_at) = (self, Instant::now());
+        let keep_waiting = || {
+            if spoke_at.elapsed() >= TIMEOUT / 6 {
+                spoke_at = Instant::now();
+                let _ = sender.try_send(Message::Working.encode());
+            }
+        };
+        receive(receiver, time_limit, keep_waiting).await
+    }
+
     /// The next message other than `Working`.
     pub async fn receive(&mut self, time_limit: Duration) -> Result<Message, LinkError> {
-        receive(&mut self.receiver, time_limit).await
+        receive(&mut self.receiver, time_limit, || ()).await
     }
 
     pub async fn request(&mut self, question: Message) -> Result<Message, LinkError> {
@@ -170,7 +182,7 @@ impl PeerLink {
                 let message = match first.take() {
                     Some(message) => message,
                     // `Working` does not extend this, or a disk that hangs would hold the node up.
-                    None => timeout(CHUNK_TIMEOUT, receive(receiver, CHUNK_TIMEOUT))
+                    None => timeout(CHUNK_TIMEOUT, receive(receiver, CHUNK_TIMEOUT, || ()))
                         .await
                         .map_err(|_| LinkError::Silent)??,
                 };
@@ -191,24 +203,21 @@ impl PeerLink {
     }
 }
 
-/// `time_limit` is for silence. A frame that keeps coming has as long as any chunk.
-async fn receive(receiver: &mut FrameReceiver, time_limit: Duration) -> Result<Message, LinkError> {
-    let mut frame_began = None;
+/// `time_limit` is for silence. A frame that keeps coming is not given up, since it would only come again.
+async fn receive(
+    receiver: &mut FrameReceiver,
+    time_limit: Duration,
+    mut on_part: impl FnMut(),
+) -> Result<Message, LinkError> {
     loop {
         let received = timeout(time_limit, receiver.next_or_part()).await;
         let received = received.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
         match received.ok_or_else(|| LinkError::connection("it was closed"))? {
             Received::Frame(frame) => match Message::decode(&frame)? {
-                Message::Working => frame_began = None,
+                Message::Working => {}
                 message => return Ok(message),
             },
-            Received::Part => {
-                if frame_began.get_or_insert_with(Instant::now).elapsed()
-                    > CHUNK_TIMEOUT.max(time_limit)
-                {
-                    return Err(LinkError::Silent);
-                }
-            }
+            Received::Part => on_part(),
         }
     }
 }
