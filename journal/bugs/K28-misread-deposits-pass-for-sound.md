@@ -13,12 +13,13 @@ A number never changes its entries, and a lab does not keep the run and the tabl
 
 ## Fix
 
+The readers have [revision 4](../readers-between-levels.md#raising-the-revision-after-all), so the deposits of 0.3.0 count as earlier ones too.
 Each node of a lab warns of its live deposits of an earlier revision, and `status` and `lab doctor` print that. It is a warning and no finding, since most such deposits are sound, and a finding would make every upgraded mesh unhealthy.
 `--replace` changes nothing if the files are read as before. The node then notes the deposit in its file `read-alike`, so that the warning ends. The warning needs no level, since reports had a field for it.
 
 ## Tests
 
-`the_warning_names_a_deposit_until_it_has_been_read_alike`, and `misread_deposit_passes_for_sound.py`, which needs the binary of 0.2.0.
+`the_warning_names_a_deposit_until_it_has_been_read_alike`, and `misread_deposit_passes_for_sound.py`, which needs the binary of 0.2.0. `warning_about_030_ends_with_replace.py` needs that of 0.3.0.
 
 ## Cost
 

@@ -18,9 +18,7 @@ impl Revision {
     pub const FIRST: Revision = Revision(1);
     /// That of 0.2.0, the last to record neither a digest of the entries nor a run's sources.
     pub const SECOND: Revision = Revision(2);
-    /// That of 0.4.0.
-    pub const FOURTH: Revision = Revision(4);
-    pub const CURRENT: Revision = Revision(3);
+    pub const CURRENT: Revision = Revision(4);
 
     /// How a lab's warning about the deposits of earlier revisions begins.
     pub const WARNING: &str = "an earlier release may have misread some deposits";

@@ -95,7 +95,7 @@ fn check(set: &str, readings: &[Reading]) {
     }
 
     let (current, found) =
-        (Revision::FOURTH, String::from_iter(readings.iter().map(Reading::line)));
+        (Revision::CURRENT, String::from_iter(readings.iter().map(Reading::line)));
     if std::env::var_os("UPDATE_READINGS").is_some() {
         let changelog = fs::read_to_string(format!("{ROOT}/../../CHANGELOG.md")).unwrap();
         let unreleased = changelog.split("\n## ").find(|part| part.starts_with("Unreleased"));
