@@ -5,7 +5,9 @@ import gzip
 import http.server
 import itertools
 import json
+import os
 import random
+import re
 import subprocess
 import threading
 import urllib.request
@@ -29,6 +31,12 @@ def spectrum(peptide, cosine=1.0):
     return {"precursor_mz": mass.fast_mass(peptide, charge=2), "mz": [*mz, 151.5], "intensity": [1] * len(mz) + [len(mz) * (cosine**-2 - 1)]}
 
 
+def measured(peptide, turn):
+    """With a cosine of about 0.9, and another for each turn, so that none is a copy."""
+    plain = spectrum(peptide, 0.95)
+    return plain | {"mz": [*plain["mz"], 152.5], "intensity": [*plain["intensity"], max(plain["intensity"]) * ((55 + turn) / 255) ** 2]}
+
+
 def with_this_decoy(decoy):
     precursor = decoy["precursor_mz"] - DECOY_SHIFT / 2
     return decoy | {"precursor_mz": precursor, "mz": [mz - DECOY_SHIFT * (mz > precursor) for mz in decoy["mz"]]}
@@ -41,7 +49,7 @@ def study(tmp_path_factory):
     peptides = ["".join(chance.choices("ADEFGHLMNPQSTVY", k=11)) + "K" for _ in range(73)]
     files = {
         "library": [(spectrum(it), {"SEQ": it}) for it in peptides],
-        "rich": [(spectrum(it, 0.9), {}) for it in peptides[33:]] * 200,
+        "rich": [(measured(it, turn), {}) for turn in range(200) for it in peptides[33:]],
         "blank": [(spectrum(it, 0.4), {}) for it in peptides[:3]] + [(with_this_decoy(spectrum(it, 0.4)), {}) for it in peptides[3:33]],
     }
     for name, entries in files.items():

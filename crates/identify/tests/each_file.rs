@@ -6,7 +6,8 @@ use spectramesh_identify::{pooled_q_values, q_values};
 fn winners(decoy: bool, margins: impl IntoIterator<Item = f64>) -> Vec<Winner> {
     margins
         .into_iter()
-        .map(|margin| Winner { peptide: margin.to_string(), margin, decoy })
+        .enumerate()
+        .map(|(at, margin)| Winner { peptide: format!("{at} {margin}"), margin, decoy })
         .collect()
 }
 

@@ -139,7 +139,11 @@ fn options_that_hide_rivals_are_refused() {
 
 #[test]
 fn many_spectra_of_few_peptides_identify_no_peptide() {
-    let winner = |n| Winner { peptide: format!("PEP[{}]", n % 5), margin: 0.8, decoy: false };
+    let winner = |n| Winner {
+        peptide: format!("PEP[{}]", n % 5),
+        margin: 0.8 + f64::from(n) / 1e6,
+        decoy: false,
+    };
     let mut winners: Vec<_> = (0..200).map(winner).collect();
     winners[0].margin = 0.29;
     let values = q_values(&winners, 0.01);
@@ -153,8 +157,8 @@ proptest! {
     fn a_q_value_is_the_least_rate_of_any_threshold_that_accepts_it(
         drawn in prop::collection::vec((0..12u8, prop::bool::weighted(0.15)), 0..60),
     ) {
-        let winner = |&(margin, decoy): &(u8, bool)| Winner { peptide: String::new(), margin: margin.into(), decoy };
-        let winners: Vec<_> = drawn.iter().map(winner).collect();
+        let winner = |(at, &(margin, decoy)): (usize, &(u8, bool))| Winner { peptide: at.to_string(), margin: margin.into(), decoy };
+        let winners: Vec<_> = drawn.iter().enumerate().map(winner).collect();
         let above = |floor, decoy| drawn.iter().filter(|each| each.0 >= floor && each.1 == decoy).count() as f64;
         for (&(margin, decoy), values) in drawn.iter().zip(q_values(&winners, 0.01)) {
             let rates = (0..=margin).map(|floor| (2.0 * above(floor, true) + 1.0) / above(floor, false));
@@ -201,7 +205,8 @@ fn warnings(
     count: usize,
     request: &mut SearchRequest,
 ) -> String {
-    let q_values = q_values(&vec![found.winner.clone().unwrap(); count], 0.01);
+    let winner = |at: usize| Winner { peptide: at.to_string(), ..found.winner.clone().unwrap() };
+    let q_values = q_values(&Vec::from_iter((0..count).map(winner)), 0.01);
     file_warnings(vec![(how, found); count], &search_options(request).unwrap()).concat()
         + &rate_warnings(&q_values, 0.01).concat()
 }
