@@ -21,4 +21,4 @@ A digest of the bytes would miss another conversion. To compare whole files woul
 
 ## Cost, and what is left
 
-The start of each file is read twice. Copies within one file, or later in a merged file, are not noticed. Python and the page take one file or list, and do not check it.
+The start of each file is read twice. Copies within one file, or later in a merged file, were [I13](I13-copy-within-a-file-is-identified.md).

@@ -81,7 +81,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
 | L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
-| I13 | [A run that one file has twice passes the 1%](I13-copy-within-a-file-is-identified.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
@@ -142,6 +141,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y3, Y5 | [The rule for short peptides lost true proteins, and gave a host's peptide to a pathogen](Y3-short-pieces-lose-true-proteins.md) |
 | Y8 | [`follow --once` exited with 0 and lacked a match that the mesh still held](Y8-follow-once-drops-a-held-match.md) |
 | Y9 | [The guess of the enzyme lost true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
+| I13 | [A run that one file had twice passed the 1%](I13-copy-within-a-file-is-identified.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

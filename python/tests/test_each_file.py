@@ -112,6 +112,17 @@ def test_a_copy_of_a_run_is_refused_before_the_search(study, tmp_path):
         assert f"{second} begins with the same spectra" in said and not (tmp_path / "out").exists()
 
 
+def test_a_copy_within_a_file_counts_once(study, tmp_path):
+    mesh, folder, _ = study
+    spectra = ["BEGIN IONS" + it for it in (folder / "rich.mgf").read_text().split("BEGIN IONS")[1:71]]
+    (run := tmp_path / "merged.mgf").write_text("".join(spectra * 2))
+    summary = mesh.json("identify", run, "-o", tmp_path, "--deadline-ms", PATIENT, "--require-complete")
+    assert (summary["confident_spectra"], summary["identified_spectra"]) == (140, 0)
+    assert (tmp_path / "psms.pin").read_text().count(":target:") == 70
+    found = spectramesh.Client.from_mesh(mesh.folder).identify(run, deadline_ms=PATIENT)
+    assert [(it.confident, it.identified) for it in found] == [(True, False)] * 140
+
+
 def test_the_command_resumes_no_other_researchers_run(study, tmp_path):
     mesh, folder, _ = study
     (tmp_path / "psms.tsv").mkdir()  # It ends each run after its last batch.

@@ -11,6 +11,7 @@
 //! 5. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
 
 mod competition;
+mod copies;
 mod decoy;
 mod digest;
 mod enzyme;
@@ -27,6 +28,7 @@ mod variant;
 mod warnings;
 
 pub use competition::{assess, assess_batch, assess_prepared, search_options};
+pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
 pub use digest::{digest, digest_for, mark_background};
 pub use formats::CONFIDENT_MARGIN;

@@ -5,11 +5,13 @@ use std::collections::HashMap;
 use api::{QValues, Winner};
 use formats::WRONG_TARGETS_PER_DECOY;
 
-use crate::peptide_key;
+use crate::{Copies, peptide_key};
 
 /// The least margin of a confident match among one file's `winners`, or infinity if it has none.
 pub fn least_margin(winners: &[Winner]) -> f64 {
-    formats::least_confident_margin(winners.iter().map(|it| (it.margin, it.decoy)))
+    let mut copies = Copies::default();
+    let originals = winners.iter().filter(|it| copies.is_first(it));
+    formats::least_confident_margin(originals.map(|it| (it.margin, it.decoy)))
 }
 
 fn are_confident(file: &[Winner]) -> impl Iterator<Item = bool> {
@@ -67,9 +69,12 @@ pub fn pooled_q_values(files: &[impl AsRef<[Winner]>], fdr: f64) -> Vec<QValues>
 fn estimate(winners: &[&Winner]) -> Vec<f64> {
     let mut order: Vec<usize> = (0..winners.len()).collect();
     order.sort_by(|&a, &b| winners[b].margin.total_cmp(&winners[a].margin));
-    let decoys_among = |places: &[usize]| places.iter().filter(|&&at| winners[at].decoy).count();
-    let mut decoys = decoys_among(&order);
-    let mut targets = order.len() - decoys;
+    let mut copies = Copies::default();
+    let is_first = Vec::from_iter(winners.iter().map(|it| copies.is_first(it)));
+    let count = |places: &[usize], decoy: bool| {
+        places.iter().filter(|&&at| winners[at].decoy == decoy && is_first[at]).count()
+    };
+    let (mut decoys, mut targets) = (count(&order, true), count(&order, false));
 
     let (mut q_values, mut least) = (vec![1.0; winners.len()], 1.0_f64);
     for tied in order.chunk_by(|&a, &b| winners[a].margin == winners[b].margin).rev() {
@@ -78,8 +83,8 @@ fn estimate(winners: &[&Winner]) -> Vec<f64> {
         for &target in tied.iter().filter(|&&place| !winners[place].decoy) {
             q_values[target] = least;
         }
-        decoys -= decoys_among(tied);
-        targets -= tied.len() - decoys_among(tied);
+        decoys -= count(tied, true);
+        targets -= count(tied, false);
     }
     q_values
 }

@@ -45,3 +45,19 @@ fn a_spectrum_by_itself_needs_only_the_usual_margin() {
     let is_confident = |margin| q_values(&winners(false, [margin]), 0.01)[0].confident;
     assert_eq!([0.299, 0.3].map(is_confident), [false, true]);
 }
+
+#[test]
+fn a_copy_of_a_run_changes_nothing() {
+    let small = winners(false, (0..70).map(|at| 0.4 + f64::from(at) / 500.0));
+    for run in [small.clone(), [&small[..25], &blank()].concat()] {
+        let twice = q_values(&run, 0.01).repeat(2);
+        assert_eq!(confident_and_identified(&twice)[1], 0);
+        for values in
+            [q_values(&[&run[..], &run].concat(), 0.01), pooled_q_values(&[&run, &run], 0.01)]
+        {
+            let mut believed =
+                values.iter().zip(&twice).filter(|it| it.0.confident || it.1.confident);
+            assert!(believed.all(|(found, wanted)| found == wanted));
+        }
+    }
+}

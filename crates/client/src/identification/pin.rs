@@ -8,7 +8,7 @@ use std::path::{self, PathBuf};
 
 use api::PeptideMatch;
 use formats::{Composition, PinId, run_stem};
-use identify::{DECOY_SHIFT, neutral_mass};
+use identify::{Copies, DECOY_SHIFT, neutral_mass};
 
 use super::{AssessedScan, Identification, Scan};
 use crate::tables::{TableColumn, table};
@@ -28,7 +28,7 @@ fn word(text: &str) -> String {
 }
 
 /// What `deposit` knows each file by: its name, or its whole path if another has that name too.
-fn run_names(files: &[PathBuf]) -> io::Result<Vec<String>> {
+pub(super) fn run_names(files: &[PathBuf]) -> io::Result<Vec<String>> {
     let stems = Vec::from_iter(files.iter().map(|file| run_stem(&file.to_string_lossy())));
     let name = |(file, stem): (&PathBuf, &String)| {
         if stems.iter().filter(|other| *other == stem).count() > 1 {
@@ -39,10 +39,25 @@ fn run_names(files: &[PathBuf]) -> io::Result<Vec<String>> {
     files.iter().zip(&stems).map(name).collect()
 }
 
+/// `names` are the [`run_names`].
+pub(super) fn spec_id(names: &[String], scan: &Scan, title: &str, decoy: bool) -> String {
+    let (run, title) = (names[scan.file].clone(), title.to_owned());
+    PinId { run, file: scan.file + 1, position: scan.position, scan: scan.number, decoy, title }
+        .to_string()
+}
+
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     // Without a decoy to compete with, it would lower the estimated error.
     // A variant, or a match of another mass, has good features, and would be accepted although it is wrong.
-    let competed = run.spectra().filter(|spectrum| spectrum.assessment.winner.is_some());
+    // A copy would count again.
+    let mut copies = Copies::default();
+    let competed = run.spectra().filter(|spectrum| {
+        spectrum
+            .assessment
+            .winner
+            .as_ref()
+            .is_some_and(|winner| copies.is_first_at(spectrum.scan.precursor_mz, winner))
+    });
     let rows = competed.flat_map(|AssessedScan { scan, id, assessment, .. }| {
         let sides = [(assessment.target, false), (assessment.decoy, true)].into_iter();
         sides.filter_map(move |(found, is_decoy)| {
@@ -55,16 +70,8 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     let shift = |row: &Row| if row.is_decoy { DECOY_SHIFT } else { 0.0 };
     let mark = |row: &Row| if row.is_decoy { format!("[-{DECOY_SHIFT}]") } else { String::new() };
     let names = run_names(&run.settings.files)?;
-    let id = |row: &Row| PinId {
-        run: names[row.scan.file].clone(),
-        file: row.scan.file + 1,
-        position: row.scan.position,
-        scan: row.scan.number,
-        decoy: row.is_decoy,
-        title: row.id.to_owned(),
-    };
     let columns: &[TableColumn<Row>] = &[
-        ("SpecId", &|row| id(row).to_string()),
+        ("SpecId", &|row| spec_id(&names, &row.scan, &row.id, row.is_decoy)),
         ("Label", &|row| if row.is_decoy { "-1" } else { "1" }.to_owned()),
         ("ScanNr", &|row| row.scan.number.unwrap_or(row.scan.position + 1).to_string()),
         ("ExpMass", &|row| format!("{:.5}", neutral_mass(row.scan.precursor_mz, row.found.charge))),
