@@ -34,7 +34,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
-| Y10 | [The guess of the enzyme misses a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
@@ -142,6 +141,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y8 | [`follow --once` exited with 0 and lacked a match that the mesh still held](Y8-follow-once-drops-a-held-match.md) |
 | Y9 | [The guess of the enzyme lost true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
 | I13 | [A run that one file had twice passed the 1%](I13-copy-within-a-file-is-identified.md) |
+| Y10 | [The guess of the enzyme missed a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

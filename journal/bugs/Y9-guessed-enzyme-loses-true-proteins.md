@@ -22,4 +22,4 @@ Each file also gets a guess of its own, which counts only for that file's peptid
 
 ## What is left
 
-The enzyme is still a guess, and [Y10](Y10-second-enzyme-in-a-file-is-missed.md) says what it misses.
+The enzyme is still a guess, and [Y10](Y10-second-enzyme-in-a-file-is-missed.md) says what it missed.

@@ -200,6 +200,14 @@ mod tests {
     }
 
     #[test]
+    fn a_background_of_headers_alone_is_refused() {
+        let mut found = digest(&b">V1\nDEFGHIK"[..], false).unwrap();
+        let error = mark_background(&mut found, &b">H1 DEFGHIK\n>H2\n*\n"[..]).unwrap_err();
+        assert!(error.to_string().contains("no residues"));
+        mark_background(&mut found, &b">H1\nDEFGHIK\n>H2\n"[..]).unwrap();
+    }
+
+    #[test]
     fn a_genome_and_a_file_with_too_much_or_nothing_are_refused() {
         let refusal = |text: String| digest(text.as_bytes(), false).unwrap_err().to_string();
         assert!(refusal(format!(">G\n{}", "ACGT".repeat(100))).contains("DNA or RNA"));

@@ -1,39 +1,73 @@
-//! Where the enzyme of a run cuts, as far as its peptides tell.
+//! Where the enzymes of a run cut, as far as its peptides tell.
 
-use crate::trypsin::{follows_a_site, is_tryptic_end};
+use crate::trypsin::{follows_a_site, is_terminus};
 
 /// Fewer peptides say nothing about their enzyme.
 const FEWEST_PEPTIDES: usize = 10;
+/// After and before which residues Glu-C, chymotrypsin, Asp-N and LysargiNase cut.
+const USUAL: [(&str, &str); 4] = [("DE", ""), ("FLWY", ""), ("", "D"), ("", "KR")];
 
-/// The residues at which it cuts. Trypsin's sites always count too.
-#[derive(Default)]
-pub(crate) struct Enzyme {
+/// A piece must have both its ends from one of them.
+pub(crate) struct Enzymes(Vec<Sites>);
+
+/// The residues at which one digest cuts.
+struct Sites {
     after: Vec<u8>,
     before: Vec<u8>,
 }
 
-impl Enzyme {
-    /// Trypsin, if half of the `peptides` end as its do. Otherwise it cuts after each residue that
-    /// ends a tenth of them, and before one that begins half. K and R count together there, as for
-    /// LysargiNase, but each must begin a tenth.
-    pub fn of(peptides: &[&[u8]]) -> Enzyme {
-        let is_one_in = |few: usize, test: &dyn Fn(&[u8]) -> bool| {
-            peptides.iter().filter(|it| !it.is_empty() && test(it)).count() * few >= peptides.len()
-        };
-        if peptides.len() < FEWEST_PEPTIDES || is_one_in(2, &|it| follows_a_site(it, it.len())) {
-            return Enzyme::default();
+impl Enzymes {
+    /// The first digest has the sites of all `peptides`, and trypsin's. The peptides that do not end
+    /// as trypsin's do may be of a second, however few they are beside the rest. If the whole run is
+    /// too small to tell, they may be of any usual enzyme.
+    pub fn of(peptides: &[&[u8]]) -> Enzymes {
+        let is_other = |it: &&[u8]| !it.is_empty() && !follows_a_site(it, it.len());
+        let others = Vec::from_iter(peptides.iter().copied().filter(is_other));
+        let are_strays = others.len() < FEWEST_PEPTIDES && 2 * others.len() <= peptides.len();
+        let mut first = Sites::of(if are_strays { &[] } else { peptides });
+        first.after.extend(b"KR");
+        let mut digests = vec![first, Sites::of(&others)];
+        if peptides.len() < FEWEST_PEPTIDES && !others.is_empty() {
+            let usual = |(after, before): (&str, &str)| Sites {
+                after: after.into(),
+                before: before.into(),
+            };
+            digests.extend(USUAL.map(usual));
         }
+        Enzymes(digests)
+    }
+
+    /// Whether so many `peptides` have shown no site but trypsin's.
+    pub fn are_trypsin_alone(&self, peptides: usize) -> bool {
+        let is_trypsin =
+            |it: &Sites| it.before.is_empty() && it.after.iter().all(|it| b"KR".contains(it));
+        peptides >= FEWEST_PEPTIDES && self.0.iter().all(is_trypsin)
+    }
+
+    /// Whether a peptide can lie between these two counts of the first residues of `chain`.
+    pub fn can_cut(&self, chain: &[u8], ends: [usize; 2]) -> bool {
+        self.0.iter().any(|sites| ends.iter().all(|&at| sites.can_end(chain, at)))
+    }
+}
+
+impl Sites {
+    /// It cuts after each residue that ends a tenth of the `peptides`, and before one that begins
+    /// half. K and R count together there, as for LysargiNase, but each must begin a tenth.
+    fn of(peptides: &[&[u8]]) -> Sites {
+        let is_one_in = |few: usize, test: &dyn Fn(&[u8]) -> bool| {
+            let count = peptides.iter().filter(|it| !it.is_empty() && test(it)).count();
+            peptides.len() >= FEWEST_PEPTIDES && count * few >= peptides.len()
+        };
         let after = (b'A'..=b'Z').filter(|&last| is_one_in(10, &|it| it.ends_with(&[last])));
         let kind = |residue| if residue == b'R' { b'K' } else { residue };
         let before = (b'A'..=b'Z').filter(|&first| {
             is_one_in(2, &|it| kind(it[0]) == kind(first)) && is_one_in(10, &|it| it[0] == first)
         });
-        Enzyme { after: after.collect(), before: before.collect() }
+        Sites { after: after.collect(), before: before.collect() }
     }
 
-    /// Whether a peptide can start or end after the first `at` residues of `chain`.
-    pub fn can_end(&self, chain: &[u8], at: usize) -> bool {
-        is_tryptic_end(chain, at)
+    fn can_end(&self, chain: &[u8], at: usize) -> bool {
+        is_terminus(chain, at)
             || self.after.contains(&chain[at - 1])
             || self.before.contains(&chain[at])
     }

@@ -6,7 +6,7 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
-use crate::enzyme::Enzyme;
+use crate::enzyme::Enzymes;
 
 /// A proteome has many shorter sequences by chance, above all with I and L alike.
 const UNMISTAKABLE_LENGTH: usize = 9;
@@ -93,15 +93,17 @@ impl Proteins {
         let listed: Vec<_> = sequences.iter().collect();
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
         let accepted = listed.iter().filter(|it| *it.1).map(|it| it.0.as_bytes());
-        let enzyme = Enzyme::of(&Vec::from_iter(accepted));
+        let enzymes = Enzymes::of(&Vec::from_iter(accepted));
         let files =
             Vec::from_iter(files.iter().map(|file| {
-                (file, Enzyme::of(&Vec::from_iter(file.iter().map(String::as_bytes))))
+                (file, Enzymes::of(&Vec::from_iter(file.iter().map(String::as_bytes))))
             }));
         let is_cut = |number: usize, chain: &[u8], ends: [usize; 2]| {
-            let cuts = |enzyme: &Enzyme| ends.iter().all(|&at| enzyme.can_end(chain, at));
-            cuts(&enzyme)
-                || files.iter().any(|(file, own)| cuts(own) && file.contains(listed[number].0))
+            let of_its_files = || files.iter().filter(|it| it.0.contains(listed[number].0));
+            let is_tryptic =
+                of_its_files().map(|(file, own)| own.are_trypsin_alone(file.len())).min();
+            of_its_files().any(|it| it.1.can_cut(chain, ends))
+                || is_tryptic != Some(true) && enzymes.can_cut(chain, ends)
         };
         let mut found = Proteins::default();
         read_fasta(fasta, |header, residues| {
@@ -270,6 +272,11 @@ pub(crate) const STOP: u8 = b'*';
 pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
     let not_fasta = || io::Error::other("it is not a FASTA file, which starts with >");
     let (mut header, mut residues) = (None::<String>, Vec::new());
+    let mut has_residues = false;
+    let mut take = |header: &str, residues: &[u8]| {
+        has_residues |= residues.iter().any(|&it| it != STOP);
+        take(header, residues);
+    };
     for line in fasta.split(b'\n') {
         let line = line?;
         for line in line.split(|&byte| byte == b'\r') {
@@ -306,7 +313,7 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
         }
     }
     take(&header.ok_or_else(not_fasta)?, &residues);
-    Ok(())
+    has_residues.then_some(()).ok_or_else(|| io::Error::other("it has headers, but no residues"))
 }
 
 #[cfg(test)]

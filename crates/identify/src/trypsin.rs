@@ -6,5 +6,10 @@ pub(crate) fn follows_a_site(chain: &[u8], at: usize) -> bool {
 
 /// Whether a tryptic peptide can start or end after the first `at` residues of `chain`.
 pub(crate) fn is_tryptic_end(chain: &[u8], at: usize) -> bool {
-    at == 0 || at == chain.len() || follows_a_site(chain, at) || at == 1 && chain[0] == b'M'
+    is_terminus(chain, at) || follows_a_site(chain, at)
+}
+
+/// Whether that takes no enzyme. A first M is often removed.
+pub(crate) fn is_terminus(chain: &[u8], at: usize) -> bool {
+    at == 0 || at == chain.len() || at == 1 && chain[0] == b'M'
 }

@@ -103,5 +103,27 @@ fn a_files_enzyme_counts_for_that_files_peptides_alone() {
     let fasta = ">host\nGEAVVVAEG\n>uncut\nGEWWWWWEG\n".as_bytes();
     let found = Proteins::infer_from_files(fasta, &sequences, &files).unwrap();
     assert_eq!((found.groups.len(), found.accessions_of("AVVVAE")), (1, vec!["host"]));
-    assert!(Proteins::infer(fasta, &sequences).unwrap().groups.is_empty());
+    assert_eq!(Proteins::infer(fasta, &sequences).unwrap().groups.len(), 2, "as one file");
+}
+
+#[test]
+fn a_second_enzyme_counts_among_many_tryptic_peptides_but_lends_them_no_site() {
+    let letters = || "ACFGHLMNPQST".chars();
+    let tryptic = letters().flat_map(|a| letters().map(move |b| format!("{a}TTT{b}K")));
+    let all = Vec::from_iter(tryptic.chain(letters().map(|it| format!("{it}VVV{it}E"))));
+    let fasta = ">host\nGEAVVVAEG\n>uncut\nGEATTTAKG\n";
+    assert_eq!(groups(fasta, &all.join(" ")), ["host[]"]);
+    // Where it ends a tenth of all, both may have cut one sample.
+    assert_eq!(groups(">both\nGETTTTTKG\n", &all[100..].join(" ")), ["both[]"]);
+}
+
+#[test]
+fn in_a_run_too_small_to_tell_any_usual_enzyme_may_have_cut_both_ends() {
+    let fasta = ">gluc\nGEHTFGSLVEG\n>aspn\nGGDTFGSLVADG\n>mixed\nGFHTFGSLVEG\n";
+    assert_eq!(groups(fasta, "HTFGSLVE DTFGSLVA"), ["aspn[]", "gluc[]"]);
+}
+
+#[test]
+fn one_stray_end_among_ten_peptides_is_no_site() {
+    assert!(groups(">uncut\nGPLSELLRG\n", "LSELLR AK CK DK EK FK GK HK MK AAP").is_empty());
 }
