@@ -142,6 +142,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y9 | [The guess of the enzyme lost true proteins](Y9-guessed-enzyme-loses-true-proteins.md) |
 | I13 | [A run that one file had twice passed the 1%](I13-copy-within-a-file-is-identified.md) |
 | Y10 | [The guess of the enzyme missed a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
+| I20, I21, I22, I23 | [An empty background, a pipe, repeated titles and a charge of 2.5 were mishandled](I20-odd-inputs-of-an-identification.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

@@ -123,6 +123,31 @@ def test_a_copy_within_a_file_counts_once(study, tmp_path):
     assert [(it.confident, it.identified) for it in found] == [(True, False)] * 140
 
 
+def test_the_table_of_a_run_whose_titles_repeat_can_be_deposited(study, tmp_path):
+    mesh, folder, _ = study
+    spectra = ["BEGIN IONS" + it for it in (folder / "rich.mgf").read_text().split("BEGIN IONS")[1:121]]
+    (run := tmp_path / "alike.mgf").write_text(re.sub("TITLE=.*", "TITLE=scan", "".join(spectra)))
+    mesh.run("identify", run, "-o", tmp_path, "--deadline-ms", PATIENT, "--require-complete")
+    receipt = mesh.json("deposit", run, "--identifications", tmp_path / "psms.tsv", "--lab", "lab-0000", "--new")
+    mesh.run("withdraw", receipt["deposit"], "--lab", "lab-0000", "--yes")
+    assert receipt["spectra"] == 120
+
+
+def test_a_pipe_is_refused_by_its_name(study, tmp_path):
+    mesh, folder, _ = study
+    os.mkfifo(pipe := tmp_path / "pipe")
+    for arguments in ([pipe], [folder / "blank.mgf", "--variants", "--fasta", pipe]):
+        assert f"{pipe} is a pipe" in mesh.run("identify", *arguments, "-o", tmp_path / "out", status=1).stderr
+
+
+@pytest.mark.parametrize("charge", [2.5, -0.5, float("inf"), [2, 2.5]])
+def test_a_charge_is_never_rounded(study, charge):
+    client, query = spectramesh.Client.from_mesh(study[0].folder), spectrum("LVNELTEFAK")
+    client.identify([query | {"charge": 2.0}], deadline_ms=PATIENT)
+    with pytest.raises(spectramesh.SpectrumError, match="not a whole number"):
+        client.identify([query | {"charge": charge}])
+
+
 def test_the_command_resumes_no_other_researchers_run(study, tmp_path):
     mesh, folder, _ = study
     (tmp_path / "psms.tsv").mkdir()  # It ends each run after its last batch.

@@ -113,6 +113,8 @@ def _finite(values: Any, infinite: float) -> list[float]:
 def _charge(charge: Any) -> int | None:
     """None, 0 and several all mean unknown."""
     charges = list(charge) if isinstance(charge, (list, tuple)) else [charge or 0]
+    if not all(float(each).is_integer() for each in charges):
+        raise ValueError("its charge is not a whole number")
     if any(int(each) < 0 for each in charges):
         raise ValueError("its charge is negative")
     if any(int(each) > MAX_CHARGE for each in charges):

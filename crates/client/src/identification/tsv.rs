@@ -1,11 +1,12 @@
 //! The tables of spectra, peptides and proteins: plain rectangles, with no comment lines.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::io::{self, Write};
 
 use identify::{ProteinGroup, sequence_of};
 
-use super::{Identification, Peptide, Psm};
+use super::{Identification, Peptide, Psm, pin};
 use crate::tables::{TableColumn, cell, table};
 
 fn retention_time(psm: &Psm) -> String {
@@ -17,7 +18,13 @@ fn unproven_order(psm: &Psm) -> String {
     psm.spectrum.assessment.unproven_order.clone().unwrap_or_default()
 }
 
+fn repeats_a_title(run: &Identification) -> bool {
+    let mut seen = HashSet::<u64>::new();
+    !run.spectra().all(|it| seen.insert(seen.hasher().hash_one((it.scan.file, it.id))))
+}
+
 pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let names = pin::run_names(&run.settings.files)?;
     let contact = |lab: &str| run.summary.contacts.get(lab).map_or("", String::as_str);
     let columns: &[TableColumn<Psm>] = &[
         ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy())),
@@ -50,8 +57,11 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
         ("stale_members", &|psm| psm.spectrum.stale_members.to_string()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
         ("context", &|psm| cell(&psm.spectrum.context)),
+        ("spec_id", &|psm| pin::spec_id(&names, &psm.spectrum.scan, &psm.spectrum.id, false)),
     ];
-    table(out, ["", ""], columns, run.psms())
+    // `deposit` needs the last only if `id` does not say which spectrum a row is of.
+    let wanted = columns.len() - usize::from(!repeats_a_title(run));
+    table(out, ["", ""], &columns[..wanted], run.psms())
 }
 
 pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {

@@ -152,6 +152,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
+    let read_twice = arguments.fasta.iter().filter(|_| arguments.variants);
+    for path in settings.files.iter().chain(read_twice) {
+        ensure!(
+            !fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir()),
+            "{} is a pipe or a device, but identify opens it more than once; save it as a file first",
+            path.display()
+        );
+    }
     copies::refuse_copies(&settings.files)?;
     arguments.options.labs.refuse_to_overwrite(&folder.join("summary.json"), false)?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
