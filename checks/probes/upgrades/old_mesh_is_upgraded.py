@@ -37,7 +37,7 @@ def library(numbers):
 def without_added_fields(after, before):
     """A later release also says which revision read each listed deposit. Everything else is still compared."""
     def cut(key, rows):
-        added = {"revision", "earlier_revision"} - {field for row in before.get(key) or [] for field in row}
+        added = {"revision", "earlier_revision", "context_version"} - {field for row in before.get(key) or [] for field in row}
         return [{field: value for field, value in row.items() if field not in added} for row in rows]
     return {key: cut(key, value) if key[0] == "deposits" and value else value for key, value in after.items()}
 
