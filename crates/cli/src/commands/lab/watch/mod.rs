@@ -10,6 +10,7 @@ mod pairing;
 pub mod questions;
 mod rule;
 mod sending;
+mod sheet;
 mod state;
 
 use std::collections::{HashMap, HashSet};
@@ -25,11 +26,12 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
 use self::agenda::Agenda;
-use self::folder::{Content, Folder, Stamp};
+use self::folder::{Content, Folder};
 use self::marks::{digest_of, run_of};
 use self::pairing::{Candidate, Step};
 use self::questions::{Answer, Question, Questions, name_of};
 use self::sending::{Failure, Outcome};
+use self::sheet::Sheet;
 pub use self::state::FILE_PREFIX;
 use self::state::State;
 use crate::depositor::{LabChoice, Selection, describe};
@@ -68,6 +70,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (runtime, lab) = lab.connect()?;
     let name = printable(&runtime.block_on(await_lab(&lab))?.lab).into_owned();
     let mut folder = Folder::with_rules(Duration::from_secs(settle), rules);
+    let sheet =
+        Sheet::new(selection.context.sdrf.clone(), Duration::from_secs(settle), Instant::now());
     let look = |folder: &mut Folder| {
         folder
             .look(&path, Instant::now())
@@ -80,7 +84,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
 
     let (agenda, sources, hear_at) = (Agenda::default(), HashMap::new(), Instant::now());
-    let (sdrf, refused) = Default::default();
+    let (awaits_sheet, refused) = Default::default();
     let mut watcher = Watcher {
         runtime,
         lab,
@@ -90,7 +94,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         agenda,
         sources,
         hear_at,
-        sdrf,
+        sheet,
+        awaits_sheet,
         refused,
     };
     loop {
@@ -129,9 +134,10 @@ struct Watcher {
     /// The files from which each run was deposited.
     sources: HashMap<String, Candidate>,
     hear_at: Instant,
-    /// The SDRF file at the latest look.
-    sdrf: Option<Stamp>,
-    /// These are tried again when that changes, since it may have lacked their rows.
+    sheet: Sheet,
+    /// The curator has been told that files wait for it.
+    awaits_sheet: bool,
+    /// These are tried again when the sheet changes, since it may have lacked their rows.
     refused: HashSet<PathBuf>,
 }
 
@@ -157,8 +163,7 @@ impl Watcher {
             let _ = self.runtime.block_on(sending::hear_lab(&hasty, &mut self.state));
         }
 
-        let sdrf = self.selection.context.sdrf.as_deref().map(Stamp::of);
-        if std::mem::replace(&mut self.sdrf, sdrf) != sdrf {
+        if self.sheet.look(Instant::now()) {
             let refused = std::mem::take(&mut self.refused);
             self.agenda
                 .reopen(|step| matches!(step, Step::Deposit(it) if refused.contains(&it.spectra)));
@@ -184,7 +189,14 @@ impl Watcher {
                     self.questions.held.remove(&name_of(file));
                     say(printable(&format!("{} is left: {reason}", file.display())));
                 }
+                Step::Deposit(_) if !self.sheet.is_finished() => {
+                    if !std::mem::replace(&mut self.awaits_sheet, true) {
+                        say("Waiting until the SDRF file has stayed unchanged for --settle.");
+                    }
+                    continue;
+                }
                 Step::Deposit(candidate) => {
+                    self.awaits_sheet = false;
                     if !self.deposit(candidate) {
                         self.agenda.postpone(step, Instant::now());
                         return true;
@@ -201,9 +213,10 @@ impl Watcher {
 
     /// Says how it went, and returns whether the candidate is dealt with.
     fn deposit(&mut self, candidate: &Candidate) -> bool {
-        let Self { runtime, lab, selection, state, questions, .. } = self;
+        let Self { runtime, lab, selection, state, questions, sheet, .. } = self;
         let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
-        match runtime.block_on(sending::deposit(candidate, selection, lab, state, questions)) {
+        let sending = sending::deposit(candidate, sheet, selection, lab, state, questions);
+        match runtime.block_on(sending) {
             Ok(Outcome::Saved(receipt)) => {
                 say(describe(spectra, &receipt));
                 self.sources.insert(run_of(spectra), candidate.clone());
@@ -223,6 +236,10 @@ impl Watcher {
                 let _ = questions.save_held();
                 say(printable(&news));
                 return true;
+            }
+            Ok(Outcome::Changed) if !spectra.exists() => {
+                say(printable(&format!("{file} is gone, so it is not sent any further.")));
+                return false;
             }
             Ok(Outcome::Changed) => return false,
             Err(Failure::OfTheFile(error)) => {

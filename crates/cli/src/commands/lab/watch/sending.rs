@@ -13,21 +13,22 @@ use super::marks::{self, Digest};
 use super::pairing::Candidate;
 use super::questions::{Answer, Doubt, Questions, Risk};
 use super::rule::{Offer, Verdict, judge, weigh};
+use super::sheet::Sheet;
 use super::state::State;
 use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, measured_at, question};
 
 const MAY_BE_GONE: &str =
     "the lab has withdrawn or lost a deposit, and nothing shows that this is no copy of it";
 
-/// While a file is being sent.
-const READ_ANSWERS_EVERY: Duration = Duration::from_millis(200);
+/// At the files and the answers, while a file is being sent.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub enum Outcome {
     Saved(DepositReceipt),
     /// With the reason.
     Left(String),
     Held(Doubt, String),
-    /// One of its files is being written again, or what it was judged by holds no longer.
+    /// One of its files is gone or being written again, or what it was judged by holds no longer.
     Changed,
 }
 
@@ -48,13 +49,15 @@ impl From<anyhow::Error> for Failure {
 
 pub async fn deposit(
     candidate: &Candidate,
+    sheet: &Sheet,
     selection: &Selection,
     lab: &Lab,
     state: &mut State,
     questions: &mut Questions,
 ) -> Result<Outcome, Failure> {
-    let read = candidate.is_unchanged().then(|| read(candidate, selection));
-    let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
+    let is_unchanged = || candidate.is_unchanged() && sheet.is_finished();
+    let read = is_unchanged().then(|| read(candidate, selection));
+    let Some(read) = read.filter(|_| is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
     let (offer, marks, peaks, mut prepared) = read?;
@@ -63,6 +66,9 @@ pub async fn deposit(
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
     prepared.seen = state.seen.clone();
     // The lab may have kept the watcher waiting.
+    if !is_unchanged() {
+        return Ok(Outcome::Changed);
+    }
     questions.read_answers().map_err(Failure::Passing)?;
 
     let (digest, gone_at) = (offer.digest.clone(), state.memory.gone_at);
@@ -106,14 +112,15 @@ pub async fn deposit(
             held => (answer, held),
         }
     };
-    let declining = async {
-        while !questions.is_declined_by_now(&digest) {
-            tokio::time::sleep(READ_ANSWERS_EVERY).await;
+    // Rows for later runs may be added to the sheet meanwhile, and must not end a long upload.
+    let taking_back = async {
+        while candidate.is_unchanged() && !questions.is_declined_by_now(&digest) {
+            tokio::time::sleep(LOOK_EVERY).await;
         }
     };
     let (answer, held) = tokio::select! {
         biased;
-        () = declining => return Ok(Outcome::Changed),
+        () = taking_back => return Ok(Outcome::Changed),
         sent = sending => sent,
     };
     if answer.as_ref().is_err_and(is_outdated) {
@@ -215,9 +222,10 @@ mod tests {
         nobody.time_limit = Duration::ZERO;
         let mut state = State::open(place.path().join("state")).unwrap();
         let mut questions = Questions::open(&place.path().join("state")).unwrap();
+        let (sheet, lab) =
+            (Sheet::new(None, Duration::ZERO, Instant::now()), Lab::new(nobody).unwrap());
         let outcome =
-            deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state, &mut questions)
-                .await;
+            deposit(candidate, &sheet, &selection, &lab, &mut state, &mut questions).await;
         assert!(matches!(outcome, Ok(Outcome::Changed)));
     }
 }
