@@ -56,7 +56,7 @@ async fn await_links(operator: &Operator) {
 }
 
 #[tokio::test]
-async fn a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part() {
+async fn a_file_that_is_cut_and_deleted_while_its_upload_waits_is_not_sent() {
     let mut operator = Operator::of_labs(1).await;
     fs::create_dir(operator.path("new")).unwrap();
     let _watch =
@@ -69,7 +69,29 @@ async fn a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part
     fs::write(operator.path("new/a.mgf"), library(1..2)).unwrap();
     fs::remove_file(operator.path("new/a.mgf")).unwrap();
     operator.mesh.restart("lab-0000").unwrap();
-    assert_eq!(deposits_through(&operator, "a.mgf").await, "a.mgf:3");
+    put(&operator, "b.mgf", library(5..9));
+    assert_eq!(deposits_through(&operator, "b.mgf").await, "b.mgf:4");
+
+    put(&operator, "a.mgf", library(1..4));
+    assert_eq!(deposits_through(&operator, "a.mgf").await, "b.mgf:4 a.mgf:3");
+}
+
+#[tokio::test]
+async fn a_run_gets_the_rows_that_were_added_while_its_upload_waited() {
+    let mut operator = Operator::of_labs(1).await;
+    fs::create_dir(operator.path("new")).unwrap();
+    let rows = "source name\tcharacteristics[disease]\tcomment[data file]\ns1\tnormal\ta.raw\n";
+    fs::write(operator.path("sdrf.tsv"), rows).unwrap();
+    let line = format!("lab watch new --settle 0 --retry-for 600 --sdrf sdrf.tsv {LAB}");
+    let _watch = operator.start("watch", &line);
+    operator.await_text("watch.out", "Watching").await;
+    operator.mesh.kill("lab-0000");
+    put(&operator, "a.mgf", library(1..4));
+    operator.await_text("watch.log", "trying again").await;
+
+    fs::write(operator.path("sdrf.tsv"), format!("{rows}s2\tmalaria\ta.raw\n")).unwrap();
+    operator.mesh.restart("lab-0000").unwrap();
+    operator.await_text("watch.out", "malaria").await;
 }
 
 #[tokio::test]
