@@ -8,7 +8,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
-| G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
 | P42 | [`lab doctor` calls an unreadable file lost](P42-unreadable-backup-is-called-lost.md) |
 | P41 | [After a change of host, `admin found` does not say to revoke the old key](P41-found-is-silent-about-a-replaced-replica.md) |
 | P37 | [On an old folder, `join` ignores its flags](P37-join-ignores-its-flags-on-an-old-folder.md) |
@@ -684,6 +683,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | K36 | [A node forgot a confirmed block, and gave hits](K36-node-forgets-a-block.md) |
+| G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
 | G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |
 | G16 | [`lab watch` publishes a file that was deleted while the lab was down](G16-watch-sends-a-deleted-file.md) |
 | H14 | [Mending a lab by a later copy of its disk undid a correction](H14-later-disk-undoes-a-correction.md) |

@@ -333,4 +333,29 @@ async fn only_its_own_earlier_tables_are_removed_from_the_folder() {
     for (name, bytes) in foreign {
         assert_eq!(fs::read(work.join(name)).ok(), Some(bytes), "{name}");
     }
+
+    // Nor is any replaced.
+    for (name, text) in [
+        ("proteins.tsv", "proteins\tnotes\n"),
+        ("psms.tsv", "file\tid\tpeptide\n"),
+        ("peptides.tsv", "peptide\tq_value\n"),
+        ("results.mztab", "MTD\tsoftware[1]\t[,, Another, 1]\n"),
+        (
+            "results.ssl",
+            "file\tscan\tcharge\tsequence\tscore-type\tscore\na\t1\t2\tK\tUNKNOWN\t0\n",
+        ),
+        ("psms.pin", "SpecId\tLabel\tScanNr\n"),
+        ("report.html", "<!doctype html>\n<title>Mine</title>"),
+        ("summary.json", "{}"),
+    ] {
+        fs::write(work.join(name), text).unwrap();
+        let output = spectramesh(mesh, work, "identify run.mgf -o . --fasta p.fasta").await;
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && said.contains(&format!("replace {name}, which")),
+            "{said}"
+        );
+        assert_eq!(fs::read_to_string(work.join(name)).unwrap(), text);
+        fs::remove_file(work.join(name)).unwrap();
+    }
 }

@@ -4,9 +4,9 @@ mod checkpoint;
 mod files;
 mod histogram;
 pub(crate) mod html;
-mod leftovers;
 mod mzidentml;
 mod mztab;
+mod outputs;
 mod packed;
 mod pin;
 mod settings;
@@ -26,7 +26,8 @@ use serde_json::{Value, json};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
 pub use self::files::FileCounts;
-use self::leftovers::OptionalFile;
+use self::outputs::Output;
+pub use self::outputs::check_folder;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
 pub use self::settings::Settings;
@@ -306,27 +307,28 @@ impl Identification {
         object
     }
 
-    /// No file takes its name before all are whole.
+    /// No file takes its name before all are whole, and none replaces another tool's.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         type Writer = fn(&Identification, &mut dyn Write) -> io::Result<()>;
-        let mut outputs: Vec<(&str, Writer)> = vec![
-            ("psms.tsv", tsv::psms),
-            ("peptides.tsv", tsv::peptides),
-            ("results.mztab", mztab::write),
-            ("results.ssl", ssl::write),
-            ("psms.pin", pin::write),
-            ("report.html", html::write),
-            ("summary.json", |run, out| writeln!(out, "{}", run.to_json())),
+        let mut outputs: Vec<(Output, Writer)> = vec![
+            (outputs::PSMS, tsv::psms),
+            (outputs::PEPTIDES, tsv::peptides),
+            (outputs::MZTAB, mztab::write),
+            (outputs::SSL, ssl::write),
+            (outputs::PIN, pin::write),
+            (outputs::REPORT, html::write),
+            (outputs::SUMMARY, |run, out| writeln!(out, "{}", run.to_json())),
         ];
-        let optional: [(bool, OptionalFile, Writer); 3] = [
+        let optional: [(bool, Output, Writer); 3] = [
             // The format has no way to say that nothing was found.
-            (self.identified().next().is_some(), leftovers::MZID, mzidentml::write),
-            (self.settings.fasta.is_some(), leftovers::PROTEINS, tsv::proteins),
-            (self.variants.is_some(), leftovers::VARIANTS, Self::write_variants),
+            (self.identified().next().is_some(), outputs::MZID, mzidentml::write),
+            (self.settings.fasta.is_some(), outputs::PROTEINS, tsv::proteins),
+            (self.variants.is_some(), outputs::VARIANTS, Self::write_variants),
         ];
-        outputs.extend(optional.iter().filter(|it| it.0).map(|it| (it.1.name, it.2)));
-        let draft = |(name, write): (&str, Writer)| {
-            let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(name))?);
+        outputs.extend(optional.iter().filter(|it| it.0).map(|it| (it.1, it.2)));
+        outputs::refuse_strangers(folder, outputs.iter().map(|it| it.0))?;
+        let draft = |(file, write): (Output, Writer)| {
+            let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(file.name))?);
             write(self, &mut out)?;
             let draft = out.into_inner()?;
             // A full disk may show only now.

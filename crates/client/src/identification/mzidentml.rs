@@ -27,7 +27,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         let terms = all_terms(&parts, &psm.hit);
         peptides.entry(psm.target.peptide).or_insert((number, parts.sequence, terms));
     }
-    writeln!(out, "{}", super::leftovers::MZID.beginning)?;
+    writeln!(out, "{}", super::outputs::MZID.beginning)?;
     writeln!(
         out,
         r#"<cvList>

@@ -8,7 +8,7 @@ use super::{Identification, Psm};
 use crate::text::{inert, printable};
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    writeln!(out, "file\tscan\tcharge\tsequence\tscore-type\tscore")?;
+    write!(out, "{}", super::outputs::SSL.beginning)?;
     let files =
         run.settings.files.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
     for Psm { spectrum, target, .. } in run.identified() {

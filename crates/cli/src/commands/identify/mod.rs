@@ -167,6 +167,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         after.drop_outdated_counts(&mut settings.request, &credentials)?;
     }
     let proteins = arguments.proteins(&settings.request)?;
+    let has_variants = proteins.as_ref().is_some_and(|it| it.variants.is_some());
+    client::identification::check_folder(folder, proteins.is_some(), has_variants)
+        .with_context(|| format!("cannot write in {}", folder.display()))?;
     let search = what_is_searched(&settings, &credentials)?;
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
