@@ -80,7 +80,8 @@ pub async fn run(
     };
 
     let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
-    let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions)?;
+    let access =
+        AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
     let board = NoticeBoard::new(endpoint.clone());
@@ -109,6 +110,7 @@ pub async fn run(
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));
     tokio::spawn(curators::bare_numbers::vouch_forever(id, driver.clone(), directory.clone()));
+    tokio::spawn(chores::level::offer_marks_once_raised(driver.clone(), endpoint.clone()));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 

@@ -73,3 +73,36 @@ fn a_search_gets_a_peers_word_without_waiting_for_its_disk() {
     assert!(node.lease().heard >= round);
     assert!(node.lease().heard < later_round, "it says nothing to a search that came later");
 }
+
+#[test]
+fn a_change_of_policy_is_confirmed_without_waiting_for_a_peers_ledger() {
+    let mut now = DualClockInstant::now();
+    let [mut node, mut peer] = [now; 2].map(node_with_a_slow_disk);
+    let edit = search::PolicyEdit { daily_budget: Some(1), ..Default::default() };
+    node.handle(Event::Request(RequestId(7), Request::ChangePolicy(edit)), now);
+    let mut actions = Vec::new();
+    let lacking = loop {
+        match actions.pop() {
+            Some(Action::Reply(_, Ok(Response::PolicyChanged(lacking)))) => break lacking,
+            Some(Action::Reply(..)) => panic!("the change is refused"),
+            Some(Action::SavePolicy(_)) => {
+                actions.extend(node.handle(Event::PolicySaved(Ok(())), now))
+            }
+            Some(Action::Hurry(0, question)) => {
+                let is_news = question.decisions.is_some() && peer.policy_version().0.is_empty();
+                let theirs = answer(&mut peer, question, now).unwrap();
+                if is_news {
+                    assert!(theirs.summary.policy.0.is_empty(), "it claims only what is saved");
+                    peer.handle(Event::PolicySaved(Ok(())), now);
+                }
+                actions.extend(node.handle(Event::Hurried(0, Ok(("peer".into(), theirs))), now));
+            }
+            Some(_) => {}
+            None => {
+                now.monotonic += Duration::from_millis(50);
+                actions = node.handle(Event::Timer, now);
+            }
+        }
+    };
+    assert_eq!(lacking, [1], "only the silent peer lacks it");
+}

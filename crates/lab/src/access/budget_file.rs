@@ -35,7 +35,7 @@ pub fn read(path: &Path) -> anyhow::Result<Usage> {
 pub fn write(path: &Path, usage: &Usage) -> io::Result<()> {
     let body = postcard::to_stdvec(&(VERSION, usage)).map_err(io::Error::other)?;
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-    synced_file::replace(path, &path.with_extension("draft"), &bytes)
+    synced_file::replace(path, &path.with_added_extension("draft"), &bytes)
 }
 
 #[cfg(test)]

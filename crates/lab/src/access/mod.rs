@@ -46,7 +46,8 @@ pub struct AccessStore {
     boot: u64,
     configured_budget: u64,
     configured_everyone: Permission,
-    budget_path: PathBuf,
+    /// The first lies beside the policy, so that a lost or restored data disk gives no budget back.
+    budget_paths: [PathBuf; 2],
     access: Mutex<Access>,
     /// That of the policy in `access`.
     guard: watch::Sender<GuardedSearches>,
@@ -61,6 +62,7 @@ impl AccessStore {
     pub fn open(
         lab: &LabConfig,
         data_dir: &Path,
+        policy_path: &Path,
         endpoint: &Endpoint,
         decisions: &Decisions,
     ) -> anyhow::Result<Arc<Self>> {
@@ -77,13 +79,15 @@ impl AccessStore {
         let configured_budget = lab.daily_budget.unwrap_or(DEFAULT_DAILY_BUDGET);
         let limit = policy.daily_budget.unwrap_or(configured_budget);
         let mut budgets = Budgets::new(limit, number, today());
-        let budget_path = data_dir.join("budgets");
-        budgets.merge(budget_file::read(&budget_path)?);
+        let budget_paths = [policy_path.with_added_extension("budgets"), data_dir.join("budgets")];
+        for path in &budget_paths {
+            budgets.merge(budget_file::read(path)?);
+        }
         Ok(Arc::new(AccessStore {
             boot: rand::random(),
             configured_budget,
             configured_everyone: everyone,
-            budget_path,
+            budget_paths,
             saved_revision: Mutex::new(budgets.revision()),
             urgent_revision: watch::Sender::new(budgets.urgent_revision()),
             guard: watch::Sender::new(policy.guard()),
@@ -173,9 +177,11 @@ impl AccessStore {
         if usage.revision == *saved {
             return;
         }
-        match budget_file::write(&self.budget_path, &usage) {
-            Ok(()) => *saved = usage.revision,
-            Err(error) => tracing::warn!(%error, "cannot save the day's budgets"),
+        for path in &self.budget_paths {
+            match budget_file::write(path, &usage) {
+                Ok(()) => *saved = usage.revision,
+                Err(error) => tracing::warn!(%error, ?path, "cannot save the day's budgets"),
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Work that runs beside the machine, and tells it only what it has found.
 
 pub mod index;
+pub mod level;
 pub mod log_scrub;
 pub mod losses;
 pub mod lost_records;

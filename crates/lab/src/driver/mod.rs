@@ -41,12 +41,15 @@ pub struct Searchable {
     pub damaged: bool,
     /// The node has not had all its lab's deposits since it started, or has lost some.
     pub is_catching_up: bool,
+    /// The node knows of a change of policy that it lacks, or has not found out yet.
+    pub may_lack_policy: bool,
     pub contexts: Arc<ContextTable>,
 }
 
 impl Searchable {
     /// The `earlier` retirements are kept if they are still the same, which saves sorting them.
     fn new(snapshot: Arc<Snapshot>, status: SearchStatus, earlier: Retirements) -> Searchable {
+        let may_lack_policy = status.has_lost_policy || !status.is_ready;
         let SearchStatus {
             through,
             hashes,
@@ -69,6 +72,7 @@ impl Searchable {
             retired_at_least,
             damaged,
             is_catching_up,
+            may_lack_policy,
             contexts,
         }
     }

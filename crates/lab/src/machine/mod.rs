@@ -246,6 +246,7 @@ impl LabMachine {
                     let agreement = comparison::take_in(&theirs, services, turn);
                     let own = services.inventory.ledger();
                     services.peers.note_word(&name, round, &theirs, agreement, own);
+                    services.peers.note_policy(peer, round, theirs.summary.policy);
                 }
             }
             Event::Offered { peer, digest, kept } => {
@@ -401,6 +402,11 @@ impl LabMachine {
     /// Whether only the ledgers have the withdrawals of files without a number.
     pub fn keeps_bars_alone(&self) -> bool {
         self.services.bars.is_declined()
+    }
+
+    /// Those of the peers that have answered since the node started.
+    pub fn peer_names(&self) -> Vec<String> {
+        self.services.peers.names().map(str::to_owned).collect()
     }
 
     /// As of the latest [`Event::PeerRelease`].

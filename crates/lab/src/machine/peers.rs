@@ -37,6 +37,8 @@ struct Peer {
     question: Option<Question>,
     /// The round of the latest [hurried](SyncMessage::is_hurried) question, and whether it is under way.
     hurried: (Ticket, bool),
+    /// The policy that it had saved when it last answered one.
+    hurried_policy: (Ticket, PolicyVersion),
     /// With none, it is asked at once.
     next_at: Option<Instant>,
     answered: Ticket,
@@ -73,6 +75,8 @@ pub struct Peers {
     round: Ticket,
     /// The latest round for which a search has waited.
     wanted: Ticket,
+    /// The latest for which a change of policy has.
+    wanted_for_policy: Ticket,
     leases: PeerLeases,
     context_leases: PeerLeases,
 }
@@ -85,6 +89,7 @@ impl Peers {
             all,
             round: Ticket::default().next(),
             wanted: Ticket::default(),
+            wanted_for_policy: Ticket::default(),
             leases,
             context_leases,
         }
@@ -121,6 +126,16 @@ impl Peers {
     /// Likewise, for a search that needs a peer's word.
     pub fn want_word(&mut self) {
         self.wanted = self.ask_all();
+    }
+
+    /// Likewise, for a change of policy. Its file is on another disk than the ledger, which may hang.
+    pub fn want_policies(&mut self) {
+        self.wanted_for_policy = self.ask_all();
+    }
+
+    /// Of those that have answered since the node started.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.all.iter().map(|peer| peer.name.as_str()).filter(|name| !name.is_empty())
     }
 
     /// For a node that knows of so many `published` deposits, if it has checked its ledger.
@@ -260,6 +275,7 @@ impl Peers {
         let has_it = |peer: &Peer| {
             peer.answered >= ticket
                 && peer.summary.as_ref().is_some_and(|summary| summary.policy.includes(policy))
+                || peer.hurried_policy.0 >= ticket && peer.hurried_policy.1.includes(policy)
         };
         let lacking = self.all.iter().enumerate().filter(|(_, peer)| !has_it(peer));
         lacking.map(|(id, peer)| (id, peer.failed >= ticket)).collect()
@@ -274,13 +290,17 @@ impl Peers {
     ) {
         let lacks_word = self.leases.complete_as_of().is_some_and(|heard| heard < self.wanted);
         for (id, peer) in self.all.iter_mut().enumerate() {
-            if lacks_word
+            let (round, is_hurried) = peer.hurried;
+            let lacks_policy = round.max(peer.answered) < self.wanted_for_policy;
+            if (lacks_word && round < self.wanted || lacks_policy)
                 && !peer.is_down
-                && matches!(peer.hurried, (round, false) if round < self.wanted)
+                && !is_hurried
                 && peer.question.as_ref().is_some_and(|it| turn.has_reached(it.late_at))
             {
                 peer.hurried = (self.round, true);
-                let state = SyncMessage::of(ledger, standing, peer.summary.as_ref());
+                let theirs = peer.summary.as_ref();
+                let state = SyncMessage::of(ledger, standing, theirs);
+                let state = policy.add_to(state, theirs.filter(|_| lacks_policy));
                 turn.act(Action::Hurry(id, SyncMessage { is_hurried: true, ..state }));
             }
             if peer.question.is_some() || peer.next_at.is_some_and(|at| !turn.has_reached(at)) {
@@ -377,6 +397,11 @@ impl Peers {
     pub fn end_hurry(&mut self, id: PeerId) -> Ticket {
         self.all[id].hurried.1 = false;
         self.all[id].hurried.0
+    }
+
+    /// From the answer to the hurried question of that `round`.
+    pub fn note_policy(&mut self, id: PeerId, round: Ticket, saved: PolicyVersion) {
+        self.all[id].hurried_policy = (round, saved);
     }
 
     /// What searches may conclude from a merged answer. None of it rests on the peer's disk.

@@ -1,13 +1,13 @@
 //! A lab's link to one of its leaves: its outline goes up, requests come down, and hits go back.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use directory::tree::Uplink;
 use net::FrameSender;
-use search::{InboundLimit, Route, Up, notice_frame, wire};
+use search::{GuardedSearches, InboundLimit, Route, Up, notice_frame, wire};
 use tokio::task::JoinSet;
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout};
 
 use super::answering::answer;
 use super::lab::Lab;
@@ -15,6 +15,8 @@ use crate::driver::Searchable;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
+/// For so long a starting node offers no route, so that an ordinary start does not change its guard.
+const WAIT_FOR_POLICY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(lab: Arc<Lab>, mut link: Uplink) -> anyhow::Result<()> {
     let _open = lab.link_health.open();
@@ -47,12 +49,21 @@ async fn pass_notices_on(lab: &Lab, sender: &FrameSender) -> anyhow::Result<()> 
 async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Result<()> {
     let Uplink { cost: mut choice, is_chosen: may_see_summary, is_abroad, .. } = link;
     let mut searchable = lab.driver.searchable();
+    let _ = timeout(WAIT_FOR_POLICY, searchable.wait_for(|it| !it.may_lack_policy)).await;
     let mut guards = lab.access.watch_guard();
     let (mut published, mut published_in, mut offered) = (None, None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
-        let Searchable { snapshot, through, era, retired, hinted, is_catching_up, .. } =
-            searchable.borrow_and_update().clone();
+        let Searchable {
+            snapshot,
+            through,
+            era,
+            retired,
+            hinted,
+            is_catching_up,
+            may_lack_policy,
+            ..
+        } = searchable.borrow_and_update().clone();
         if era.is_some() && std::mem::replace(&mut published_in, era) != era {
             // The leaf rules nothing out in this era until it has the whole outline again.
             (published, most_published) = (None, None);
@@ -87,6 +98,8 @@ async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Resul
         let cost =
             Route::cost_of((*choice.borrow_and_update()).min(Route::DOWN / 2 - 1), is_catching_up);
         let guard = *guards.borrow_and_update();
+        // What it lacks may be a block.
+        let guard = if may_lack_policy { GuardedSearches::Any } else { guard };
         let route = Route { lab: lab.id, cost, guard, node: lab.node, is_abroad };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];

@@ -75,7 +75,7 @@ fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
 /// then looks like a new one. When its place changes, it may be left behind, or an older copy may
 /// lie at the new one. Two marks in `data_dir` tell.
 pub struct PolicyFile {
-    path: PathBuf,
+    pub path: PathBuf,
     /// Beside the certificate an absent file is really lost, and only peers can replace it.
     is_replaced_by_peers: bool,
     /// Holds the path at which the node last had a policy.

@@ -60,7 +60,9 @@ impl Comparison {
     }
 
     pub fn step(&mut self, services: &Services) -> Option<SyncMessage> {
-        let Some(saved) = self.saved else { return Some(std::mem::take(&mut self.answer)) };
+        let Some(saved) = self.saved else {
+            return Some(services.policy.add_to(std::mem::take(&mut self.answer), None));
+        };
         let is_saved = services.saver.outcome(saved).filter(|_| !services.policy.is_saving())?;
         let answer = SyncMessage { is_saved, ..std::mem::take(&mut self.answer) };
         Some(services.policy.add_to(answer, Some(&self.theirs)))

@@ -14,6 +14,8 @@ use crate::machine::turn::Turn;
 
 const HEARING_TIMEOUT: Duration = Duration::from_millis(1500);
 const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that has not confirmed a change is asked so often, in a way that does not wait for its ledger.
+const HURRY_EVERY: Duration = Duration::from_millis(400);
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Takes in the policy of each peer that answers soon. A node does this when it starts, too.
@@ -53,7 +55,7 @@ impl PolicyRecording {
 enum Stage {
     Hearing(PolicyCatchUp),
     Saving(Ticket),
-    Telling(PolicyVersion, Ticket, Instant),
+    Telling { version: PolicyVersion, ticket: Ticket, hurry_at: Instant, deadline: Instant },
 }
 
 pub struct PolicyChange {
@@ -73,7 +75,7 @@ impl PolicyChange {
         turn: &mut Turn,
     ) -> Option<Result<Vec<PeerId>, Refusal>> {
         loop {
-            self.stage = match &self.stage {
+            self.stage = match &mut self.stage {
                 Stage::Hearing(catch_up) if !catch_up.is_over(services, turn) => return None,
                 Stage::Hearing(_) => {
                     match services.policy.edit(&self.edit, services.peers.policies()) {
@@ -86,11 +88,17 @@ impl PolicyChange {
                         return Some(Err(refusal));
                     }
                     let version = services.policy.saved().version().clone();
-                    Stage::Telling(version, services.peers.ask_all(), turn.after(TELLING_TIMEOUT))
+                    let (hurry_at, deadline) =
+                        (turn.after(HURRY_EVERY), turn.after(TELLING_TIMEOUT));
+                    Stage::Telling { version, ticket: services.peers.ask_all(), hurry_at, deadline }
                 }
-                Stage::Telling(version, ticket, deadline) => {
+                Stage::Telling { version, ticket, hurry_at, deadline } => {
                     let lacking = services.peers.lacking(version, *ticket);
                     let is_awaiting = lacking.iter().any(|(_, has_failed)| !has_failed);
+                    while is_awaiting && turn.has_reached(*hurry_at) {
+                        *hurry_at = turn.after(HURRY_EVERY);
+                        services.peers.want_policies();
+                    }
                     if is_awaiting && !turn.has_reached(*deadline) || services.policy.is_saving() {
                         return None;
                     }
