@@ -14,7 +14,7 @@ The policy was only on the lab's own nodes, and one that heard no peer trusted i
 
 Each saved change leaves a mark in the ledger, with its author and its number (`lab/machine/policy_marks.rs`). From level 16 the directory keeps such marks, and a node reads them before it searches.
 A node that lacks a marked change answers nobody, until a peer brings it or a curator runs `policy accept-loss`. A block waits until the directory has its mark.
-At first every stricter change did. But 0.3.0 promises that a change needs no directory, and only a block could exit with 3 for want of one. So the others are noted in the background, and a restore before that can still undo one in silence.
+At first every stricter change did. But 0.3.0 promises that a change needs no directory, and only a block could exit with 3 for want of one. So the others were noted in the background, which became [S30](S30-restore-undoes-a-removal-from-an-allow-list.md).
 
 A version of the policy in the directory's state would have needed its own command, reply and field. The marks of [S10](S10-lost-disk-forgets-a-barred-file.md) needed none.
 One count of all changes would not do, since two nodes that are cut off from each other can reach the same count.
@@ -31,4 +31,4 @@ A change takes one write of the directory. If that is away, the change is in for
 reached a peer. So does one whose operator has put an older `policy.toml` in place.
 
 At level 15 only the ledgers have the marks. A lone node that goes back together with the directory still forgets in silence, as in [K56](K56-loss-that-no-gateway-saw.md). A node that keeps running while it is cut off from
-its peers follows the old policy, and the command names it. A node that lacks a change gives no hit, but may tell gateways that it blocks nobody, as in [F435](F435-first-block-while-cut-off.md).
+its peers follows the old policy, and the command names it. A node that lacked a change still told gateways that it blocked nobody ([S31](S31-restored-node-shows-its-bins-to-the-blocked.md)).

@@ -10,6 +10,11 @@ The access guide says that a batch costs nothing at a lab that has no precursor 
 
 `admit` in `search/lab/leaf_link.rs` charges whenever any spectrum reaches the lab. So the promise holds only while a gateway or a leaf can rule the lab out.
 
+## Leads
+
+The lab could look at its index before it charges. That adds a read of the index to every charged request, on the thread that has the sockets.
+It also lets a researcher map the lab's precursors free of charge, and more finely than its bins do. So the lab should judge by its own bins. Neither has been built.
+
 ## Tests
 
 None shows it at will. Searches just after each of 100 deposits, and searches while the directory was paused, were not charged.

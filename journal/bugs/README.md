@@ -18,10 +18,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
-| S30 | [A restore undoes a removal from an allow-list that was made without the directory](S30-restore-undoes-a-removal-from-an-allow-list.md) |
-| S31 | [A node that has lost a block shows its precursors to the blocked researcher](S31-restored-node-shows-its-bins-to-the-blocked.md) |
-| S33 | [A restore just after the level has risen still forgets a block](S33-block-is-unguarded-after-the-level-rises.md) |
-| S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
@@ -29,11 +25,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
-| P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
@@ -75,7 +69,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
 | K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
 | K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
@@ -683,6 +676,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K12 | [A withdrawal got 200 while its replacement was searched](K12-withdrawal-leaves-the-replacement.md) |
 | K9, S6, N4 | [An interrupted `--replace` left two readings searched](K9-interrupted-replacement-stays-double.md) |
 | K36 | [A node forgot a confirmed block, and gave hits](K36-node-forgets-a-block.md) |
+| L1 | [`deposit` and `lab watch` break off their own upload on a slow line](L1-deposit-gives-up-on-a-slow-line.md) |
+| K5, K10 | [`deposit` saves a copy of a run as a second deposit](K5-copy-by-hand-is-a-second-deposit.md) |
+| P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
+| S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
+| S33 | [A restore just after the level has risen still forgets a block](S33-block-is-unguarded-after-the-level-rises.md) |
+| S31 | [A node that has lost a block shows its precursors to the blocked researcher](S31-restored-node-shows-its-bins-to-the-blocked.md) |
+| S30 | [A restore undoes a removal from an allow-list that was made without the directory](S30-restore-undoes-a-removal-from-an-allow-list.md) |
 | G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |
 | G14 | [`lab watch` reads an SDRF that is still being written](G14-watch-reads-an-unfinished-sdrf.md) |
 | G16 | [`lab watch` publishes a file that was deleted while the lab was down](G16-watch-sends-a-deleted-file.md) |

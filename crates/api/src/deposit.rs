@@ -96,6 +96,8 @@ impl Removals {
 
 /// The header that has a [`Removals::tag`], and perhaps a slash and [`Removals::deposits`].
 pub const SEEN: &str = "spectramesh-seen";
+/// The header that names an upload, so that its sender can ask how much of it has come.
+pub const UPLOAD: &str = "spectramesh-upload";
 /// The header that has the start of a run by its instrument's clock, in seconds since 1970.
 pub const MEASURED_AT: &str = "spectramesh-measured-at";
 

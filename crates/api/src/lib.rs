@@ -31,7 +31,7 @@ pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, CONTEXT_VERSION, ContextRecord, Departure, DepositList, DepositReceipt,
     DepositRecord, FileWithdrawal, MEASURED_AT, PresentContext, Removals, SEEN, SettledDeposit,
-    Withdrawal,
+    UPLOAD, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use filter_marks::{FilterMark, FilterMarks};

@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -159,6 +159,7 @@ fn filter_marks() {}
         ("new" = Option<bool>, Query, description = "With sources or only_new: the files are none of the deposits that a question calls possible."),
         ("beside" = Option<String>, Query, description = "With sources or only_new: the numbers of deposits that stay although they have the same spectra, with commas between them."),
         ("SpectraMesh-Seen" = Option<String>, Header, description = "With only_new or replace: a tag from /v1/removals. If the lab's has changed since, files that it does not know get 412 with only_new. With replace they get 409, unless they replace a deposit."),
+        ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
         ("SpectraMesh-Measured-At" = Option<i64>, Header, description = "The start that the run's file states, in seconds since 1970. If that lies in the future, only_new will know copies of the run by it."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
         ("tissue" = Option<String>, Query, description = "Such as plasma."),
@@ -308,6 +309,17 @@ fn policy() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn removals() {}
+
+/// Find out how much of an upload has reached this node.
+#[utoipa::path(get, path = "/v1/uploads/{name}", tag = "lab",
+    params(("name" = String, Path, description = "What the upload has given as `SpectraMesh-Upload`.")),
+    responses(
+        (status = 200, description = "The bytes of its body that have come so far.", body = u64, content_type = "application/json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 404, description = "It has not begun, or is over.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn upload_progress() {}
 
 /// Get what a change of the policy gives as `based_on`.
 #[utoipa::path(get, path = "/v1/policy/version", tag = "lab", responses(

@@ -25,12 +25,12 @@ pub struct LabPolicy {
     pub researchers: BTreeMap<String, Permission>,
     /// The spectra that a researcher who is not trusted may send the lab in a day (UTC).
     pub daily_budget: u64,
-    /// After a change: the lab's nodes that could not be told, by their addresses. Each follows the
-    /// old policy until it reaches one of the others.
+    /// After a change: the lab's nodes that could not be told, by their addresses, or by their names
+    /// if `peers` lacks them. Each follows the old policy until it reaches one of the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_nodes: Vec<String>,
-    /// After a block: the directory has not noted it yet, so a node that is restored now
-    /// would not know that it lacks it.
+    /// After a change that may take a right away: the directory has not noted it yet, so a node
+    /// that is restored now would not know that it lacks it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unrecorded: bool,
     /// The node lacks changes that were once saved, and so answers nobody.
@@ -61,6 +61,23 @@ impl PolicyChange {
         let mut given =
             self.groups.values().chain(self.researchers.values()).chain([&self.everyone]);
         given.any(|given| *given == Some(Permission::Blocked))
+    }
+
+    /// Whether somebody may have less than before it, if the `policy` holds now. A change that is
+    /// in force already counts, since it may be a repeat, and nothing tells what it replaced.
+    pub fn may_restrict(&self, policy: &LabPolicy) -> bool {
+        // Where a name has no entry, any of these may decide.
+        let others = || policy.groups.values().copied().chain([policy.everyone]);
+        let restricts = |asked: Option<Permission>, held: Option<Permission>| {
+            asked != Some(Permission::Trusted)
+                && (asked == held || asked.or(others().min()) < held.or(others().max()))
+        };
+        let lists = [(&self.groups, &policy.groups), (&self.researchers, &policy.researchers)];
+        self.daily_budget.is_some_and(|asked| asked <= policy.daily_budget)
+            || self.everyone.is_some() && restricts(self.everyone, Some(policy.everyone))
+            || lists.iter().any(|(asked, held)| {
+                asked.iter().any(|(name, given)| restricts(*given, held.get(name).copied()))
+            })
     }
 
     /// False if it only blocks.
@@ -107,6 +124,37 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+
+    #[test]
+    fn every_change_that_takes_a_right_away_may_restrict_and_so_may_its_repeat() {
+        let restricts = |change, policy: &serde_json::Value| {
+            let policy: LabPolicy = from_value(policy.clone()).unwrap();
+            from_value::<PolicyChange>(change).unwrap().may_restrict(&policy)
+        };
+        let mut policy = json!({"lab": "hill", "everyone": "blocked", "daily_budget": 10,
+            "groups": {"core": "standard"},
+            "researchers": {"ada": "standard", "bo": "trusted", "cy": "blocked"}});
+        for change in [
+            json!({"researchers": {"ada": null}}),
+            json!({"researchers": {"removed": null}}),
+            json!({"researchers": {"bo": "standard"}}),
+            json!({"researchers": {"cy": "blocked"}}),
+            json!({"groups": {"core": null}}),
+            json!({"groups": {"rivals": "blocked"}}),
+            json!({"daily_budget": 9}),
+            json!({"daily_budget": 10}),
+        ] {
+            assert!(restricts(change.clone(), &policy), "{change}");
+        }
+        for change in [
+            json!({"everyone": "standard", "daily_budget": 11}),
+            json!({"researchers": {"ada": "trusted", "bo": "trusted", "cy": null, "di": "standard"}}),
+        ] {
+            assert!(!restricts(change.clone(), &policy), "{change}");
+        }
+        policy["groups"]["core"] = "trusted".into();
+        assert!(restricts(json!({"researchers": {"di": "standard"}}), &policy));
+    }
 
     #[test]
     fn only_a_change_that_could_allow_somebody_more_loosens() {

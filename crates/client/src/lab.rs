@@ -1,6 +1,7 @@
 //! Depositing at any of a lab's nodes.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::failover::{Failover, exchange};
 use crate::retries::{Attempt, AttemptError};
+use crate::upload_silence::silence;
 use crate::{Credentials, Error};
 
 /// A node that takes no byte and gives no answer for this long is left for the next. The time
@@ -23,9 +25,7 @@ use crate::{Credentials, Error};
 const SILENCE: Duration = Duration::from_secs(15);
 /// A node that has not answered a hurried question by then is joined by the next.
 const HEAD_START: Duration = Duration::from_millis(200);
-/// After the last byte, a lab may still have all of the file to read, index and copy to its peers.
-const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
-/// Small, so that an upload over a slow line is seen to move.
+/// Small, so that an upload is seen to move even if the node does not say.
 const CHUNK_BYTES: usize = 256 << 10;
 /// Large, since each read wakes two threads.
 const READ_BYTES: usize = 2 << 20;
@@ -240,25 +240,33 @@ impl Lab {
             return Err(unreadable(io::Error::other(reason)));
         }
 
-        let (progress, sent) = watch::channel(0);
+        let sent = watch::Sender::new(0);
+        let progress = sent.clone();
         let marks = Vec::from_iter(upload.marks.iter().flat_map(|mark| mark.to_le_bytes()));
         let length = marks.len() as u64 + metadata.len();
         let marks = Vec::from_iter(marks.chunks(CHUNK_BYTES).map(|chunk| Ok(chunk.to_vec())));
         let chunks = futures::stream::iter(marks)
             .chain(chunks_of(file))
             .inspect_ok(move |chunk| progress.send_modify(|sent| *sent += chunk.len() as u64));
+        let name = format!("{:016x}", RandomState::new().hash_one(std::process::id()));
         let post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
             .query(&upload.parameters())
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, length)
+            .header(api::UPLOAD, &name)
             .body(reqwest::Body::wrap_stream(chunks));
         let time = upload.measured_at.map(|it| it.to_string());
         let given = [(api::SEEN, upload.seen), (api::MEASURED_AT, time.as_deref())];
         let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))
             .fold(post, |post, (name, value)| post.header(name, value));
+        let ask = || async {
+            let request = self.failover.http.get(format!("{}/v1/uploads/{name}", attempt.url));
+            exchange(&attempt.url, request).await.ok()
+        };
+        let limit = SILENCE * (1 << attempt.timeouts.min(6));
         tokio::select! {
             receipt = exchange(&attempt.url, post) => receipt,
-            () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(AttemptError::TimedOut),
+            () = silence(&sent, length, ask, limit) => Err(AttemptError::TimedOut),
         }
     }
 }
@@ -282,17 +290,4 @@ fn chunks_of(file: File) -> impl Stream<Item = io::Result<Vec<u8>>> {
         tokio::task::spawn_blocking(read).await?
     })
     .try_flatten()
-}
-
-/// Ends when the upload has stalled, or is over and the answer is overdue.
-async fn silence(mut sent: watch::Receiver<u64>, limit: Duration) {
-    loop {
-        match tokio::time::timeout(limit, sent.changed()).await {
-            Ok(Ok(())) => {}
-            Ok(Err(_upload_is_over)) => break,
-            Err(_stalled) => return,
-        }
-    }
-    let work = Duration::from_secs(*sent.borrow() / SLOWEST_BYTES_PER_SECOND);
-    tokio::time::sleep(limit + work).await;
 }

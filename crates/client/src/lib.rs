@@ -47,6 +47,8 @@ mod summary;
 mod tables;
 mod text;
 #[cfg(feature = "native")]
+mod upload_silence;
+#[cfg(feature = "native")]
 mod variant_run;
 mod variants;
 #[cfg(feature = "native")]

@@ -37,7 +37,7 @@ pub struct Arguments {
     /// they were never deposited.
     #[arg(long)]
     new: bool,
-    /// Answers the lab, if this deposit of 0.2.0 or earlier has spectra of a FILE: keep both.
+    /// Answers the lab, if it finds that this deposit has the spectra of a FILE: keep both.
     #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
     beside: Vec<u32>,
     /// End with one JSON object.

@@ -47,7 +47,7 @@ enum Task {
     Remove(Who),
     /// Set how many spectra a researcher who is not trusted may send the lab in a day.
     Budget { spectra: u64 },
-    /// Answer again, although changes of the policy were lost. Give its blocks again first.
+    /// Answer again, although changes of the policy were lost. Give those again first.
     AcceptLoss,
 }
 
@@ -134,7 +134,8 @@ fn of_unreached(LabPolicy { unreached_nodes, .. }: &LabPolicy) -> Option<String>
         format!(
             "the change is saved, but these nodes of the lab could not be told: {}. Each gets it as \
              soon as it reaches another node. Stop any of them that runs and cannot, because it \
-             still follows the old policy.",
+             still follows the old policy. One that has a name here, and no address, is missing from \
+             this node's `peers`: add it, or have the administrator revoke it if it is gone for good.",
             unreached_nodes.join(", ")
         )
     })

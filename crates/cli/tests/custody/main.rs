@@ -15,4 +15,5 @@ mod removals;
 mod renumbering;
 mod replicas;
 mod rewritten;
+mod whole_copies;
 mod withdrawing;

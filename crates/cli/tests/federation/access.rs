@@ -3,6 +3,7 @@
 use std::process::{Command, Output};
 
 use api::{DeclineCause, SearchAnswer, SearchLog, SearchRequest, Status};
+use rustix::process::Signal;
 use serde_json::json;
 use testbed::mesh::MeshOptions;
 
@@ -209,20 +210,13 @@ async fn a_block_outlasts_an_unrelated_change_at_a_node_that_missed_it() {
     let (mut federation, search) = guarded(options).await;
     let nodes =
         Vec::from_iter(federation.mesh.plan.nodes_of(0).iter().map(|node| node.name.clone()));
-    let await_exit = async |federation: &Federation, line: &str, code| {
-        eventually(line, async || {
-            let output = try_to_run(federation, &format!("policy {line} --lab {LAB}"));
-            (output.status.code() == Some(code)).then_some(()).ok_or(format!("{output:?}"))
-        })
-        .await;
-    };
     federation.mesh.kill(&nodes[1]);
-    await_exit(&federation, "block researcher-0000", 3).await;
+    await_change(&federation, "block researcher-0000", 3, "").await;
     federation.mesh.kill(&nodes[0]);
     federation.mesh.restart(&nodes[1]).unwrap();
-    await_exit(&federation, "budget 500", 3).await;
+    await_change(&federation, "budget 500", 3, "").await;
     federation.mesh.restart(&nodes[0]).unwrap();
-    await_exit(&federation, "trust somebody-else", 0).await;
+    await_change(&federation, "trust somebody-else", 0, "").await;
 
     for node in &nodes {
         nodes.iter().for_each(|node| federation.mesh.kill(node));
@@ -231,6 +225,79 @@ async fn a_block_outlasts_an_unrelated_change_at_a_node_that_missed_it() {
         assert!(run(&federation, "policy --lab lab-0000").contains("500"), "{node}");
     }
     federation.mesh.restart(&nodes[0]).unwrap();
-    await_exit(&federation, "remove researcher-0000", 0).await;
+    await_change(&federation, "remove researcher-0000", 0, "").await;
     assert_eq!(verdict(&federation, &search).await, None);
+}
+
+#[tokio::test]
+async fn a_lost_data_disk_gives_no_budget_back() {
+    keep_clear_of_midnight().await;
+    let set = vec!["lab.daily_budget=90".to_owned()];
+    let (mut federation, one) = guarded(MeshOptions { labs: 1, set, ..Default::default() }).await;
+    let most = SearchRequest { spectra: vec![one.spectra[0].clone(); 50], ..one };
+    assert_eq!(verdict(&federation, &most).await, None);
+
+    // A node saves its budgets as it stops.
+    assert!(federation.mesh.signal(LAB, Signal::TERM));
+    eventually("its end", async || federation.mesh.reap().pop().ok_or(String::new())).await;
+    std::fs::remove_dir_all(federation.mesh.folder.data(LAB)).unwrap();
+    federation.mesh.restart(LAB).unwrap();
+    federation.deposit(0, library("PEPTIDEK", spectrum(500.0, &PEAKS)).to_mgf()).await;
+    assert_eq!(verdict(&federation, &most).await, Some(DeclineCause::Budget));
+}
+
+/// Repeats a change of the first lab's policy until it exits with the `code`, and warns of `words`.
+async fn await_change(federation: &Federation, change: &str, code: i32, words: &str) {
+    eventually(change, async || {
+        let output = try_to_run(federation, &format!("policy {change} --lab {LAB}"));
+        let warns = String::from_utf8_lossy(&output.stderr).contains(words);
+        (output.status.code() == Some(code) && warns).then_some(()).ok_or(format!("{output:?}"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_a_block_is_ruled_out_of_no_search() {
+    let (mut federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    await_change(&federation, "block researcher-0000", 0, "").await;
+    federation.mesh.kill(LAB);
+    std::fs::remove_file(federation.mesh.folder.node(LAB).join("policy.toml")).unwrap();
+    std::fs::remove_file(federation.mesh.folder.data(LAB).join("has-policy")).unwrap();
+    federation.mesh.restart(LAB).unwrap();
+    for precursor in [500.0, 900.0] {
+        eventually("the lab's loss", async || {
+            let coverage = federation.search(&request(spectrum(precursor, &PEAKS))).await?.coverage;
+            assert!(coverage.covered.is_empty(), "{coverage:?}");
+            let is_damaged = coverage.missing.get(LAB).is_some_and(|why| why == "damaged");
+            is_damaged.then_some(()).ok_or(format!("{coverage:?}"))
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_block_names_the_node_that_is_missing_from_the_peers() {
+    let options = MeshOptions { labs: 1, lab_replicas: 2, ..Default::default() };
+    let (mut federation, _) = guarded(options).await;
+    let [first, second] = [0, 1].map(|nth| federation.mesh.plan.nodes_of(0)[nth].name.clone());
+    await_change(&federation, "block ada", 0, "").await;
+    for node in [&first, &second] {
+        federation.mesh.kill(node);
+        let path = federation.mesh.folder.config(node);
+        let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["role"]["lab"].as_table_mut().unwrap().remove("peers").unwrap();
+        std::fs::write(path, config.to_string()).unwrap();
+        federation.mesh.restart(node).unwrap();
+    }
+    await_change(&federation, "block bo", 3, &format!("could not be told: {LAB}")).await;
+}
+
+#[tokio::test]
+async fn a_stricter_policy_is_not_confirmed_without_the_directory() {
+    let (mut federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    (0..3).for_each(|replica| federation.mesh.kill(&format!("directory-{replica}")));
+    run(&federation, "policy trust ada --lab lab-0000");
+    let output = try_to_run(&federation, "policy remove ada --lab lab-0000");
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(!run(&federation, "policy --lab lab-0000").contains("ada"));
 }

@@ -10,6 +10,16 @@ impl DirectoryClient {
         self.ask_preferred(&Request::Goodbye).await.map(drop)
     }
 
+    /// The names of the lab's other nodes that have checked in, and have not been revoked.
+    pub async fn other_nodes(&self) -> Result<Vec<String>, DirectoryError> {
+        let own = self.0.endpoint.identity();
+        let nodes = self.own_lab().await?.check_ins.into_iter().map(|seen| seen.node);
+        Ok(nodes
+            .filter(|it| it.role == own.role && it.name != own.name)
+            .map(|it| it.name)
+            .collect())
+    }
+
     /// What the replicas know of the certificate's lab. It fails only if none of them says.
     pub async fn own_lab(&self) -> Result<OwnLab, DirectoryError> {
         let (mut views, mut failure) = (Vec::new(), None);

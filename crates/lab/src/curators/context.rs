@@ -17,6 +17,7 @@ use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
 use super::samples::Samples;
 use super::upload_places::UploadPlaces;
+use super::upload_progress::UploadProgress;
 use crate::access::AccessStore;
 use crate::driver::Driver;
 use crate::machine::{DepositName, Refusal};
@@ -48,6 +49,8 @@ pub struct CuratorApi {
     pub(super) samples: Samples,
     pub(super) are_old_uploads_settled: watch::Receiver<bool>,
     pub(super) spread: SpreadWatch,
+    pub(super) directory: DirectoryClient,
+    pub(super) progress: UploadProgress,
     pub(super) bare_numbers: BareNumbers,
     curators: Curators,
 }
@@ -63,7 +66,7 @@ impl CuratorApi {
         directory: DirectoryClient,
     ) -> Arc<CuratorApi> {
         let bare_numbers = BareNumbers::new(directory.clone());
-        let spread = SpreadWatch::new(directory, access.watch_guard());
+        let spread = SpreadWatch::new(directory.clone(), access.watch_guard());
         let (uploads, parsers) = (UploadPlaces::new(), Arc::new(Semaphore::new(MAX_PARSERS)));
         Arc::new(CuratorApi {
             lab,
@@ -76,6 +79,8 @@ impl CuratorApi {
             samples: Samples::default(),
             are_old_uploads_settled,
             spread,
+            directory,
+            progress: UploadProgress::default(),
             bare_numbers,
             curators,
         })

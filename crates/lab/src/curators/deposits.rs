@@ -120,6 +120,7 @@ pub async fn deposit(
         return Err(Problem::bad_request(detail));
     }
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
+    let is_by_command = header("user-agent").is_some_and(|it| it.starts_with("spectramesh/"));
     let seen = header(api::SEEN);
     let mut seen = seen.iter().flat_map(|it| it.splitn(2, '/'));
     let (seen, seen_deposits) = (seen.next().map(String::from), seen.next().map(str::parse));
@@ -141,7 +142,7 @@ pub async fn deposit(
         Some(Replace::Deposit(number)) => api.driver.query(|machine| machine.revival_of(number)),
         _ => None,
     };
-    let mut body = upload::Incoming::of(body);
+    let mut body = upload::Incoming::of(api.progress.count(&headers, body));
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
     let upload = upload::receive(&storage, &mut body, u64::MAX).await?;
     drop(body);
@@ -155,6 +156,7 @@ pub async fn deposit(
             conversion,
             marks,
             only_new,
+            is_by_command,
             seen,
             seen_deposits,
             measured_at,
@@ -173,6 +175,16 @@ pub async fn deposit(
     let stopping = |_| Problem::unavailable("the lab is stopping; try again");
     let (receipt, is_new) = storage.unless_hung(bytes, saving).await?.map_err(stopping)??;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(receipt)))
+}
+
+pub async fn progress(
+    State(api): State<Arc<CuratorApi>>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<u64>, Problem> {
+    api.authorize(&headers)?;
+    let unknown = || Problem::not_found("this node is receiving no upload of that name");
+    api.progress.received(&name).map(Json).ok_or_else(unknown)
 }
 
 pub async fn withdraw(

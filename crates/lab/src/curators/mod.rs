@@ -21,6 +21,8 @@ mod settlement;
 mod staging;
 mod upload;
 mod upload_places;
+mod upload_progress;
+mod whole_copies;
 
 use std::sync::Arc;
 
@@ -47,6 +49,7 @@ pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> R
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/removals", get(deposits::removals))
         .route("/v1/searches", get(searches::list))
+        .route("/v1/uploads/{name}", get(deposits::progress))
         .route("/v1/policy", get(policy::show).patch(policy::change))
         .route("/v1/policy/version", get(policy::version))
         .route("/v1/policy/losses", delete(policy::accept_loss))

@@ -30,6 +30,8 @@ pub struct DepositRequest {
     pub marks: Option<TempFile>,
     /// It is compared with every deposit, and not only with those that have no sources.
     pub only_new: bool,
+    /// The `deposit` command of some release has sent it, so a whole copy of a deposit gets a question.
+    pub is_by_command: bool,
     /// See [`api::SEEN`].
     pub seen: Option<String>,
     pub seen_deposits: Option<u32>,

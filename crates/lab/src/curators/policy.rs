@@ -17,6 +17,7 @@ use crate::machine::{Refusal, Request, Response};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const WAIT_FOR_DIRECTORY: Duration = Duration::from_secs(5);
 /// The largest that a TOML file can hold.
 const MAX_BUDGET: u64 = i64::MAX as u64;
 
@@ -53,9 +54,9 @@ pub async fn change(
 ) -> Result<(StatusCode, Json<LabPolicy>), Problem> {
     api.authorize(&headers)?;
     let change = read(body).await?;
-    let (names_its_version, loosens) =
-        (change.based_on.is_some(), change.loosens(&describe(&api, Vec::new())));
-    let must_last = change.blocks_anyone();
+    let before = describe(&api, Vec::new());
+    let (names_its_version, loosens) = (change.based_on.is_some(), change.loosens(&before));
+    let must_last = change.blocks_anyone() || change.may_restrict(&before);
     let edit = to_edit(change)?;
     if loosens && !names_its_version {
         return Err(needs_version());
@@ -68,10 +69,28 @@ pub async fn change(
     let Response::PolicyChanged(unreached) = outcome? else {
         unreachable!("a change of policy is answered with the peers that lack it")
     };
-    let unrecorded = must_last && api.driver.request(Request::RecordPolicy).await.is_err();
-    let status = if unreached.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
+    let (is_recorded, unlisted) = match must_last {
+        true => tokio::join!(
+            async { api.driver.request(Request::RecordPolicy).await.is_ok() },
+            unlisted_nodes(&api)
+        ),
+        false => (true, Some(Vec::new())),
+    };
+    let unrecorded = !is_recorded || unlisted.is_none();
     let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
-    Ok((status, Json(LabPolicy { unrecorded, ..describe(&api, addresses.collect()) })))
+    let untold = Vec::from_iter(addresses.chain(unlisted.into_iter().flatten()));
+    let status = if untold.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
+    Ok((status, Json(LabPolicy { unrecorded, ..describe(&api, untold) })))
+}
+
+/// The lab's nodes that this one's `peers` leave out, or nothing if the directory does not say.
+/// A peer that has never answered has no name here, so it is among them if any other is.
+async fn unlisted_nodes(api: &CuratorApi) -> Option<Vec<String>> {
+    let asking = tokio::time::timeout(WAIT_FOR_DIRECTORY, api.directory.other_nodes());
+    let mut others = asking.await.ok()?.ok()?;
+    let named = api.driver.query(|machine| machine.peer_names());
+    others.retain(|name| !named.contains(name));
+    Some(if others.len() + named.len() > api.driver.peers().len() { others } else { Vec::new() })
 }
 
 /// `DELETE /v1/policy/losses`.

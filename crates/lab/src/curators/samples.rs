@@ -68,6 +68,31 @@ pub fn repeated_by(
     request: &DepositRequest,
     samples: &[(usize, Arc<Sample>)],
 ) -> Result<Vec<usize>, DepositError> {
+    those_that(request, samples, |it, [exact, coarse, rows]| {
+        exact > 0
+            || marks::show_a_copy(coarse, it.coarse.len())
+            || peptide_rows::show_a_copy(rows, it.rows.len())
+    })
+}
+
+/// Likewise, of those of which it seems to have every spectrum. A conversion changes all spectra or
+/// none, so a file that has only some to the last bit lacks the others.
+pub fn wholly_repeated_by(
+    request: &DepositRequest,
+    samples: &[(usize, Arc<Sample>)],
+) -> Result<Vec<usize>, DepositError> {
+    those_that(request, samples, |it, [exact, coarse, _]| match exact {
+        0 => marks::show_a_copy(coarse, it.coarse.len()),
+        _ => exact == it.exact.len(),
+    })
+}
+
+/// `is_repeated` is told how many of a sample's exact marks, coarse marks and rows the upload has.
+fn those_that(
+    request: &DepositRequest,
+    samples: &[(usize, Arc<Sample>)],
+    is_repeated: fn(&Sample, [usize; 3]) -> bool,
+) -> Result<Vec<usize>, DepositError> {
     if samples.is_empty() {
         return Ok(Vec::new());
     }
@@ -90,10 +115,7 @@ pub fn repeated_by(
         }
     }
     let shared = |marks: &[u64]| marks.iter().filter(|mark| found[mark]).count();
-    let is_repeated = |it: &Sample| {
-        shared(&it.exact) > 0
-            || marks::show_a_copy(shared(&it.coarse), it.coarse.len())
-            || peptide_rows::show_a_copy(shared(&it.rows), it.rows.len())
-    };
+    let is_repeated =
+        |it: &Sample| is_repeated(it, [shared(&it.exact), shared(&it.coarse), shared(&it.rows)]);
     Ok(samples.iter().filter(|(_, it)| is_repeated(it)).map(|(place, _)| *place).collect())
 }

@@ -16,6 +16,7 @@ use super::error::DepositError;
 use super::known_files::Staged;
 use super::parse::{DepositRequest, ParseReport};
 use super::staging::{self, Staging};
+use super::whole_copies;
 use crate::machine::{Comparison, Refusal, Request, Response};
 
 /// For so long a converted run waits for a node that has just started to hear from its peers.
@@ -173,6 +174,8 @@ async fn try_to_stage(
         return Err(DepositError::Outdated);
     }
 
+    let may_be_copy = request.is_by_command && !compares_all && !found.is_known;
+    let originals = may_be_copy.then(|| driver.query(|it| it.to_compare(true, None).recorded));
     let known = found.record.as_ref().map(|record| record.digest);
     let numbers = request.seen_deposits.zip(found.record.as_ref().map(|it| it.number));
     found.is_unseen = known != finished && numbers.is_some_and(|(seen, own)| seen < own);
@@ -181,7 +184,9 @@ async fn try_to_stage(
     *request.parser.lock() = turn.ok();
     let staging = driver.storage().blocking(move |disk| {
         let compare = |it| doubts::compare(&request, it, has_unheard_node, (disk, &own.samples));
-        let comparison = earlier.map(compare).transpose()?.unwrap_or_default();
+        let mut comparison = earlier.map(compare).transpose()?.unwrap_or_default();
+        let originals = originals.unwrap_or_default();
+        whole_copies::add_to(&mut comparison, &request, originals, (disk, &own.samples))?;
         staging::stage(disk, &request, &found, &Comparison { has_unseen_removal, ..comparison })
     });
     let staged = staging.await;
