@@ -300,7 +300,8 @@ impl Peers {
                 peer.hurried = (self.round, true);
                 let theirs = peer.summary.as_ref();
                 let state = SyncMessage::of(ledger, standing, theirs);
-                let state = policy.add_to(state, theirs.filter(|_| lacks_policy));
+                // A peer whose ledger hangs may never have said which policy it has.
+                let state = policy.add_to(state, lacks_policy.then(Summary::default).as_ref());
                 turn.act(Action::Hurry(id, SyncMessage { is_hurried: true, ..state }));
             }
             if peer.question.is_some() || peer.next_at.is_some_and(|at| !turn.has_reached(at)) {
