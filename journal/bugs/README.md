@@ -43,6 +43,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
+| U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
+| U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
@@ -681,6 +683,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P26 | [A node that does not list its lab's other nodes confirms a block alone](P26-first-node-does-not-know-the-second.md) |
 | S34 | [While a peer's disk hangs, a change of policy says that the peer lacks it](S34-hung-data-disk-keeps-a-block-unconfirmed.md) |
 | S33 | [A restore just after the level has risen still forgets a block](S33-block-is-unguarded-after-the-level-rises.md) |
+| P57 | [A replaced machine confirms a policy that is never in force](P57-replaced-machine-confirms-a-policy.md) |
 | S31 | [A node that has lost a block shows its precursors to the blocked researcher](S31-restored-node-shows-its-bins-to-the-blocked.md) |
 | S30 | [A restore undoes a removal from an allow-list that was made without the directory](S30-restore-undoes-a-removal-from-an-allow-list.md) |
 | G11 | [`identify -o FOLDER` overwrites other tools' files](G11-identify-deletes-other-tools-files.md) |

@@ -136,8 +136,14 @@ pub async fn run(
         settled,
         directory.clone(),
     );
-    let router =
-        curators::router(api.clone(), losses, net::http::status_router(endpoint.clone(), monitor));
+    let (linked, own) = (lab.clone(), endpoint.identity().clone());
+    let is_revoked = Arc::new(move || linked.link_health.is_revoked(&own));
+    let router = curators::router(
+        api.clone(),
+        losses,
+        is_revoked,
+        net::http::status_router(endpoint.clone(), monitor),
+    );
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
     let reporting = tokio::spawn(report::report_forever(

@@ -301,3 +301,10 @@ async fn a_stricter_policy_is_not_confirmed_without_the_directory() {
     assert_eq!(output.status.code(), Some(3), "{output:?}");
     assert!(!run(&federation, "policy --lab lab-0000").contains("ada"));
 }
+
+#[tokio::test]
+async fn a_revoked_node_confirms_no_policy() {
+    let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    try_to_run(&federation, "admin revoke-certificate lab-0000");
+    await_change(&federation, "trust ada", 1, "key has been revoked").await;
+}

@@ -35,7 +35,12 @@ use self::context::CuratorApi;
 use crate::chores::losses::LossWatch;
 
 /// `status` serves `/healthz` and `/metrics`.
-pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> Router {
+pub fn router(
+    api: Arc<CuratorApi>,
+    losses: Arc<LossWatch>,
+    is_revoked: policy::IsRevoked,
+    status: Router,
+) -> Router {
     Router::new()
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
@@ -50,7 +55,7 @@ pub fn router(api: Arc<CuratorApi>, losses: Arc<LossWatch>, status: Router) -> R
         .route("/v1/removals", get(deposits::removals))
         .route("/v1/searches", get(searches::list))
         .route("/v1/uploads/{name}", get(deposits::progress))
-        .route("/v1/policy", get(policy::show).patch(policy::change))
+        .route("/v1/policy", get(policy::show).patch(policy::change).layer(Extension(is_revoked)))
         .route("/v1/policy/version", get(policy::version))
         .route("/v1/policy/losses", delete(policy::accept_loss))
         .route("/v1/policy/spread", get(policy::spread))

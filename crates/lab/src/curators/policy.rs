@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::{BlockSpread, LabPolicy, PolicyChange, PolicyVersion, Problem};
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use compact_str::CompactString;
 use search::{Permission, PolicyEdit};
 
@@ -20,6 +20,9 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const WAIT_FOR_DIRECTORY: Duration = Duration::from_secs(5);
 /// The largest that a TOML file can hold.
 const MAX_BUDGET: u64 = i64::MAX as u64;
+
+/// Whether the mesh is known to turn this node away.
+pub type IsRevoked = Arc<dyn Fn() -> bool + Send + Sync>;
 
 pub async fn show(
     State(api): State<Arc<CuratorApi>>,
@@ -49,6 +52,7 @@ pub async fn spread(
 
 pub async fn change(
     State(api): State<Arc<CuratorApi>>,
+    Extension(is_revoked): Extension<IsRevoked>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<LabPolicy>), Problem> {
@@ -69,6 +73,13 @@ pub async fn change(
     let Response::PolicyChanged(unreached) = outcome? else {
         unreachable!("a change of policy is answered with the peers that lack it")
     };
+    // Only now, so that a leaf that is wrong about it stands in the way of no block.
+    if is_revoked() {
+        return Err(Problem::forbidden(
+            "this node's key has been revoked, so the change is saved on this machine alone, which \
+             nobody searches. Give it at the lab's present node",
+        ));
+    }
     let (is_recorded, unlisted) = match must_last {
         true => tokio::join!(
             async { api.driver.request(Request::RecordPolicy).await.is_ok() },

@@ -31,6 +31,12 @@ impl LinkHealth {
         }
     }
 
+    /// Whether the leaves have last said that the `own` key is revoked.
+    pub fn is_revoked(&self, own: &net::Identity) -> bool {
+        let revoked = NetError::Revoked(own.to_string()).to_string();
+        self.problem().is_some_and(|it| it.contains(&revoked))
+    }
+
     pub fn count(&self) -> u16 {
         self.open.load(Relaxed) as u16
     }
