@@ -42,7 +42,7 @@ The share that is kept falls as the library grows, so a still denser one may kee
 ## Where it falls short
 
 The example `error_rates --small-runs` draws the other spectra from the library's own world. There seed 203 has 2.5% wrong among 10,000 spectra and 3.1% among 30,000, while seeds 201 and 202 have none. All three keep 75% or more.
-That is about two of its 100,000 spectra, which the draws repeat, with margins far beyond the decoys' tail. They are [near-isomers](bugs/K18-near-isomers-are-identified.md), which decoys do not model.
+That is about two of its 100,000 spectra, which the draws repeat, with margins far beyond the decoys' tail. They are [near-isomers](bugs/K17-isomers-that-ions-tell-apart-are-confident.md), which decoys do not model.
 
 A file with few matches can still owe its `identified` to the pool. To demand 1% of each file by itself would leave nothing identified in any of the 11 real runs, since none has 100 matches.
 So such a file gets a warning with its own estimate.

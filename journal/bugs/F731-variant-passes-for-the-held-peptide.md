@@ -11,7 +11,7 @@ These changes come within 20 ppm of an isotope step, and the spectrum keeps half
 
 ## Fix
 
-`identify/src/variant.rs` makes the rivals itself, and counts the ions that tell each from the match. A match that loses has the verdict `variant`.
+`identify/src/variant/` makes the rivals itself, and counts the ions that tell each from the match. A match that loses has the verdict `variant`.
 
 ## Tests
 

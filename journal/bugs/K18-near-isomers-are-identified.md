@@ -1,28 +1,29 @@
-# K18, K17, K19: Near-isomers are identified, and the q-value alone is too low
+# K18, K19: Isomers that few ions tell apart are identified, and the q-value alone is too low
 
-Found by the developer who [made variants compete with a match](../relatives-and-variants.md). K18 is what is left of F731, and K19 came with its fix. K17 is what [judging each file](../judging-each-file.md) left of F732. They are open.
+Found by the developer who [made variants compete with a match](../relatives-and-variants.md). K18 is what is left of F731, and K19 came with its fix. They are open.
 
 ## How it shows
 
-A made-up run has 200 peptides that a lab holds, and ten each of three kinds of near-isomer: two residues that are swapped at a distance, AG for Q, and D for N in a peptide of 52 residues.
-All 30 are identified as the library's peptide, although each spectrum has every ion that tells the two apart. That is 13% of a list at 1%.
+K18: [the fix of K17](K17-isomers-that-ions-tell-apart-are-confident.md) refuses about 70% of the real spectra that were edited into an isomer and passed before. The rest are still confident as the library's peptide.
+So a rate such as `--fdr 0.002` is not assured.
 
-Real runs have far fewer. Of 123 real spectra that were edited from N to D or from Q to E, 1 to 3 passed. With `--fdr 0.002`, [up to 0.57% were wrong](../../docs/evaluation/error-rates.md).
-
-K17: with 25 true matches among 10,000 or 30,000 spectra, 2.5 to 3.1% of the confident ones are wrong in `error_rates --library mislabelled --seed 203 --small-runs --queries 100000`.
-We looked at that seed's wrong matches with the highest margins. They are isomers that share the truth's end, such as `VTLEIPLR` for `LSIELPLR`, and `VTTATDLK` for `SLTATDLK`.
-
-K19: of the federation's real queries with a `q_value` of at most 0.01, 8 of 248 are wrong. Release 0.2.0 had 1 of 201. Among the `identified`, 1 of 227 is.
+K19: of the federation's real queries with a `q_value` of at most 0.01, 8 of 245 disagree with their label. Release 0.2.0 had 1 of 201. Among the `identified`, 1 of 225 does.
 
 ## Cause
 
-A decoy has another precursor, so it does not model an isomer. `identify/src/variant.rs` makes rivals only of one replaced residue, swapped neighbours, and moved methylenes or modifications. It makes none for over 50 residues.
-K19 came with the decoys' new shift, whose decoys find fewer near misses. At `--fragment-da 0.5` the rivals also cost 15 of 227 right matches.
+A decoy has another precursor, so it does not model an isomer. A rival is made for it, but wins only if enough ions tell the two apart.
+K19 came with the decoys' new shift, whose decoys find fewer near misses.
 
-## Leads
+## What has been tried
 
-Each further kind of rival also refuses some right matches, so measure both sides. The limit of 50 bounds a gateway's work on a label that a lab chose. A longer peptide could instead be denied the verdict `confident`.
+K18: to let any one ion decide between neighbours leaves 22 of 196 isomers in place of 57. But it keeps only 196 of 226 right matches, and 162 of 212 at 0.5 Da. Where no ion differs, no rule can tell.
+
+K19: the new rivals removed none of the eight. They took the albumin run from 3 of 191 to 2 of 188, and the queries with only annotated peaks from 24 of 4,448 to 18 of 4,441.
+One of the eight is an isomer. Seven are weak matches, with margins of 0.07 to 0.18, that are unrelated to their label. Three of those peptides are the label of another spectrum of the set, and a fourth shows eight bonds in a row.
+So they may be second peptides that were isolated with the labelled one, which we did not prove.
+
+To give no q-value to a match that is not confident would pass the probe. We did not, since it would only repeat `identified`, and take a value away that is right on generated runs.
 
 ## Tests
 
-`near_isomers_are_identified.py`, `swab_has_confident_isomers.py` and `q_value_alone_lets_wrong_matches_through.py`. `identification.py` has the edited real spectra, and allows four of them.
+`q_value_alone_lets_wrong_matches_through.py` is expected to fail. `identification.py` has real spectra with one residue edited, and allows four of them.

@@ -65,7 +65,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F783 | [Two numbers that were never published can need an operator](F783-unpublished-numbers-need-an-operator.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
-| K18, K17, K19 | [Near-isomers are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
+| K18, K19 | [Isomers that few ions tell apart are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
@@ -135,6 +135,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | I13 | [A run that one file had twice passed the 1%](I13-copy-within-a-file-is-identified.md) |
 | Y10 | [The guess of the enzyme missed a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | I20, I21, I22, I23 | [An empty background, a pipe, repeated titles and a charge of 2.5 were mishandled](I20-odd-inputs-of-an-identification.md) |
+| K17, K18 | [Isomers that their own ions tell apart were confident](K17-isomers-that-ions-tell-apart-are-confident.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

@@ -81,7 +81,7 @@ fn compete(
         let (found, isotopes) = ((found, &hits[found.rank - 1]), &options.isotope_errors);
         precursor::is_explained(query.precursor_mz, found, options.fragment, isotopes)
     };
-    let spectrum = (query.precursor_mz, &pair.trusted_peaks[..]);
+    let spectrum = (query.precursor_mz, &pair.trusted_peaks[..], &query.query.peaks);
     // Both sides lose their place in the q-values for another mass, so neither is favoured. Only a
     // target loses it to a variant, which errs on the safe side.
     let (verdict, winner) = match (target.as_ref().filter(beats_decoy), decoy.as_ref().zip(rival)) {

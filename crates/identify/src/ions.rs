@@ -42,14 +42,18 @@ pub(crate) fn found_at_each_bond(
     counts
 }
 
-/// Gives each ion's bond, whether it is a b ion, its charge and its m/z. From a precursor's charge
-/// of 3, doubly charged ions count too.
+/// From a precursor's charge of 3, doubly charged ions count too.
+pub(crate) fn fragment_charges(precursor_charge: u8) -> &'static [f64] {
+    if precursor_charge >= 3 { &[1.0, 2.0] } else { &[1.0] }
+}
+
+/// Gives each ion's bond, whether it is a b ion, its charge and its m/z.
 pub(crate) fn for_each_ion(
     peptide: &Composition,
     precursor_charge: u8,
     mut visit: impl FnMut(usize, bool, f64, f64),
 ) {
-    let charges: &[f64] = if precursor_charge >= 3 { &[1.0, 2.0] } else { &[1.0] };
+    let charges = fragment_charges(precursor_charge);
     let mut visit_all = |bond, is_b, mass: f64| {
         charges.iter().for_each(|&charge| visit(bond, is_b, charge, mass / charge + PROTON));
     };
@@ -71,7 +75,7 @@ pub(crate) fn position_of(mz: f64) -> u32 {
     spectra::round(mz * 1000.0) as u32
 }
 
-fn has_peak(positions: &[u32], mz: f64, tolerance: FragmentTolerance) -> bool {
+pub(crate) fn has_peak(positions: &[u32], mz: f64, tolerance: FragmentTolerance) -> bool {
     let position = position_of(mz);
     let reach = tolerance.reach(position);
     let first = positions.partition_point(|&peak| peak < position.saturating_sub(reach));

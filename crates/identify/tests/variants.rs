@@ -64,6 +64,9 @@ fn a_variant_does_not_pass_for_the_peptide_that_is_held() {
         ("YICDNQDTISSK", 0, "YICENQDSISSK"),
         ("LVS[Phospho]ELTEFAK", 0, "LVSELT[Phospho]EFAK"),
         ("LM[Oxidation]NEMTEFAK", 0, "LMNEM[Oxidation]TEFAK"),
+        ("LVNFLTEEAK", 0, "LVNELTEFAK"),
+        ("SLTATDLK", 0, "VTTATDLK"),
+        ("LVNAGLTEFAK", 0, "LVNQLTEFAK"),
     ] {
         assert_eq!(verdict(&spectrum_of(real, isotope), held), Verdict::Variant, "{real}");
         for (peptide, isotope) in [real, held].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n)))
@@ -72,6 +75,26 @@ fn a_variant_does_not_pass_for_the_peptide_that_is_held() {
             assert_eq!(found, Verdict::Confident, "{peptide} on isotope {isotope}");
         }
     }
+}
+
+/// Without the ions of these `places` among b1, its y ion, b2 and so on.
+fn lacking(peptide: &str, places: &[usize]) -> QuerySpectrum {
+    let mut query = spectrum_of(peptide, 0);
+    places.iter().for_each(|&place| query.intensity[place] = 0.0);
+    query
+}
+
+#[test]
+fn one_y_ion_tells_the_first_two_residues() {
+    assert_eq!(verdict(&lacking("SLTATDLK", &[0]), "VTTATDLK"), Verdict::Variant);
+    assert_eq!(verdict(&lacking("SLTATDLK", &[0, 1]), "VTTATDLK"), Verdict::Confident);
+}
+
+#[test]
+fn a_long_peptide_has_variants_too() {
+    let long = |residue| format!("LVEFA{residue}{}K", "ASDHVTEPGL".repeat(5));
+    assert_eq!(verdict(&spectrum_of(&long('D'), 0), &long('N')), Verdict::Variant);
+    assert_eq!(verdict(&spectrum_of(&long('N'), 0), &long('N')), Verdict::Confident);
 }
 
 #[test]

@@ -6,14 +6,14 @@
 use super::explanation::Residue;
 use super::fit::{Fit, SATELLITES, changes_of, ladder};
 use super::fragments::{Fragments, ISOTOPE_TOLERANCE, most_isotope_ratio};
-use crate::ions::PROTON;
+use crate::ions::{PROTON, fragment_charges};
 
 /// Unless more of the ions that hold the site have the shift than lack it. Their intensities break a tie.
 pub(super) fn is_refuted(fit: &Fit, peptide: &[Residue], fragments: &Fragments) -> bool {
     let (prefixes, mass) = ladder(peptide);
     let (b_ions, y_ions) = (&prefixes[fit.sites.1..], &prefixes[..fit.sites.0]);
     let holders = b_ions.iter().copied().chain(y_ions.iter().map(|b| mass - b));
-    let charges: &[f64] = if fragments.charge >= 3 { &[1.0, 2.0] } else { &[1.0] };
+    let charges = fragment_charges(fragments.charge);
     let votes = holders
         .flat_map(|ion| charges.iter().map(move |&charge| vote(ion, fit.shift, charge, fragments)));
     let lead = votes.flatten().fold((0.0, 0.0), |sum, it| (sum.0 + it.signum(), sum.1 + it));

@@ -4,12 +4,14 @@
 //! no decoy models that. No lab has to hold it: it is made here, and only the ions that tell the
 //! two apart are counted.
 
+mod isomers;
+
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use api::PeptideMatch;
 use formats::Composition;
-use spectra::FragmentTolerance;
+use spectra::{FragmentTolerance, Peaks};
 
 use crate::evidence::ISOTOPE_STEP;
 use crate::{ions, precursor};
@@ -17,9 +19,7 @@ use crate::{ions, precursor};
 const METHYLENE: f64 = 14.015_65;
 const PHOSPHO: u32 = 21;
 /// Masses that are as close as this have the same formula.
-const SAME_MASS: f64 = 0.001;
-/// The work grows with the square of the length, and labs choose the labels.
-const MAX_RESIDUES: usize = 50;
+pub(crate) const SAME_MASS: f64 = 0.001;
 
 /// By how many ions a variant must lead. One is enough if it spares the assumption that the
 /// instrument chose a heavy isotope peak. Noise easily favours one of the many pairs of
@@ -33,6 +33,10 @@ static RESIDUE_MASSES: LazyLock<Vec<f64>> = LazyLock::new(|| {
     let all = Composition::of(all).expect("it is ProForma");
     all.residue_masses().into_iter().flatten().collect()
 });
+
+fn is_residue(mass: f64) -> bool {
+    RESIDUE_MASSES.iter().any(|it| (it - mass).abs() < SAME_MASS)
+}
 
 /// The match, with `mass` added to any one of the `takers`, and perhaps taken from one of the
 /// `givers`. Such variants shift the same ions alike, so each ion is weighed once for them all.
@@ -61,23 +65,23 @@ struct Comparison<'a> {
     /// Sorted, in units of 0.001 m/z.
     peaks: &'a [u32],
     tolerance: FragmentTolerance,
+    /// By rising m/z.
     ions: Vec<Ion>,
+    /// For each bond, the places of its ions in `ions`.
+    at_bond: Vec<Vec<usize>>,
     residues: usize,
     /// What calculated m/z values are multiplied by. A 13C is only 0.019 Da from a deamidation.
     calibration: f64,
     isotope: i8,
 }
 
-/// `peaks` are the positions of the spectrum's trusted peaks.
+/// `peaks` are the positions of the spectrum's trusted peaks, and `scored` its highest.
 pub(crate) fn fits_better(
-    (precursor_mz, peaks): (f64, &[u32]),
+    (precursor_mz, peaks, scored): (f64, &[u32], &Peaks),
     found: &PeptideMatch,
     tolerance: FragmentTolerance,
 ) -> bool {
-    let peptide = ions::composition_of(&found.peptide);
-    let Some(peptide) = peptide.filter(|it| it.sequence.len() <= MAX_RESIDUES) else {
-        return false;
-    };
+    let Some(peptide) = ions::composition_of(&found.peptide) else { return false };
     let comparison = Comparison::new(peaks, &peptide, found, tolerance);
     let residues = without_termini(&peptide);
     let charge = f64::from(found.charge);
@@ -86,6 +90,8 @@ pub(crate) fn fits_better(
     (substitutions(&residues, excess, most_error).into_iter())
         .chain(rearrangements(&peptide, &residues, found.isotope_error))
         .any(|variants| comparison.best_lead_of(&variants) >= Some(variants.lead))
+        || (0..residues.len()).any(|at| comparison.two_replacements_lead(&residues[at..], scored))
+        || comparison.a_split_leads(&peptide, &residues, found.charge)
 }
 
 /// The masses of the residues with their own modifications. A terminus's stays where it is.
@@ -141,7 +147,6 @@ fn rearrangements(peptide: &Composition, residues: &[(usize, f64)], isotope: i8)
     }
 
     let that_can_take = |change: f64| {
-        let is_residue = |mass: f64| RESIDUE_MASSES.iter().any(|it| (it - mass).abs() < SAME_MASS);
         Vec::from_iter(residues.iter().filter(|it| is_residue(it.1 + change)).map(|it| it.0))
     };
     let (givers, takers) = (that_can_take(-METHYLENE), that_can_take(METHYLENE));
@@ -162,7 +167,10 @@ impl<'a> Comparison<'a> {
         });
         ions.sort_by(|a, b| a.mz.total_cmp(&b.mz));
         let (residues, isotope) = (peptide.sequence.len(), found.isotope_error);
-        let mut comparison = Self { peaks, tolerance, ions, residues, calibration: 1.0, isotope };
+        let mut at_bond = vec![Vec::new(); residues];
+        ions.iter().enumerate().for_each(|(at, ion)| at_bond[ion.bond].push(at));
+        let mut comparison =
+            Self { peaks, tolerance, ions, at_bond, residues, calibration: 1.0, isotope };
         let ratio = |ion: &Ion| Some(comparison.peak_at(ion.mz)? / ion.mz);
         let mut ratios = Vec::from_iter(comparison.ions.iter().filter_map(ratio));
         ratios.sort_by(f64::total_cmp);
@@ -201,24 +209,29 @@ impl<'a> Comparison<'a> {
     /// ions gain the mass so many times.
     fn votes(&self, variants: &Variants, (b, y): (i8, i8), bonds: Range<usize>) -> Vec<i32> {
         let mut sums = vec![0; self.residues + 1];
-        for ion in self.ions.iter().filter(|ion| bonds.contains(&ion.bond)) {
+        for ion in bonds.flat_map(|bond| self.ions_of(bond)) {
             let times = if ion.is_b { b } else { y };
             if times != 0 {
-                sums[ion.bond + 1] += self.vote(ion, times, variants);
+                sums[ion.bond + 1] +=
+                    self.vote(ion, f64::from(times) * variants.mass, variants.isotope);
             }
         }
         (1..sums.len()).for_each(|place| sums[place] += sums[place - 1]);
         sums
     }
 
-    /// 1 for the variant, and -1 for the match.
-    fn vote(&self, ion: &Ion, times: i8, variants: &Variants) -> i32 {
-        let other = ion.mz + f64::from(times) * variants.mass / ion.charge;
+    fn ions_of(&self, bond: usize) -> impl Iterator<Item = &Ion> {
+        self.at_bond[bond].iter().map(|&at| &self.ions[at])
+    }
+
+    /// 1 for a variant in which the ion gains `mass`, and -1 for the match.
+    fn vote(&self, ion: &Ion, mass: f64, isotope: i8) -> i32 {
+        let other = ion.mz + mass / ion.charge;
         if self.are_alike(ion.mz, other) {
             return 0;
         }
         let (step, to_heavy) = (ISOTOPE_STEP / ion.charge, ion.to_heavy);
-        let is_others_heavy = variants.isotope > self.isotope
+        let is_others_heavy = isotope > self.isotope
             && self.are_alike(ion.mz, other + step)
             && self.peak_at(other).is_some();
         if ion.has_peak && !is_others_heavy {
@@ -236,7 +249,8 @@ impl<'a> Comparison<'a> {
     }
 
     fn is_ion(&self, mz: f64) -> bool {
-        self.ions.iter().any(|ion| self.are_alike(ion.mz, mz))
+        let next = self.ions.partition_point(|ion| ion.mz < mz);
+        self.ions[next.saturating_sub(1)..].iter().take(2).any(|ion| self.are_alike(ion.mz, mz))
     }
 
     /// The m/z of the nearest peak within the tolerance.
