@@ -1,6 +1,6 @@
 # I3, I5, I6, K31: Wild types and known peptides were confident variants
 
-Found by an independent tester of scientific use. K31 was known, and is only partly fixed.
+Found by an independent tester of scientific use. K31 was known, and [its rest](K31-confident-variants-have-no-error-rate.md) was fixed later.
 
 ## How it showed
 

@@ -71,7 +71,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
 | K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| K31 | [Confident variants have no error rate, and some are wrong](K31-confident-variants-have-no-error-rate.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
@@ -136,6 +135,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Y10 | [The guess of the enzyme missed a second one within a file](Y10-second-enzyme-in-a-file-is-missed.md) |
 | I20, I21, I22, I23 | [An empty background, a pipe, repeated titles and a charge of 2.5 were mishandled](I20-odd-inputs-of-an-identification.md) |
 | K17, K18 | [Isomers that their own ions tell apart were confident](K17-isomers-that-ions-tell-apart-are-confident.md) |
+| K31 | [Confident variants had a wrong site or shift](K31-confident-variants-have-no-error-rate.md) |
 | I9 | [A run that was given twice passed the 1%](I9-run-given-twice-is-identified.md) |
 | W1, W2, U10, L9 | [A search used another token, or other settings, than were shown](W2-page-mixes-tokens-and-settings.md) |
 | F481 | [`lab watch` ties a new run to an old neighbour unless their precursors clearly differ](F481-runs-without-scan-numbers-stay-tied.md) |

@@ -160,6 +160,26 @@ fn a_shift_that_most_ions_lack_is_not_confident() {
 }
 
 #[test]
+fn a_site_that_no_ion_decides_is_not_confident() {
+    // Without the bond between the two T, either may be the S. But of L and Y, only Y can be the W.
+    let real = "DLYANTVLSGGSTMYPGIADR";
+    assert!(candidate(&lacking(real, &[22]), "").is_confident);
+    let found = candidate(&lacking(real, &[22, 23]), "");
+    assert_eq!((found.sites, found.is_confident), ((12, 13), false));
+    let found = candidate(&lacking("DLWANTVLSGGTTMYPGIADR", &[2, 3]), "");
+    assert_eq!((found.sites, found.site, found.is_confident), ((2, 3), 3, true));
+}
+
+#[test]
+fn the_fragments_choose_between_two_shifts_that_fit_the_precursor() {
+    // One base turns T into K, and Q takes two.
+    let mut query = spectrum_of("DLYANQVLSGGTTMYPGIADR", 0);
+    query.precursor_mz += 0.008;
+    let found = candidate(&query, "");
+    assert_eq!((&*found.explanations[0], found.is_confident), ("T6->Q", true));
+}
+
+#[test]
 fn a_peptide_of_the_fasta_file_is_no_confident_variant() {
     let known = "DLYANTVLSGGSTMYPGIADR";
     assert!(candidate(&spectrum_of(known, 0), "").is_confident);
@@ -180,8 +200,13 @@ fn nor_is_a_peptide_that_a_lab_holds_at_another_charge() {
 fn even_if_no_single_change_has_the_mass_of_its_difference() {
     for pair in ["WW", "FY", "HH", "DE", "FF", "HY"] {
         let host = &PARENT.replace("TT", pair);
-        assert!(candidate(&spectrum_of(host, 0), "").is_confident, "{host}");
-        let found = candidate_among(&[hit_of(PARENT), hit_of(host)], &spectrum_of(host, 0), "");
+        let mut query = spectrum_of(host, 0);
+        assert!(!candidate(&query, "").is_confident, "{host} has no one site");
+        // The parent's y9 puts the whole difference on the first T.
+        query.mz.push(spectrum_of(PARENT, 0).mz[23]);
+        query.intensity.push(100.0);
+        assert!(candidate(&query, "").is_confident, "{host}");
+        let found = candidate_among(&[hit_of(PARENT), hit_of(host)], &query, "");
         assert_eq!((found.held_peptide.as_ref(), found.is_confident), (Some(host), false));
     }
 }

@@ -123,7 +123,8 @@ impl Fit {
     }
 }
 
-/// Each change that has the fit's shift at one of its sites, with that site. The likeliest is first.
+/// Each change that has the fit's shift at one of its sites, with that site. The likeliest is first:
+/// the one whose exact mass the ions bear out best, and then the most common.
 pub(super) fn changes_of(
     fit: &Fit,
     peptide: &[Residue],
@@ -133,10 +134,29 @@ pub(super) fn changes_of(
         let found = explanations(peptide, site, fit.shift, fragments.mass_tolerance);
         found.map(move |change| (site, change))
     }));
+    let earned = |it: &(usize, Change)| support_of(it.0, it.1.mass, peptide, fragments).0;
     changes.sort_by(|a, b| {
-        a.1.cost.total_cmp(&b.1.cost).then((b.0 == fit.site).cmp(&(a.0 == fit.site)))
+        earned(b)
+            .total_cmp(&earned(a))
+            .then(a.1.cost.total_cmp(&b.1.cost))
+            .then((b.0 == fit.site).cmp(&(a.0 == fit.site)))
     });
     changes
+}
+
+/// What the bonds earn if the residue at `site` gains `shift`, and the sum of their ions' weights.
+pub(super) fn support_of(
+    site: usize,
+    shift: f64,
+    peptide: &[Residue],
+    fragments: &Fragments,
+) -> (f64, f64) {
+    let (prefixes, mass) = ladder(peptide);
+    let b_ions = prefixes.iter().enumerate().map(|(at, &b)| if at < site { b } else { b + shift });
+    b_ions.fold((0.0, 0.0), |(earned, weight), b| {
+        let [b, y] = [b, mass + shift - b].map(|ion| fragments.weight_at(ion));
+        (earned + of_bond(b, y), weight + b.unwrap_or(0.0) + y.unwrap_or(0.0))
+    })
 }
 
 /// The mass before each bond, and the whole peptide's.

@@ -8,6 +8,7 @@ mod explanation;
 mod fit;
 mod fragments;
 mod parents;
+mod placing;
 mod refutation;
 
 use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
@@ -18,6 +19,7 @@ use self::explanation::Residue;
 use self::fit::{Fit, changes_of};
 use self::fragments::Fragments;
 pub use self::parents::Parents;
+use self::placing::is_decided;
 use self::refutation::is_refuted;
 use crate::evidence::to_millionths;
 use crate::{ions, peptide_key};
@@ -147,10 +149,12 @@ impl ShiftTrial {
             })
             .max_by(|a, b| a.0.total_cmp(&b.0));
         let is_known = held_peptide.is_some() || unshifted.is_some_and(|it| is_other(&it.1));
+        let (site, delta_mass) =
+            changes.first().map_or((fit.site, fit.shift), |it| (it.0, it.1.mass));
         Some(Candidate {
             hit: (*hit).clone(),
-            delta_mass: changes.first().map_or(fit.shift, |it| it.1.mass),
-            site: fit.site + 1,
+            delta_mass,
+            site: site + 1,
             sites: (fit.sites.0 + 1, fit.sites.1 + 1),
             explanations: changes.iter().map(|(site, it)| it.describe(parts, *site)).collect(),
             shifted_ions: fit.shifted_ions,
@@ -161,7 +165,8 @@ impl ShiftTrial {
             is_confident: margin >= CONFIDENT_MARGIN
                 && fit.shifted_ions >= if changes.is_empty() { MIN_SHIFTED_IONS } else { 1 }
                 && !is_known
-                && !is_refuted(fit, residues, &self.fragments),
+                && !is_refuted(fit, residues, &self.fragments)
+                && is_decided((site, delta_mass), !changes.is_empty(), residues, &self.fragments),
         })
     }
 
