@@ -34,7 +34,7 @@ We edited the real spectra whose peptide a lab holds into isomers, and moved the
 We expected a lead of two ions to do. But most real bonds show only their y ion, and b1 never shows.
 To pass over peaks that could be a loss or an isotope peak of another ion saved one right match and let four isomers pass, so we left that out.
 
-These were not used to choose the rule:
+These were not used to choose the constants, though seed 203 had shown which kind of isomer matters:
 
 | | Before | Now |
 |---|---|---|
@@ -44,6 +44,9 @@ These were not used to choose the rule:
 | Another seed's edited neighbours and swaps that are confident | 199 and 84 | 64 and 22 |
 | Seed 203: wrong among a swab's confident matches, of 10,000 and 30,000 spectra | 2.5% and 3.1% | 0.6% and 0% |
 | The true matches that those swabs keep | 83% and 77% | 83% and 77% |
+| Seed 301: wrong among those of its swabs | 0.5% and 1.6% | 0.5% and 1.6% |
+| Seed 301: confident matches in 200 blanks of 10,000 spectra, of which none is identified | 15 | 15 |
+| Seed 302: identified / wrong among 20,000 queries, at `--fdr` 0.01 and 0.002 alike | 3,638 / 12 | 3,606 / 5 |
 
 ## Tests
 

@@ -33,6 +33,9 @@ Each row sums eight draws of the probe's scene. The share in brackets is of the 
 Without the last condition the probe had 2 wrong rows of 185, and failed. In one, a faint y ion overruled a strong b ion. So the probe's own draw helped to choose the rule, and only the seeds 61 to 68 check it. There 0.5% are wrong, in place of 4.5%.
 To demand that `first_site` equal `last_site` would have lost 17% of the right rows.
 
+The example `planted_variants` edits the library instead, among 930,000 peptides. With the seeds 11 to 16, 4 of 963 found variants are misplaced, in place of 35 of 1,000. Two more rows are of an unrelated peptide, as before.
+Its 959 right rows are 99.4% of those before this fix, but only 92% of the 1,046 that [were recorded before I3](../variants.md). Since that fix, a peptide of the FASTA file is no confident variant.
+
 ## Tests
 
 The probe `confident_variants_are_wrong`, which now has 1 wrong row of 184. `identify/tests/variants.rs` has `a_site_that_no_ion_decides_is_not_confident` and `the_fragments_choose_between_two_shifts_that_fit_the_precursor`.
