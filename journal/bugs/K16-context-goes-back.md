@@ -18,5 +18,5 @@ The simulation excused every context of a lab after any restore and any lost dis
 
 After a power cut, a lab's nodes exchange their contexts before they confirm it, 2,048 to a message.
 
-Gateways keep no contexts. So a lone node that goes back together with the directory still loses a correction in silence. Contexts also go back to a restored directory only after the lab is confirmed,
-so a node that is emptied in just that moment may read old ones.
+Gateways keep no contexts. So a lone node that goes back together with the directory still loses a correction in silence. Contexts also went back to a restored directory only after the lab was confirmed,
+which became [S44](S44-node-reads-the-contexts-too-early.md).

@@ -669,6 +669,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
 | G8 | [A `damaged` lab that has refused a file, and is restarted, no longer takes its lost one](G8-refused-file-blocks-the-lost-one.md) |
 | K61 | [A power cut gives a lost number to a file that was refused](K61-power-cut-gives-a-lost-number-away.md) |
+| S40 | [A lab that knows that it is damaged still vouches for itself](S40-damaged-lab-vouches-for-itself.md) |
+| S43 | [A node that starts during a restore of the directory forgets a confirmed block](S43-node-reads-the-policys-marks-too-early.md) |
+| S44 | [A node that starts during a restore of the directory answers by a context that was corrected](S44-node-reads-the-contexts-too-early.md) |
+| S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | P50 | [A lab that moved to a new machine lost every context](P50-new-machine-loses-every-context.md) |

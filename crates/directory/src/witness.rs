@@ -45,9 +45,9 @@ pub struct Witness {
     latest: BTreeMap<LabId, Seen>,
     doubts: BTreeMap<LabId, Seen>,
     confirmed: BTreeSet<LabId>,
-    /// They were doubted when the directory went back again, and no page has named them since. So the
-    /// gateway still has the records that it must not go by.
-    unnamed: BTreeSet<LabId>,
+    /// They were doubted when the directory went back again, and have not been confirmed since. The
+    /// gateway may have seen two histories of such a lab, which could vouch for only one.
+    unjudged: BTreeSet<LabId>,
     losses: Losses,
     /// The acceptances that it has first heard of after all the sightings that are in doubt.
     accepted_since: Vec<Loss>,
@@ -70,7 +70,7 @@ impl Witness {
     }
 
     pub fn on_rewind(&mut self) {
-        self.unnamed = self.doubted().collect();
+        self.unjudged = self.doubted().collect();
         for (lab, seen) in std::mem::take(&mut self.latest) {
             self.accepted_since.retain(|loss| loss.lab != lab);
             self.doubts.entry(lab).or_default().add(seen.histories, seen.removals);
@@ -100,11 +100,16 @@ impl Witness {
                 lab.retired.extend(removals);
             }
         }
+        for lab in page.labs.iter().filter(|lab| !self.doubts.contains_key(&lab.id)) {
+            self.unjudged.remove(&lab.id);
+        }
     }
 
     /// An ordinary restore may lose what is not published, so that is left out.
     fn note(&mut self, lab: &LabUpdate) {
-        self.unnamed.remove(&lab.id);
+        if lab.is_confirmed || lab.revoked {
+            self.unjudged.remove(&lab.id);
+        }
         let seen = self.latest.entry(lab.id).or_default();
         if lab.history.deposits == lab.deposits {
             seen.histories = [lab.history].into();
@@ -118,7 +123,7 @@ impl Witness {
 
     /// The labs that must not be covered until the directory has judged them.
     pub fn doubted(&self) -> impl Iterator<Item = LabId> {
-        self.to_judge().chain(self.unnamed.iter().copied())
+        self.to_judge().chain(self.unjudged.iter().copied())
     }
 
     /// Those of them that the directory can judge now.
@@ -196,5 +201,17 @@ mod tests {
             witness.doubted().count()
         });
         assert_eq!(doubted, [0, 1, 1, 1, 0]);
+    }
+
+    #[test]
+    fn a_doubt_outlasts_a_restore_that_shows_the_first_of_two_histories() {
+        let (mut witness, mut other, mut first) = (Witness::default(), page_with(1), page_with(1));
+        (other.labs[0].history.hash, first.labs[0].is_confirmed) = ([8; 8], false);
+        let doubted = [page_with(1), other, first].map(|mut page| {
+            witness.on_rewind();
+            witness.on_page(&mut page);
+            witness.doubted().count()
+        });
+        assert_eq!(doubted, [0, 1, 1]);
     }
 }

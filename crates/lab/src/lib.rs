@@ -114,7 +114,7 @@ pub async fn run(
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
-    let losses = chores::losses::LossWatch::start(id, directory.clone());
+    let losses = chores::losses::LossWatch::start(id, directory.clone(), driver.clone());
     let lab = Lab::new(
         id,
         config,

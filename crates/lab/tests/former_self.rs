@@ -26,7 +26,7 @@ fn run(
     while let Some(event) = events.pop() {
         for action in node.handle(event, DualClockInstant::now()) {
             match action {
-                Action::Read { after, notes_start } => {
+                Action::Read { after, notes_start, .. } => {
                     if notes_start {
                         change(directory, LabChange::Start).unwrap();
                     }

@@ -1,5 +1,5 @@
-//! Finds out what the lab has [lost in a restore](directory::Loss), so that its operator is told.
-//! Gateways and the directory act on a loss by themselves.
+//! Finds out what the lab has [lost in a restore](directory::Loss), so that its operator is told
+//! and the node stops vouching. Gateways that reach the directory act on a loss by themselves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,8 @@ use spectra::LabId;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::driver::losses_on_record;
+use crate::driver::{Driver, losses_on_record};
+use crate::machine::Event;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -21,10 +22,10 @@ pub struct LossWatch {
 }
 
 impl LossWatch {
-    pub fn start(lab: LabId, directory: DirectoryClient) -> Arc<LossWatch> {
+    pub fn start(lab: LabId, directory: DirectoryClient, driver: Arc<Driver>) -> Arc<LossWatch> {
         let (has_news, complaint) = Default::default();
         let watch = Arc::new(LossWatch { lab, directory, has_news, complaint });
-        tokio::spawn(watch.clone().follow());
+        tokio::spawn(watch.clone().follow(driver));
         watch
     }
 
@@ -54,19 +55,25 @@ impl LossWatch {
         }
     }
 
-    async fn follow(self: Arc<Self>) {
+    async fn follow(self: Arc<Self>, driver: Arc<Driver>) {
         let mut is_sound = true;
         loop {
             match is_sound {
-                true => self.has_news.notified().await,
+                true => tokio::select! {
+                    () = self.has_news.notified() => {}
+                    () = driver.until(|status| status.has_open_loss) => {}
+                },
                 false => _ = timeout(ASK_EVERY, self.has_news.notified()).await,
             }
-            let complaint = self.directory.losses_of(self.lab).await.map(|it| it.complaint());
-            is_sound = complaint == Ok(None);
+            let losses = self.directory.losses_of(self.lab).await;
+            is_sound = losses.as_ref().is_ok_and(|it| it.open().next().is_none());
             // Such a replica would never say that the loss has ended.
-            let complaint =
-                complaint.or_else(|it| is_from_an_old_replica(&it).then_some(None).ok_or(it));
-            if let Some(new) = complaint.ok().filter(|new| *new != *self.complaint.borrow()) {
+            let losses =
+                losses.or_else(|it| is_from_an_old_replica(&it).then(Losses::default).ok_or(it));
+            let Ok(losses) = losses else { continue };
+            let new = losses.complaint();
+            driver.send(Event::Losses(losses));
+            if new != *self.complaint.borrow() {
                 new.iter().for_each(|text| tracing::error!("{text}"));
                 self.complaint.send_replace(new);
             }

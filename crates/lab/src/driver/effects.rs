@@ -50,12 +50,14 @@ impl Effects {
                 let _ = directory.report_loss().await;
                 return None;
             }
-            Action::Read { after, notes_start } => {
+            Action::Read { after, notes_start, reads_marks } => {
                 let reading = async {
                     if notes_start {
+                        directory.note_start().await?;
+                    }
+                    if reads_marks {
                         let losses = losses_on_record(directory, *lab);
-                        let ((), (era, digests), losses) =
-                            tokio::try_join!(directory.note_start(), directory.bars(), losses)?;
+                        let ((era, digests), losses) = tokio::try_join!(directory.bars(), losses)?;
                         progress.tell(Event::Bars(era, digests));
                         progress.tell(Event::Losses(losses));
                     }

@@ -1,5 +1,6 @@
 //! Gives the directory the ledger's withdrawn digests, with its [marks](super::line_marks). A node
-//! takes them back before its first read, so a lost disk forgets none. That needs level 16.
+//! [takes them back](super::giving_back) when it starts, so a lost disk forgets none.
+//! That needs level 16.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -23,6 +24,7 @@ pub struct BarMirror {
     era: Option<Era>,
     recorded: BTreeSet<Digest>,
     writing: Vec<Digest>,
+    writing_in: Option<Era>,
     writes: Rounds,
     pause_until: Option<Instant>,
     is_declined: bool,
@@ -72,6 +74,7 @@ impl BarMirror {
             self.writes.end(true);
             turn.wake_at = Some(turn.now.monotonic);
         } else {
+            self.writing_in = Some(era);
             turn.act(Action::Bar(era, self.writing.clone()));
         }
     }
@@ -86,11 +89,12 @@ impl BarMirror {
         self.writes.end(outcome.is_ok());
         self.is_declined = outcome == Ok(false);
         match outcome {
-            Ok(true) => self.recorded.extend(written),
+            Ok(true) if self.writing_in == self.era => self.recorded.extend(written),
+            Ok(true) => {}
             Ok(false) => self.pause_until = Some(turn.after(OFFER_AGAIN_AFTER)),
-            Err(_) => {
+            Err(error) => {
                 self.pause_until = Some(turn.after(RETRY));
-                reconciler.request();
+                reconciler.on_mirror_failed(error, turn);
             }
         }
     }

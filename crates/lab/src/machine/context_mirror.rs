@@ -48,6 +48,10 @@ pub struct ContextMirror {
     resealable: BTreeSet<Digest>,
     writing: Vec<Digest>,
     retry_at: Option<Instant>,
+    /// The latest read had records that could still be dropped, and put back without their contexts.
+    is_provisional: bool,
+    /// The directory will never take the latest write.
+    is_refused: bool,
 }
 
 impl ContextMirror {
@@ -101,6 +105,19 @@ impl ContextMirror {
 
     pub fn has_read_for(&self, ticket: Ticket) -> bool {
         self.reads.outcome(ticket) == Some(true)
+    }
+
+    /// Whether the directory has got all that this read found it to lack, as far as it takes them.
+    pub fn has_given_back(&self, ticket: Ticket) -> bool {
+        self.has_read_for(ticket)
+            && (self.is_refused || self.due.is_empty() && self.writing.is_empty())
+    }
+
+    /// The lab is confirmed, so its records are final.
+    pub fn on_confirmed(&mut self) {
+        if std::mem::take(&mut self.is_provisional) {
+            self.reads.ask();
+        }
     }
 
     /// `era` is the one in which the directory has all of the ledger's records, if that is known.
@@ -173,11 +190,12 @@ impl ContextMirror {
     ) {
         let (era, _) = self.reading.expect("only a read that began can end");
         self.is_calling = false;
-        let Some(NamesPage { page, contexts, unnamed }) =
-            outcome.ok().filter(|it| it.page.era == era)
-        else {
-            return self.fail(reconciler, turn);
+        let NamesPage { page, contexts, unnamed } = match outcome {
+            Ok(names) if names.page.era == era => names,
+            Ok(_) => return self.fail(DirectoryError::NewEra, reconciler, turn),
+            Err(error) => return self.fail(error, reconciler, turn),
         };
+        self.is_provisional |= !page.is_confirmed && page.published < ledger.count();
         self.unnamed.extend(unnamed);
         let after = page.deposits.last().map_or(page.count, |last| last.number);
         let mut contexts = contexts.into_iter().peekable();
@@ -233,18 +251,19 @@ impl ContextMirror {
     ) {
         let written = std::mem::take(&mut self.writing);
         self.is_calling = false;
+        self.is_refused = matches!(outcome, Err(DirectoryError::Invalid(_)));
         match outcome {
             Ok(records) => records.into_iter().for_each(|record| ledger.take_name(record)),
-            Err(_) => {
+            Err(error) => {
                 self.due.extend(written);
-                self.fail(reconciler, turn);
+                self.fail(error, reconciler, turn);
             }
         }
     }
 
     /// A new era may have begun.
-    fn fail(&mut self, reconciler: &mut DirectoryReconciler, turn: &Turn) {
-        reconciler.request();
+    fn fail(&mut self, error: DirectoryError, reconciler: &mut DirectoryReconciler, turn: &Turn) {
+        reconciler.on_mirror_failed(error, turn);
         self.retry_at = Some(turn.after(RETRY));
     }
 }

@@ -49,11 +49,12 @@ impl DirectoryRead {
         ledger: &Ledger,
         histories_differ: bool,
         notes_start: bool,
+        are_marks_due: bool,
         turn: &mut Turn,
     ) -> DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let after = if histories_differ { 0 } else { ledger.checked.through() };
-        turn.act(Action::Read { after, notes_start });
+        turn.act(Action::Read { after, notes_start, reads_marks: notes_start || are_marks_due });
         let (retired, withdrawn) = (ledger.retired().clone(), ledger.withdrawn().clone());
         DirectoryRead {
             after,

@@ -2,15 +2,16 @@
 //!
 //! A *pass* reads the lab's records, and gives the directory whatever it lacks: a new withdrawal, or
 //! all that it has lost in a restore. A directory that has restarted may be a backup, so the pass
-//! then also hears from [enough peers](super::quorum), publishes all that may have been published before, and
-//! *confirms* the lab. A pass succeeds once a confirmed directory has all that the ledger had when
-//! the pass began.
+//! then also hears from [enough peers](super::quorum), publishes all that may have been published before,
+//! [gives back](super::giving_back) the marks and contexts, and *confirms* the lab. A pass succeeds
+//! once a confirmed directory has all that the ledger had when the pass began.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use directory::{
-    DepositPage, DirectoryError, Dispute, Era, Losses, RecordBasis, RecordedDeposit, Settlement,
+    DepositPage, DirectoryError, Dispute, Era, Losses, MAX_DEPOSITS_AT_ONCE, RecordBasis,
+    RecordedDeposit, Restoration, Settlement,
 };
 use library::Digest;
 
@@ -23,6 +24,7 @@ use super::dispute::{log_readings, undecided};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
+use super::mark_reads::MarkReads;
 use super::peers::Peers;
 use super::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
 use super::refusal::Refusal;
@@ -46,6 +48,9 @@ enum Stage {
     /// An operator's word waits until the records that it will drop are safe in the ledger.
     Rescuing(Era, Settlement, LedgerCopies),
     Describing(DepositPage),
+    /// Marks and contexts need their records. The restoration follows again, to confirm the lab.
+    PuttingBack(DepositPage, Restoration),
+    GivingBack(DepositPage, Restoration, Option<[Ticket; 2]>),
     /// The `records` are new to the ledger, if the directory takes them.
     Restoring {
         page: DepositPage,
@@ -104,6 +109,7 @@ pub struct DirectoryReconciler {
     recorded: (u32, usize),
     /// The era of the latest read, and whether it said that the lab's numbers were given anew.
     numbering: (Era, bool),
+    marks: MarkReads,
     /// As of the node's first read, or later.
     pub losses: Losses,
 }
@@ -146,6 +152,29 @@ impl DirectoryReconciler {
     /// one, or else a backup could give out a number that the lab has had already.
     pub fn era(&self) -> Option<Era> {
         self.era
+    }
+
+    /// The era in which the directory has the records that marks and contexts belong to.
+    pub fn era_of_mirrors(&self) -> Option<Era> {
+        match &self.stage {
+            Stage::GivingBack(page, ..) => Some(page.era),
+            _ => self.era,
+        }
+    }
+
+    /// The directory's marks have come, from this era if it keeps any.
+    pub fn on_marks(&mut self, era: Option<Era>) {
+        self.marks.on_marks(era);
+    }
+
+    /// A new era may have begun.
+    pub fn on_mirror_failed(&mut self, error: DirectoryError, turn: &Turn) {
+        self.request();
+        if matches!(self.stage, Stage::GivingBack(..))
+            && !matches!(error, DirectoryError::Invalid(_))
+        {
+            self.fail(error, turn);
+        }
     }
 
     pub fn numbering(&self) -> (Era, bool) {
@@ -260,6 +289,7 @@ impl DirectoryReconciler {
             ledger,
             self.histories_differ,
             self.starts.is_none(),
+            self.marks.are_due(),
             turn,
         ));
     }
@@ -294,6 +324,9 @@ impl DirectoryReconciler {
                 return self.request();
             }
         };
+        if !self.marks.suffice_for(&page, self.standing.is_reconciled) {
+            return self.request();
+        }
         self.read_through = Some(agreed_count(&page));
         self.dispute.take_if(|known| undecided(inventory.ledger(), &page) != Some(*known));
         self.histories_differ = self.dispute.is_some();
@@ -483,17 +516,51 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         let ledger = inventory.ledger();
+        // A withdrawal that has come meanwhile must not go without the replacement that caused it.
+        self.to_publish = self.to_publish.max(ledger.published());
+        let lost = directory_gaps::build(inventory, &page, files, &self.losses);
+        // The next pass confirms the lab, when the ledger's file has the new numbers.
+        let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
+        if page.is_confirmed || has_new_numbers || ledger.has_left() {
+            return self.send(page, lost, has_new_numbers, ledger, turn);
+        }
+        if ledger.count() <= page.count {
+            return self.stage = Stage::GivingBack(page, lost, None);
+        }
+        // Gateways hear of them only with the confirmation, unless they take several calls.
+        let published =
+            if lost.deposits.len() > MAX_DEPOSITS_AT_ONCE { ledger.published() } else { 0 };
+        let records = Restoration { retired: Vec::new(), withdrawn: Vec::new(), ..lost.clone() };
+        turn.act(Action::Change(DirectoryChange::Restore(page.era, records, published)));
+        self.stage = Stage::PuttingBack(page, lost);
+    }
+
+    /// If the pass is giving back: its tickets at the two mirrors, which it asks for only once.
+    pub fn awaited(&mut self, ask: impl FnOnce() -> [Ticket; 2]) -> Option<[Ticket; 2]> {
+        let Stage::GivingBack(_, _, tickets) = &mut self.stage else { return None };
+        Some(*tickets.get_or_insert_with(ask))
+    }
+
+    pub fn confirm(&mut self, ledger: &Ledger, turn: &mut Turn) {
+        let Stage::GivingBack(page, lost, _) = std::mem::take(&mut self.stage) else {
+            unreachable!("only a pass that has given back confirms")
+        };
+        self.send(page, Restoration { confirms: true, ..lost }, false, ledger, turn);
+    }
+
+    fn send(
+        &mut self,
+        page: DepositPage,
+        lost: Restoration,
+        has_new_numbers: bool,
+        ledger: &Ledger,
+        turn: &mut Turn,
+    ) {
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;
             return self.request();
         }
-        // A withdrawal that has come meanwhile must not go without the replacement that caused it.
-        self.to_publish = self.to_publish.max(ledger.published());
-        let mut lost = directory_gaps::build(inventory, &page, files, &self.losses);
-        // The next pass confirms the lab, when the ledger's file has the new numbers.
-        let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
-        lost.confirms = !page.is_confirmed && !has_new_numbers;
         let retires_more =
             lost.withdrawn.iter().chain(&lost.retired).any(|&number| !ledger.is_retired(number))
                 || !ledger.retired().starts_with(&page.retired);
@@ -517,9 +584,10 @@ impl DirectoryReconciler {
             inventory.ledger_mut().note_published(self.to_publish);
         }
         match (std::mem::take(&mut self.stage), outcome) {
-            (Stage::Restoring { page, .. }, Err(DirectoryError::OtherRules))
-                if !page.is_confirmed =>
-            {
+            (
+                Stage::Restoring { page, .. } | Stage::PuttingBack(page, _),
+                Err(DirectoryError::OtherRules),
+            ) if !page.is_confirmed => {
                 self.drop_unpublished(page.era, turn);
             }
             (_, Err(error)) => self.on_error(error, inventory, turn),
@@ -538,6 +606,7 @@ impl DirectoryReconciler {
                 inventory.ledger_mut().join();
                 self.request();
             }
+            (Stage::PuttingBack(page, lost), _) => self.stage = Stage::GivingBack(page, lost, None),
             (Stage::Preparing, _) => self.request(),
             (Stage::Leaving, _) => self.end_pass(turn),
             _ => unreachable!("only a change that began can end"),

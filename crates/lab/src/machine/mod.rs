@@ -26,6 +26,7 @@ mod directory_reconciler;
 mod discarder;
 mod dispute;
 mod eraser;
+mod giving_back;
 mod grace;
 mod hints;
 mod index_check;
@@ -40,6 +41,7 @@ mod line_marks;
 mod lines;
 mod listing;
 mod lost_contexts;
+mod mark_reads;
 mod merging;
 mod peers;
 mod policy;
@@ -209,7 +211,10 @@ impl LabMachine {
             Event::ContextsRecorded(outcome) => {
                 mirror.on_written(outcome, inventory.ledger_mut(), reconciler, turn)
             }
-            Event::Bars(era, digests) => bars.on_read(era, digests, inventory),
+            Event::Bars(era, digests) => {
+                reconciler.on_marks(era);
+                bars.on_read(era, digests, inventory);
+            }
             Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
@@ -280,6 +285,7 @@ impl LabMachine {
         let has_caught_up = services.has_caught_up();
         let Services { inventory, saver, peers, reconciler, .. } = services;
         reconciler.await_peers(has_caught_up, inventory, saver, peers, turn);
+        giving_back::step(services, turn);
         upkeep.erase_and_settle(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {
@@ -316,8 +322,8 @@ impl LabMachine {
         let era = reconciler.era().filter(|_| has_inherited && !is_held_up);
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
-        mirror.step(reconciler.era(), inventory, peers, turn);
-        bars.step(reconciler.era(), inventory.ledger(), turn);
+        mirror.step(reconciler.era_of_mirrors(), inventory, peers, turn);
+        bars.step(reconciler.era_of_mirrors(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
         upkeep.index_check.step(inventory, indexer, turn);
         if inventory.unproven().next().is_none() {

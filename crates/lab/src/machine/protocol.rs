@@ -207,8 +207,8 @@ pub enum Action {
     ///
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still
     /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
-    /// Such a read succeeds only after an [`Event::Bars`] and an [`Event::Losses`].
-    Read { after: u32, notes_start: bool },
+    /// If it `reads_marks`, it succeeds only after an [`Event::Bars`] and an [`Event::Losses`].
+    Read { after: u32, notes_start: bool, reads_marks: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
     /// Encrypts each name and context, and has the directory keep them. Ends in

@@ -28,6 +28,8 @@ pub struct SearchStatus {
     pub health: Health,
     /// If there is one, the node is damaged and searches nothing.
     pub dispute: Option<Dispute>,
+    /// The lab has lost something in a restore, so the node is damaged and vouches for nothing.
+    pub has_open_loss: bool,
     /// The node has tried its peers for changes of the policy that it missed, and the lab has not
     /// left. Only then may it be linked to its leaves.
     pub may_serve: bool,

@@ -78,8 +78,9 @@ impl Upkeep {
         self.policy_catch_up.is_none() && services.policy_marks.lacks_changes()
     }
 
+    /// A gateway that needs the node's word has no directory, and so may not know of a loss.
     pub fn may_vouch(&self, services: &Services) -> bool {
-        self.may_search(services) && !self.noticed.is_incomplete()
+        self.may_search(services) && !self.noticed.is_incomplete() && !has_open_loss(services)
     }
 
     pub fn on_notice(&mut self, notice: RetirementNotice, services: &mut Services) {
@@ -164,6 +165,7 @@ impl Upkeep {
         let dispute = services.reconciler.dispute();
         let health = if !inventory.lost().is_empty()
             || dispute.is_some()
+            || has_open_loss(services)
             || self.has_lost_policy(services) && services.peers.count() == 0
         {
             Health::Damaged
@@ -184,6 +186,7 @@ impl Upkeep {
             retired_at_least: self.retired_at_least(inventory),
             health,
             dispute,
+            has_open_loss: has_open_loss(services),
             has_lost_policy: self.has_lost_policy(services),
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
@@ -236,6 +239,10 @@ impl Upkeep {
         let recent = ledger.retired()[self.grace.expired().len()..].iter().rev();
         ledger.retired().len() - recent.take_while(is_indexed).count()
     }
+}
+
+fn has_open_loss(services: &Services) -> bool {
+    services.reconciler.losses.open().next().is_some()
 }
 
 fn era_of(services: &Services) -> Option<EraId> {

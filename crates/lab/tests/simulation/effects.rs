@@ -30,7 +30,7 @@ impl World {
                 self.update_uplink(id);
             }
             Action::Unstage(_) | Action::ReportLoss => {}
-            Action::Read { after, notes_start } => self.call_directory(
+            Action::Read { after, notes_start, reads_marks } => self.call_directory(
                 host,
                 move |world| {
                     if notes_start {
@@ -44,7 +44,7 @@ impl World {
                     ))
                 },
                 move |world, read| {
-                    if let (true, Ok((page, bars, losses))) = (notes_start, &read) {
+                    if let (true, Ok((page, bars, losses))) = (reads_marks, &read) {
                         world.send(id, Event::Bars(Some(page.era), bars.clone()));
                         world.send(id, Event::Losses(losses.iter().copied().collect()));
                     }

@@ -1,7 +1,7 @@
 //! Scenes in which a lab and the directory have both gone back, and the loss has been noticed.
 
 use spectra::{LabId, Provenance};
-use spectramesh_lab::machine::Event;
+use spectramesh_lab::machine::{Event, Health};
 
 use crate::disk::Disk;
 use crate::files::digest;
@@ -70,5 +70,17 @@ fn a_node_remembers_that_a_context_is_lost_when_the_directory_forgets_it() {
         world.give_first_deposit("human");
         world.start_lab_on(world.copy_disks());
         assert!(world.first_machine().lease().contexts_heard.is_some());
+    }
+}
+
+#[test]
+fn a_lab_vouches_for_nothing_while_its_loss_is_open() {
+    for mut world in worlds() {
+        world.lose_second_file(|_| ());
+        assert_eq!(world.first_machine().lease().published, None);
+        assert_eq!(world.first_machine().status().health, Health::Damaged);
+        world.accept_losses(0);
+        world.run_for(ms(5000));
+        assert_eq!(world.first_machine().lease().published, Some(1));
     }
 }

@@ -27,7 +27,7 @@ impl World {
         assert!(self.nodes[0].running.as_ref().unwrap().status.has_lost_policy);
     }
 
-    fn ask(&mut self, request: Request) {
+    pub fn ask(&mut self, request: Request) {
         self.request(0, request, |_, outcome| drop(outcome.unwrap()));
         self.run_for(ms(6000));
     }

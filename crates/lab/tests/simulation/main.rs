@@ -10,6 +10,7 @@ mod corrections;
 mod curators;
 mod directory_host;
 mod disk;
+mod early_reads;
 mod effects;
 mod ended_lines;
 mod faults;

@@ -238,9 +238,27 @@ impl World {
         }
     }
 
+    /// A real node is told of each record of a loss, and asks while one is open.
+    fn watch_losses(&mut self, id: NodeId) {
+        let lab = spectra::LabId(self.nodes[id].lab as u32);
+        let read =
+            move |world: &World| directory::Losses::from_iter(world.directory.state.losses_of(lab));
+        let knows_one = self.nodes[id].running.as_ref().is_some_and(|it| it.status.has_open_loss);
+        if knows_one != read(self).open().next().is_some() {
+            self.call_directory(
+                Host::Node(id),
+                move |world| Ok(read(world)),
+                move |world, losses| {
+                    losses.into_iter().for_each(|it| world.send(id, Event::Losses(it)));
+                },
+            );
+        }
+    }
+
     /// The real call waits at the directory until a new era begins, or some seconds have passed.
     fn check_in(&mut self, id: NodeId, seen: Era, due: Instant) {
         let (host, lab) = (Host::Node(id), self.nodes[id].lab);
+        self.watch_losses(id);
         if self.directory.state.cursor().era == seen && self.now < due {
             return self.after(ms(700), host, move |world| world.check_in(id, seen, due));
         }
