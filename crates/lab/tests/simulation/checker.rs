@@ -44,6 +44,8 @@ pub struct Promises {
     pub asked_to_withdraw: BTreeSet<Digest>,
     /// Replacements that have no receipt, and so may lose to a rival or to a retirement.
     pub contested: BTreeSet<Digest>,
+    /// Those that have got one. They are contested again if every record of it is lost.
+    pub winners: BTreeSet<Digest>,
     /// The nodes that have been given an old, empty or damaged ledger.
     pub lost_ledgers: BTreeSet<NodeId>,
     pub asked_to_retire: BTreeSet<Digest>,
@@ -143,7 +145,7 @@ impl World {
         });
         let promises = &mut self.promises[lab];
         promises.receipts.push((number, digest, self.now));
-        promises.contested.remove(&digest);
+        promises.winners.extend(promises.contested.take(&digest));
         self.drop_lost_promises(lab);
         let receipts = &self.promises[lab].receipts;
         let agrees = |(n, file, _): &(u32, Digest, _)| (*n == number) == (*file == digest);
@@ -192,7 +194,8 @@ impl World {
         }
         self.drop_lost_contexts(lab);
         let mut promises = std::mem::take(&mut self.promises[lab]);
-        let Promises { receipts, withdrawals, left_at, losses, .. } = &mut promises;
+        let Promises { receipts, withdrawals, left_at, losses, contested, winners, .. } =
+            &mut promises;
         let page = page.unwrap_or_default();
         let is_held = |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) > 0;
         let recorded = |number: &u32| page.deposits.get(*number as usize - 1).map(|it| it.digest);
@@ -214,6 +217,7 @@ impl World {
             recorded(&number) == Some(digest)
                 || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) > 0
         });
+        contested.extend(winners.extract_if(.., |file| receipts.iter().all(|it| it.1 != *file)));
         withdrawals.retain(|(digest, _)| {
             page.withdrawn.iter().any(|number| recorded(number) == Some(*digest))
                 || is_held(Fact::Withdrawn(*digest))
