@@ -18,7 +18,7 @@ Only the last was built.
 
 ## The rule
 
-A node that has heard its quorum puts the records back without confirming, since contexts and marks need them. It reads the names, writes the contexts and marks that the directory lacks,
+A node that has heard its quorum puts the records back without confirming, if any of them has a context or is a replacement. It reads the names, writes the contexts and marks that the directory lacks,
 and then confirms. Any other node that starts counts as reconciled only with marks that it read after it had seen the lab confirmed in that era. It reads the contexts later still.
 `lab/machine/giving_back.rs` has both halves.
 
@@ -28,7 +28,7 @@ The confirmation carries the records again. Until the lab is confirmed, another 
 
 With two nodes and 500 deposits with contexts, the first receipt came 2.3 s after the directory and the lab had been started again, in four runs before the change and four after (a debug build, on one machine).
 The read of all names and the write of all marks now come before the confirmation, so a much larger lab, or one on a thin line, is confirmed later by that much. That was not measured.
-A node that starts reads the marks twice. After a restore, the lost records are sent twice.
+A node that starts reads the marks twice. After a restore, lost records may be sent twice. If the directory goes away between the two, a node that has just started waits for it.
 
 ## What it leaves
 
@@ -41,6 +41,8 @@ At first every node read the marks in each new era, so that it could send only t
 Probably a page of 64 KiB does not arrive in time there. If so, a node cannot start on such a line either, which was not tried.
 
 At first the records were also published and retired when they were put back. Gateways then saw counts for which no node could vouch yet, as seed 989 showed. Both now come with the confirmation, as before.
+
+Putting the records back first in every case failed `a_lab_that_has_recorded_again_is_searched_though_the_directory_is_gone_at_once`. Records that nothing waits for now go with the confirmation.
 
 The new calls changed the simulation's schedules, and seed 1594 then failed. The cause was older, and lay in the gateway ([S49](bugs/S49-second-restore-ends-a-doubt.md)).
 

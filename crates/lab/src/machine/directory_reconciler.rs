@@ -48,7 +48,8 @@ enum Stage {
     /// An operator's word waits until the records that it will drop are safe in the ledger.
     Rescuing(Era, Settlement, LedgerCopies),
     Describing(DepositPage),
-    /// Marks and contexts need their records. The restoration follows again, to confirm the lab.
+    /// Contexts need their records, and a withdrawal the replacement that caused it. The restoration
+    /// follows again, to confirm the lab.
     PuttingBack(DepositPage, Restoration),
     GivingBack(DepositPage, Restoration, Option<[Ticket; 2]>),
     /// The `records` are new to the ledger, if the directory takes them.
@@ -524,7 +525,10 @@ impl DirectoryReconciler {
         if page.is_confirmed || has_new_numbers || ledger.has_left() {
             return self.send(page, lost, has_new_numbers, ledger, turn);
         }
-        if ledger.count() <= page.count {
+        let must_go_first = |it: &RecordedDeposit| {
+            it.reading.provenance.replaces.is_some() || ledger.contexts().get(&it.digest).is_some()
+        };
+        if !ledger.records_after(page.count).any(must_go_first) {
             return self.stage = Stage::GivingBack(page, lost, None);
         }
         // Gateways hear of them only with the confirmation, unless they take several calls.
