@@ -124,7 +124,7 @@ proptest! {
         let mut copy: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
         copy.rebuild_lookups();
         // A snapshot has these after the state.
-        copy.starts = state.starts.clone();
+        (copy.starts, copy.bars) = (state.starts.clone(), state.bars.clone());
         prop_assert_eq!(copy, state);
     }
 }
