@@ -12,8 +12,8 @@ A new key takes over a seat only if its name tells which, and the old keys are t
 
 ## Fix
 
-Two keys are two nodes if they have ever sat in one panel. Any other key of a seat's name may take that seat, and it takes the one that has been silent longest. That replaces the rule that a shared name has no heirs.
-A keeper that stops cleanly while a namesake runs gives up its seat at once.
+Two keys are two nodes if they have ever sat in one panel. Any other key of a seat's name and role may take that seat, and it takes the one that has been silent longest. That replaces the rule that a shared name has no heirs.
+A keeper that stops cleanly while a namesake of its role runs gives up its seat at once.
 
 Our first try made a panel as soon as the new key spoke. It could take the seat of the live namesake, and then sat beside its own old key for good. So no panel is made until each namesake has spoken again or been missed.
 

@@ -12,11 +12,11 @@ A slow read goes only to the next replica too, and never to the third.
 
 ## Fix
 
-After 3 s, the read goes to all the other replicas.
+After 3 s, the read goes to the other replicas in turn, until one answers. Asking all at once made [K102](K102-own-thin-line-carries-every-replicas-copy.md) worse.
 
 ## Cost
 
-If the gateway's own line is the thin one, such a page competes there with a copy from each replica.
+None.
 
 ## Tests
 

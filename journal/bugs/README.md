@@ -20,6 +20,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
+| K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
@@ -492,6 +493,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P56 | [A removal exited with 0 although a gateway had not confirmed it](P56-removal-overlooks-a-silent-gateway.md) |
 | S41 | [One restart parted a lab's nodes for good, if the line between them was thin](S41-restart-parts-a-lab-on-a-thin-line.md) |
 | S42 | [After a restart of the directory, an old lab on a thin line could not deposit](S42-directory-restart-stops-a-lab-on-a-thin-line.md) |
+| K100 | [A gateway that had lost its seat was overlooked by a removal](K100-unseated-gateway-is-overlooked.md) |
+| K101 | [A gateway's new key took the seat of an aggregator of its name](K101-dead-key-keeps-a-gateways-seat.md) |
+| K103 | [A lagging disk won a recovery over two logs that were known to have had more](K103-lagging-disk-wins-over-damaged-logs.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
+use futures::future::join_all;
 use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
@@ -358,12 +358,17 @@ impl DirectoryClient {
         let may_race = count > 1 && matches!(request, Request::Changes { .. });
         let next = async {
             sleep(ASK_NEXT_AFTER).await;
-            let others = (1..count).map(|nth| Box::pin(self.ask((slot + nth) % count, request)));
-            select_ok(others).await.map(|(reply, _)| reply)
+            // One at a time, since the thin line may be this node's own.
+            for nth in 1..count {
+                if let Ok(reply) = self.ask((slot + nth) % count, request).await {
+                    return Some(reply);
+                }
+            }
+            None
         };
         let (response, is_slow) = tokio::select! {
             response = self.ask(slot, request) => (response, began.elapsed() > TIMEOUT),
-            Ok(reply) = next, if may_race => (Ok(reply), true),
+            Some(reply) = next, if may_race => (Ok(reply), true),
         };
         if response.as_ref().is_err_and(DirectoryError::is_transient) || is_slow {
             // Unless another call has moved on already.

@@ -83,7 +83,7 @@ pub enum KeeperCall {
     Leaving(Keeper),
     /// Asks which of these names do not yet count in every quorum.
     WhoIsUnseated(Awaited),
-    /// Asks which gateways with a seat have neither saved the records up to here, nor spoken for so long.
+    /// Asks which gateways, by key, have neither saved the records up to here, nor spoken for so long.
     SilentGateways(Cursor, Duration),
 }
 

@@ -78,7 +78,8 @@ impl Core {
                 let elections_failed = stuck_since.elapsed() > TIME_FOR_ELECTIONS;
                 let action = next_action(&peer_statuses, lost_slots.as_deref(), elections_failed);
                 let action = self.unless_too_few_can_follow(action, &peer_statuses);
-                let action = self.unless_log_was_dropped(action, lost_slots.is_some());
+                let action =
+                    self.unless_log_was_dropped(action, &peer_statuses, lost_slots.is_some()).await;
                 if action != Action::AwaitElection || peer_statuses.iter().any(Option::is_none) {
                     stuck_since = Instant::now();
                 }

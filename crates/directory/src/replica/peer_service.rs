@@ -27,6 +27,7 @@ impl Core {
                 self.hear_farewell(farewell);
                 Ok(PeerReply::Done)
             }
+            PeerRequest::LastCutOff => Ok(PeerReply::LastCutOff(self.log.last_cut_off())),
             PeerRequest::FarewellOf(slot) => Ok(PeerReply::Farewell(self.give_farewell_back(slot))),
             PeerRequest::Keepers(call) => self.hear_of_keepers(call).await.map(PeerReply::Awaited),
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),

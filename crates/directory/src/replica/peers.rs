@@ -49,6 +49,8 @@ pub enum PeerRequest {
     FarewellOf(usize),
     /// To the leader.
     Keepers(KeeperCall),
+    /// To any replica.
+    LastCutOff,
 }
 
 /// Where a replica is, and where those are that answer its calls now. It passes on nothing older, so
@@ -95,6 +97,8 @@ pub enum PeerReply {
     Whereabouts(Whereabouts),
     Farewell(Option<Farewell>),
     Awaited(Awaited),
+    /// See [`Log::last_cut_off`](crate::storage::Log::last_cut_off).
+    LastCutOff(Option<LogId>),
 }
 
 /// What a replica tells the others about itself.

@@ -110,10 +110,28 @@ impl Core {
         action
     }
 
-    /// Only the winner knows whether its log is all that its disk had.
-    pub fn unless_log_was_dropped(&self, action: Action, is_forced: bool) -> Action {
-        let is_winner = action == Action::Recover { by: self.slot };
-        if is_winner && self.log.was_dropped() && !is_forced {
+    /// The winner's log must be all that its disk had. Nor may a majority have had later entries
+    /// behind damage, for those may have been committed.
+    pub async fn unless_log_was_dropped(
+        self: &Arc<Core>,
+        action: Action,
+        all: &[Option<PeerStatus>],
+        is_forced: bool,
+    ) -> Action {
+        if is_forced || action != (Action::Recover { by: self.slot }) {
+            return action;
+        }
+        let is_asked =
+            |it: &&PeerStatus| it.id.slot() != self.slot && it.build.supports(net::Level::SECOND);
+        let slots = Vec::from_iter(all.iter().flatten().filter(is_asked).map(|it| it.id.slot()));
+        let request = PeerRequest::LastCutOff;
+        let ask = |slot| self.ask(slot, Lane::Control, &request, super::peers::PEER_TIMEOUT);
+        let replies = futures::future::join_all(slots.into_iter().map(ask)).await;
+        let own = self.log.last_log_id();
+        let had_more = replies
+            .iter()
+            .filter(|it| matches!(it, Ok(PeerReply::LastCutOff(last)) if *last > own));
+        if self.log.was_dropped() || 2 * had_more.count() > all.len() {
             Action::AwaitWholeLog
         } else {
             action

@@ -83,8 +83,15 @@ fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// The records that are whole, wherever they lie among damaged bytes.
-pub fn records_among<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
-    (0..bytes.len()).filter_map(|start| take_record(&mut &bytes[start..]))
+pub fn records_among<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        loop {
+            match take_record(&mut bytes) {
+                None => bytes = bytes.get(1..)?,
+                record => return record,
+            }
+        }
+    })
 }
 
 /// For what is left when a record could not be taken. One that is whole is no damage, and dropping

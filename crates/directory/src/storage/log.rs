@@ -45,6 +45,7 @@ struct RaftLogState {
     dropped: Option<LogId>,
     /// A damaged record and all after it, if that has later entries. The file keeps this likewise.
     cut_off: Vec<u8>,
+    last_cut_off: Option<LogId>,
 }
 
 impl RaftLogState {
@@ -53,7 +54,7 @@ impl RaftLogState {
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::Entry(entry) => {
                 self.entries.insert(entry.log_id.index, entry.clone());
-                (self.dropped, self.cut_off) = (None, Vec::new());
+                (self.dropped, self.cut_off, self.last_cut_off) = Default::default();
             }
             Record::TruncateAfter(last) => {
                 self.entries.split_off(&last.map_or(0, |last| last.index + 1));
@@ -129,8 +130,12 @@ impl Log {
         // A crash tears only the last write. With a damaged header, nothing has been read.
         let rest = if bytes.starts_with(&file::header_of(version)) { unread } else { &bytes };
         let kept = contents.entries.keys().last().copied().max(snapshot.map(|end| end.index));
-        let is_lost = |record| matches!(record, Record::Entry(it) if Some(it.log_id.index) > kept);
-        if file::records_among(rest).any(is_lost) {
+        let ids = file::records_among(rest).filter_map(|record| match record {
+            Record::Entry(entry) => Some(entry.log_id),
+            _ => None,
+        });
+        contents.last_cut_off = ids.filter(|id| Some(id.index) > kept).max();
+        if contents.last_cut_off.is_some() {
             tracing::error!("the directory's log is damaged before its end");
             contents.cut_off = rest.to_vec();
         }
@@ -168,6 +173,11 @@ impl Log {
     /// Whether this disk has lost entries in plain sight, and got none since.
     pub fn was_dropped(&self) -> bool {
         self.contents().has_gap()
+    }
+
+    /// The last entry that this disk is known to have had behind a damaged record.
+    pub fn last_cut_off(&self) -> Option<LogId> {
+        self.contents().last_cut_off
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {

@@ -67,6 +67,33 @@ async fn a_copy_whose_log_is_damaged_before_its_end_waits_for_the_operator() {
     }
 }
 
+#[tokio::test]
+async fn a_lagging_disk_does_not_win_over_a_majority_that_is_damaged() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
+    persist(|| admin.add_labs(vec![new_lab(0)])).await;
+    let places = [0, 1].map(|slot| cluster.copy_disk(slot).0["log"].len());
+    let mut disks = Vec::new();
+    for number in 1..=2 {
+        record(&lab, number).await;
+        let end = cluster.status(cluster.healed().await).last_log_index;
+        let have_all = || (0..3).all(|slot| cluster.status(slot).last_log_index >= end);
+        eventually("all have it", || have_all().then_some(())).await;
+        record(&lab, 10 + number).await;
+        disks.push([0, 1, 2].map(|slot| cluster.copy_disk(slot)));
+    }
+    for (disk, place) in disks[1].iter_mut().zip(places) {
+        disk.0.get_mut("log").unwrap()[place] ^= 1;
+    }
+    cluster.restart(&[0, 1, 2].map(|slot| (slot, Some(&disks[usize::from(slot < 2)][slot])))).await;
+    let waits = eventually("it waits or serves", || {
+        let all = [0, 1, 2].map(|slot| cluster.status(slot));
+        let waits = all.iter().any(|it| it.waiting_for.contains("is damaged"));
+        (waits || all.iter().any(|it| it.phase.is_serving())).then_some(waits)
+    });
+    assert!(waits.await);
+}
+
 async fn waits_for_the_operator(cluster: &mut Cluster, backup: Disk) {
     for disk in [Some(&backup), None] {
         cluster.restart(&[(0, disk)]).await;

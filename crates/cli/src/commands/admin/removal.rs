@@ -18,7 +18,8 @@ pub async fn await_it(
 ) -> anyhow::Result<Unheard> {
     folder.await_removals(era, retired_at).await.context(
         "the removal was recorded, but other nodes may not have heard of it, and a restore could \
-         undo it; repeat this command when the directory answers again",
+         undo it; repeat this command when the directory answers again, and before you give out a \
+         new key or token",
     )
 }
 

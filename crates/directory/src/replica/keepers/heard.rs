@@ -73,7 +73,7 @@ impl Heard {
         self.voices.get(keeper).map(|voice| voice.last)
     }
 
-    /// The other valid keys of this one's name that may be the same node, certified again.
+    /// The other valid keys of this one's name and role that may be the same node, certified again.
     fn successors<'a>(
         &'a self,
         keeper: &'a Keeper,
@@ -81,6 +81,7 @@ impl Heard {
     ) -> impl Iterator<Item = (&'a Keeper, &'a Voice)> {
         self.voices.range(keeper.namesakes()).filter(move |(key, _)| {
             *key != keeper
+                && key.is_gateway == keeper.is_gateway
                 && !now.state.has_revoked_keeper(key)
                 && !now.state.have_sat_together(key, keeper)
         })
@@ -143,7 +144,15 @@ impl Heard {
                 && self.saving(keeper, revision, now) == Standing::Awaited
                 && self.last_heard(keeper).is_none_or(|last| last.elapsed() > so_long)
         };
-        self.panels(now).all.into_iter().flatten().filter(is_silent).map(|it| it.name).collect()
+        // Silence may have cost it its seat.
+        let may_still_run = |(keeper, voice): &(&Keeper, &Voice)| {
+            voice.left().is_none()
+                && voice.last.elapsed() < DROPPED_AFTER
+                && self.successors(keeper, now).all(|(_, next)| next.last < voice.last)
+        };
+        let heard = self.voices.iter().filter(may_still_run).map(|(keeper, _)| keeper.clone());
+        let known = self.panels(now).all.into_iter().flatten().chain(heard);
+        known.filter(is_silent).map(|it| it.name).collect()
     }
 
     pub fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {
@@ -177,7 +186,8 @@ impl Heard {
             return self.at_work(now).map(|(keeper, _)| keeper.clone()).collect();
         }
         let has_made_way = |keeper: &Keeper| {
-            self.left(keeper).is_some() && able.range(keeper.namesakes()).next().is_some()
+            self.left(keeper).is_some()
+                && able.range(keeper.namesakes()).any(|it| it.is_gateway == keeper.is_gateway)
         };
         let stays = |keeper: &Keeper| {
             self.silence_of(keeper) < DROPPED_AFTER
