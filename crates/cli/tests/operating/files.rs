@@ -177,8 +177,8 @@ const IONS: [f64; 14] = [
 #[tokio::test]
 async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
     let operator = Operator::of_labs(1).await;
-    // Higher than in the mzXML, or `identify` would take the two files for one run.
-    let peaks = IONS.map(|mz| format!("{mz} 60\n")).concat();
+    // Unlike those of the mzXML, or `identify` would take one spectrum for a copy of the other.
+    let peaks = IONS.map(|mz| format!("{mz} {}\n", 60.0 + mz / 50.0)).concat();
     let library =
         format!("BEGIN IONS\nTITLE=a\nPEPMASS=582.319\nSEQ=LVNELTEFAK/2\n{peaks}END IONS\n");
     fs::write(operator.path("from.mzML.mgf"), library).unwrap();
