@@ -23,7 +23,7 @@ groups:
             Draw `spectramesh_mesh_lab_finding{lab="{{ $labels.lab }}"}` in Prometheus to see the causes, and ask the lab's contact to read the node's log.
 
       - alert: LabRefusesDeposits
-        expr: spectramesh_mesh_lab_finding{cause=~"disk_hangs|no_peer|no_directory"}
+        expr: spectramesh_mesh_lab_finding{cause=~"disk_hangs|disk_fails|no_peer|no_directory"}
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -40,7 +40,7 @@ groups:
 
       - alert: LabNeedsAttention
         expr: >-
-          spectramesh_mesh_lab_finding{cause!~"disk_hangs|no_peer|no_directory|disk_full|memory_full|certificate|outdated"}
+          spectramesh_mesh_lab_finding{cause!~"disk_hangs|disk_fails|no_peer|no_directory|disk_full|memory_full|certificate|outdated"}
           and on (job, lab) max_over_time(spectramesh_mesh_lab_searched[3m]) == 1
         for: 15m
         labels: { severity: warning }

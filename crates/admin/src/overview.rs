@@ -1,7 +1,7 @@
 //! The whole mesh at a glance, from the directory and the nodes' check-ins there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use directory::{DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
 use net::{Identity, Role};
@@ -15,6 +15,7 @@ use crate::gaps::{Gaps, absences};
 
 /// Gateways and aggregators check in every two seconds.
 const SILENT_AFTER: Duration = Duration::from_secs(8);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize)]
 pub struct Overview {
@@ -29,6 +30,22 @@ pub struct Overview {
     pub releases: crate::Releases,
     /// What the administrator must know, though nothing is out of order now.
     pub warning: Option<String>,
+    /// Some node lacks a fresh report, which a replica that is down or has just started may have had.
+    #[serde(skip)]
+    may_lack_reports: bool,
+}
+
+impl Overview {
+    /// For when there are no [`labs`](Self::labs).
+    pub fn why_no_labs(&self) -> String {
+        match self.directory.iter().find(|line| line.state == "leading") {
+            Some(ReplicaLine { trouble: Some(waiting), .. }) => {
+                format!("the directory is {waiting}")
+            }
+            Some(_) => "the directory has a leader, but has not answered".to_owned(),
+            None => "the directory has no majority".to_owned(),
+        }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -81,6 +98,20 @@ pub struct LabLine {
 }
 
 impl AdminFolder {
+    /// An [overview](Self::overview) for which the nodes that have lost their replica have had time
+    /// to report to another.
+    pub async fn settled_overview(&self) -> anyhow::Result<Overview> {
+        let began = Instant::now();
+        loop {
+            let is_last = began.elapsed() >= SILENT_AFTER;
+            let overview = self.overview().await?;
+            if is_last || !overview.may_lack_reports || overview.labs.is_none() {
+                return Ok(overview);
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
     pub async fn overview(&self) -> anyhow::Result<Overview> {
         let client = self.directory().await?;
         let (statuses, roster, mut last_check_ins, chart) =
@@ -113,11 +144,15 @@ impl AdminFolder {
         let labs_of =
             |nodes: &[Identity]| BTreeSet::from_iter(nodes.iter().filter_map(Identity::lab_id));
         let shut_out = &labs_of(&shut_out) - &labs_of(&certified);
-        nodes.extend(unheard_lines(certified.into_iter(), &nodes));
+        let unheard = unheard(certified, &last_check_ins);
+        nodes.extend(unheard_lines(&unheard));
+        let is_stale = |seen: &LastCheckIn| seen.age >= SILENT_AFTER || is_mute(seen);
+        let may_lack_reports = remembered < SILENT_AFTER
+            && (!unheard.is_empty() || last_check_ins.iter().any(is_stale));
         let labs = roster.as_ref().map(|roster| {
-            let diagnoses = diagnoses(roster, &last_check_ins, remembered, &shut_out);
+            let diagnoses = diagnoses(roster, &last_check_ins, remembered, &shut_out, &unheard);
             let lines = lab_lines(roster, &last_check_ins).into_iter().zip(diagnoses);
-            Vec::from_iter(lines.map(|(line, diagnosis)| LabLine { diagnosis, ..line }))
+            Vec::from_iter(lines.map(|(line, diagnosis)| line.with(diagnosis)))
         });
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
@@ -125,7 +160,26 @@ impl AdminFolder {
         let found_by = roster.as_ref().and_then(|roster| roster.loss_reported_by.as_ref());
         let warning = found_by.map(|finder| directory::loss_warning(finder));
         let researchers = roster.map(|roster| roster.researchers);
-        Ok(Overview { healthy, directory, nodes, labs, researchers, releases, warning })
+        Ok(Overview {
+            healthy,
+            directory,
+            nodes,
+            labs,
+            researchers,
+            releases,
+            warning,
+            may_lack_reports,
+        })
+    }
+}
+
+impl LabLine {
+    /// A lab is well only while all its nodes report, since the next one may be taken down on that word.
+    fn with(self, diagnosis: Diagnosis) -> LabLine {
+        let silent = diagnosis.findings.iter().find(|it| it.is_of_silence() && !self.suspended);
+        let silent = silent.map(|it| it.node.as_ref().unwrap_or(&self.name));
+        let trouble = self.trouble.or(silent.map(|node| format!("{node} does not report")));
+        LabLine { trouble, diagnosis, ..self }
     }
 }
 
@@ -159,8 +213,7 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         Role::Directory => (3, "directory"),
         _ => return None,
     };
-    let is_mute = seen.node.role == Role::Gateway && seen.report.roll_call.is_none();
-    let mute = || is_mute.then(|| "it has not said which labs it covers".to_owned());
+    let mute = || is_mute(seen).then(|| "it has not said which labs it covers".to_owned());
     let (labs_up, trouble) = match seen.age < SILENT_AFTER {
         true => (seen.report.labs_up.len(), seen.report.problem.clone().or_else(mute)),
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
@@ -179,13 +232,24 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
     ))
 }
 
-/// The replicas forget a node an hour after its last check-in, and when they restart.
-fn unheard_lines(certified: impl Iterator<Item = Identity>, heard: &[NodeLine]) -> Vec<NodeLine> {
-    let unheard: BTreeSet<_> = certified
-        .filter(|node| matches!(node.role, Role::Gateway | Role::Aggregator))
-        .filter(|node| heard.iter().all(|line| line.name != node.name))
-        .map(|node| (node.role.as_str(), node.name))
-        .collect();
+fn is_mute(seen: &LastCheckIn) -> bool {
+    seen.node.role == Role::Gateway && seen.report.roll_call.is_none()
+}
+
+/// The replicas forget a node some time after its last check-in, and when they restart.
+fn unheard(mut certified: Vec<Identity>, check_ins: &[LastCheckIn]) -> Vec<Identity> {
+    let key = |node: &Identity| (node.role.as_str(), node.lab_id(), node.name.clone());
+    let heard = BTreeSet::from_iter(check_ins.iter().map(|seen| key(&seen.node)));
+    certified.retain(|node| {
+        matches!(node.role, Role::Gateway | Role::Aggregator | Role::Lab)
+            && !heard.contains(&key(node))
+    });
+    certified
+}
+
+fn unheard_lines(unheard: &[Identity]) -> Vec<NodeLine> {
+    let of_tiers = unheard.iter().filter(|node| node.role != Role::Lab);
+    let unheard = BTreeSet::from_iter(of_tiers.map(|node| (node.role.as_str(), node.name.clone())));
     let line = |(tier, name)| {
         let trouble = format!(
             "silent; if it is gone for good, run `spectramesh admin revoke-certificate {name}`"
@@ -251,6 +315,7 @@ fn diagnoses(
     check_ins: &[LastCheckIn],
     remembered: Duration,
     shut_out: &BTreeSet<LabId>,
+    unheard: &[Identity],
 ) -> Vec<Diagnosis> {
     let (gaps, mut witnesses) = (Gaps::of(check_ins), Witnesses::by_lab(check_ins));
     let absences = absences(check_ins);
@@ -262,6 +327,9 @@ fn diagnoses(
         level: roster.level,
         remembered,
         is_shut_out: shut_out.contains(&lab.id),
+        unheard: (unheard.iter().filter(|node| node.lab_id() == Some(lab.id)))
+            .map(|node| node.name.clone())
+            .collect(),
     });
     evidence.map(Evidence::diagnose).collect()
 }
@@ -272,6 +340,15 @@ mod tests {
     use net::Identity;
 
     use super::*;
+
+    #[test]
+    fn a_node_is_not_heard_through_a_namesake() {
+        let node = Identity::node(Role::Aggregator, "m1");
+        let others = [Identity::node(Role::Gateway, "m1"), Identity::lab("m1", LabId(0), "hill")];
+        let certified = others.iter().chain([&node]).cloned().collect();
+        let (report, age, heard) = Default::default();
+        assert_eq!(unheard(certified, &[LastCheckIn { node, report, age, heard }]), others);
+    }
 
     #[test]
     fn the_complaint_of_a_silent_node_counts_only_if_its_whole_lab_is_silent() {

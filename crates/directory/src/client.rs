@@ -398,10 +398,11 @@ impl DirectoryClient {
 }
 
 fn latest_of_each(mut all: Vec<LastCheckIn>) -> Vec<LastCheckIn> {
-    all.sort_by(|a, b| (&a.node.name, &a.node.lab, a.age).cmp(&(&b.node.name, &b.node.lab, b.age)));
-    all.dedup_by(|later, first| {
-        later.node.name == first.node.name && later.node.lab == first.node.lab
-    });
+    let node = |seen: &LastCheckIn| {
+        (seen.node.name.clone(), seen.node.lab.clone(), seen.node.role.as_str())
+    };
+    all.sort_by_cached_key(|seen| (node(seen), seen.age));
+    all.dedup_by_key(|seen| node(seen));
     all
 }
 

@@ -3,28 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use directory::Dispute;
 use net::Metrics;
 use net::http::Monitored;
 
+use crate::ailments::ailments;
 use crate::chores::index::ScrubCounts;
-use crate::machine::{Health, LabMachine, OperatorReport, Refusal};
+use crate::machine::{LabMachine, OperatorReport};
 use crate::serving::lab::Lab;
 
-/// How many deposits a health report names.
-const MAX_NAMED: usize = 20;
-pub const LOST_POLICY: &str = "it lacks changes of the lab's policy, and so answers nobody; start the \
-                               other nodes, or see `spectramesh policy accept-loss --help`";
-pub const DISK_HANGS: &str = "its disk hangs, and so it refuses deposits";
 pub const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
-
-/// Without the digests, which only curators may see.
-pub fn damaged_by(Dispute { number, .. }: Dispute) -> String {
-    format!(
-        "the lab is damaged: it and the directory give the number {number} to different files; \
-         `spectramesh lab deposits` names both, and `spectramesh lab settle` chooses"
-    )
-}
 
 /// The first of the replacements that the node can neither finish nor undo by itself.
 pub fn half_replaced(report: &OperatorReport) -> Option<String> {
@@ -50,58 +37,8 @@ pub struct LabMonitor {
 }
 
 impl Monitored for LabMonitor {
-    /// Needs no token, so it gives the numbers of lost deposits and not their names.
     fn problem(&self) -> Option<String> {
-        let (report, status) =
-            self.lab.driver.query(|machine| (machine.report(), machine.status()));
-        let OperatorReport { has_left, cannot_erase, lost, cannot_catch_up, .. } = report;
-        if has_left {
-            return Some(Refusal::Left.to_string());
-        }
-        if self.lab.driver.storage().watch.check().is_err() {
-            return Some(DISK_HANGS.to_owned());
-        }
-        if let Some(reason) = cannot_erase {
-            return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
-        }
-        if status.has_lost_policy {
-            return Some(LOST_POLICY.to_owned());
-        }
-        if !report.lost_contexts.is_empty() && lost.is_empty() {
-            let numbers = &report.lost_contexts[..report.lost_contexts.len().min(MAX_NAMED)];
-            return Some(format!(
-                "it lacks the contexts of deposits such as {numbers:?}, and so answers no search \
-                 with a filter; start the lab's other nodes, or give those contexts again with \
-                 `spectramesh lab context`"
-            ));
-        }
-        if let Some(reason) = report.cannot_save_policy {
-            return Some(Refusal::PolicyUnsaved(reason).to_string());
-        }
-        if let Some(dispute) = status.dispute {
-            return Some(damaged_by(dispute));
-        }
-        if let Some(complaint) = self.lab.losses.complaint().borrow().clone() {
-            return Some(complaint);
-        }
-        if !lost.is_empty() {
-            let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
-            return Some(format!(
-                "the lab is damaged: {} of its deposits must be restored ({}{}); \
-                 `spectramesh lab deposits` names their files, to be deposited again in any order",
-                lost.len(),
-                named.join(", "),
-                if lost.len() > MAX_NAMED { ", ..." } else { "" },
-            ));
-        }
-        let stuck = cannot_catch_up.map(|reason| Refusal::Stuck(reason).to_string());
-        stuck.or_else(|| self.lab.link_health.problem()).or_else(|| {
-            match (status.is_open, status.health) {
-                (true, Health::Sound) => None,
-                (true, _) => Some("the lab is refilling or rebuilding its index".to_owned()),
-                (false, _) => Some(Refusal::NotReconciled.to_string()),
-            }
-        })
+        ailments(&self.lab).into_iter().next().map(|it| it.details.unwrap_or(it.summary))
     }
 
     fn warning(&self) -> Option<String> {

@@ -5,6 +5,7 @@
 //! `curators`, `peer_service` and `serving` face those who ask, and `chores` look after the disk.
 
 mod access;
+mod ailments;
 mod chores;
 mod config;
 mod curators;
@@ -105,6 +106,7 @@ pub async fn run(
     tokio::spawn(searches.clone().save_forever());
     tokio::spawn(access.clone().save_budgets_forever());
     tokio::spawn(storage.space.clone().measure_forever(data_dir.to_owned()));
+    tokio::spawn(storage.clone().try_writes_forever());
     tokio::spawn(storage.memory.clone().review_forever());
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));

@@ -12,7 +12,8 @@ use directory::{
 use net::Endpoint;
 use parking_lot::Mutex;
 
-use crate::health::{DISK_HANGS, LACKS_PEER, LOST_POLICY, damaged_by, half_replaced};
+use crate::ailments::ailments;
+use crate::health::{LACKS_PEER, half_replaced};
 use crate::machine::{Event, Health, LabMachine, SearchStatus};
 use crate::serving::lab::Lab;
 
@@ -60,15 +61,15 @@ pub async fn report_forever(
 
 fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
     let (driver, storage) = (&lab.driver, lab.driver.storage());
-    let hangs = storage.watch.check().err().map(|_| (Cause::DiskHangs, DISK_HANGS.to_owned()));
-    let loss = lab.losses.complaint().borrow().clone().map(|text| (Cause::Damaged, text));
-    let problem = hangs.or(loss).or_else(|| summary(&driver.status().borrow())).or_else(|| {
-        let unsaved = driver.query(LabMachine::report).cannot_save_policy;
-        unsaved.map(|_| (Cause::PolicyUnsaved, "it cannot save its policy".to_owned()))
-    });
+    // That of the links has its own place below.
+    let ailments = ailments(lab).into_iter().filter(|it| it.cause != Cause::NoLeaf);
+    let ailments = Vec::from_iter(ailments.map(|it| (it.cause, it.summary)));
+    let of_peers = of_peers(lab);
+    let alone = of_peers.as_ref().filter(|(cause, _)| *cause == Cause::NoPeer);
+    let problem = ailments.first().or(alone).cloned();
     let (warning, space) = (storage.memory.warning().borrow().clone(), storage.space.latest());
     let complaints = [
-        problem.clone(),
+        of_peers,
         half_replaced(&driver.query(LabMachine::report)).map(|text| (Cause::HalfReplaced, text)),
         lab.link_health.complaint(),
         warning.clone().map(|text| (Cause::MemoryFull, text)),
@@ -82,7 +83,8 @@ fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
         shed_per_mille: per_mille(lab.load.shed_share()),
         disk_free_bytes: space.map(|free| free.0),
     };
-    let mut symptoms = onsets.date(complaints.into_iter().flatten(), Instant::now());
+    let complaints = ailments.into_iter().chain(complaints.into_iter().flatten());
+    let mut symptoms = onsets.date(complaints, Instant::now());
     // A node lacks a link for a moment whenever it starts or moves.
     let is_of_links = |it: &Symptom| matches!(it.cause.parse(), Ok(Cause::NoLeaf | Cause::OneLeaf));
     symptoms.retain(|it| it.age_s > 0 || !is_of_links(it));
@@ -93,19 +95,22 @@ fn status_of(lab: &Lab, onsets: &mut Onsets) -> NodeStatus {
     NodeStatus { problem: problem.map(|(_, text)| text), warning, vitals, ..NodeStatus::default() }
 }
 
-/// `/healthz` has the details.
-fn summary(status: &SearchStatus) -> Option<Complaint> {
-    if let Some(dispute) = status.dispute {
-        return Some((Cause::Damaged, damaged_by(dispute)));
+fn of_peers(lab: &Lab) -> Option<Complaint> {
+    let SearchStatus { health, lacks_peer, .. } = *lab.driver.status().borrow();
+    if lacks_peer && health == Health::Sound {
+        return Some((Cause::NoPeer, LACKS_PEER.to_owned()));
     }
-    let (cause, text) = match status.health {
-        _ if status.has_lost_policy => (Cause::Damaged, LOST_POLICY),
-        Health::Sound => status.lacks_peer.then_some((Cause::NoPeer, LACKS_PEER))?,
-        Health::CatchingUp => (Cause::Behind, "it is starting, refilling or rebuilding its index"),
-        Health::Stuck => (Cause::Stuck, "it lacks deposits, and cannot catch up"),
-        Health::Damaged => (Cause::Damaged, "deposits must be restored"),
-    };
-    Some((cause, text.to_owned()))
+    let missing = lab.driver.peers().iter().filter(|peer| peer.is_missing()).count();
+    let text = format!(
+        "it does not reach {missing} of the nodes in its `peers`, and after a power cut the lab \
+         waits for all of them"
+    );
+    (missing > 0).then_some((Cause::MissingPeer, text))
+}
+
+/// A change of this is reported at once.
+fn summary(status: &SearchStatus) -> impl PartialEq + Send + Sync + use<> {
+    (status.dispute, status.health, status.has_lost_policy, status.lacks_peer, status.is_open)
 }
 
 /// Since when each complaint has been in every report.

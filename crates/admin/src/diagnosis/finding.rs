@@ -35,6 +35,12 @@ impl Finding {
         Finding { since: Some(date(since)), for_seconds: Some(age.as_secs()), ..self }
     }
 
+    /// Whether it says that the directory gets no reports from a node.
+    pub(crate) fn is_of_silence(&self) -> bool {
+        use Cause::{Crashed, Frozen, NoDirectory, Silent, Stopped, Unheard};
+        matches!(self.cause, Stopped | Crashed | Frozen | Silent | Unheard | NoDirectory)
+    }
+
     pub(crate) fn advising(self, advice: impl Into<String>) -> Finding {
         Finding { advice: advice.into(), ..self }
     }
@@ -56,7 +62,7 @@ pub fn span(seconds: u64) -> String {
 }
 
 /// Both the mesh's administrator and the lab's operator read these.
-fn advice(cause: Cause) -> &'static str {
+pub(super) fn advice(cause: Cause) -> &'static str {
     match cause {
         Cause::Left => "Nothing. To take part again, the lab needs an invitation under a new name.",
         Cause::Revoked => {
@@ -103,7 +109,7 @@ fn advice(cause: Cause) -> &'static str {
              one is left, the administrator gives it up with `spectramesh admin retire`. After a \
              restore, the lab's `/healthz` says whether it needs `spectramesh lab settle`."
         }
-        Cause::DiskHangs | Cause::PolicyUnsaved => {
+        Cause::DiskHangs | Cause::DiskFails | Cause::PolicyUnsaved => {
             "Check the node's disk, and that the node may write to its folders."
         }
         Cause::Stuck => {
@@ -133,6 +139,14 @@ fn advice(cause: Cause) -> &'static str {
             "Add memory, or raise `memory_mb` or the container's limit. Searches go on."
         }
         Cause::NoPeer => "Start the lab's other nodes, or correct `peers` in this node's file.",
+        Cause::MissingPeer => {
+            "Start the lab's other nodes, if only on an empty disk. Take one that is gone for good \
+             out of `peers` in the others' files, and restart those in turn."
+        }
+        Cause::LostContexts => {
+            "Start the lab's other nodes, or give the contexts again with `spectramesh lab context`. \
+             The node's `/healthz` names the deposits."
+        }
         Cause::HalfReplaced => {
             "The lab's curator should compare the two in `spectramesh lab deposits`, and then repeat \
              the `deposit --replace`, or withdraw the one that is not wanted. Withdrawing a deposit \

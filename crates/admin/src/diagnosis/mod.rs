@@ -87,6 +87,8 @@ pub(crate) struct Evidence<'a> {
     pub remembered: Duration,
     /// It has had certificates, and all of them are revoked.
     pub is_shut_out: bool,
+    /// Its nodes that have a live certificate, and of which no replica remembers a report.
+    pub unheard: BTreeSet<String>,
 }
 
 impl Evidence<'_> {
@@ -122,14 +124,17 @@ impl Evidence<'_> {
         let mut all = Vec::from_iter(self.witnesses.nodes.iter().flat_map(|it| self.of_node(it)));
         if self.witnesses.nodes.is_empty() {
             all.push(self.never_heard());
+        } else {
+            all.extend(self.unheard.iter().map(|node| or_give_up(self.no_report(), node).at(node)));
         }
         if !all.iter().any(|finding| self.explains_absence(finding.cause)) && !suspended {
             all.extend(self.as_gateways_see_it());
         }
-        if all.is_empty() && !is_confirmed {
+        if all.iter().all(|it| it.cause == Cause::MissingPeer) && !is_confirmed {
             let what = "it has not confirmed its records since the directory restarted";
             all.push(Finding::new(Cause::Behind, what));
         }
+        blame_missing_peers(&mut all);
         if *suspended {
             let what = "the administrator has left it out of all searches";
             let advice = format!("`spectramesh admin reinstate-lab {name}` ends the suspension.");
@@ -215,15 +220,7 @@ impl Evidence<'_> {
         if seen.age > self.remembered {
             finding.what += ". A replica that has restarted or is down may have heard it later";
         }
-        if !are_all_gone {
-            let node = &seen.node.name;
-            finding.advice += &format!(
-                " If the node is gone for good, run `spectramesh admin revoke-certificate {node}`. \
-                 The lab must then take it out of its other nodes' `peers`, or they would wait for it \
-                 after a power cut."
-            );
-        }
-        finding
+        if are_all_gone { finding } else { or_give_up(finding, &seen.node.name) }
     }
 
     /// Only the lab itself can give these replies.
@@ -238,6 +235,10 @@ impl Evidence<'_> {
         if self.is_shut_out {
             return Finding::new(Cause::Revoked, "the certificates of all its nodes are revoked");
         }
+        self.no_report()
+    }
+
+    fn no_report(&self) -> Finding {
         let what = format!(
             "no replica remembers a report from it, and all have listened for the last {}. It \
              may never have been started, have gone before that, or have a wrong address, \
@@ -268,6 +269,29 @@ impl Evidence<'_> {
             Finding::new(cause, format!("{what} (`{reason}` at {gateways})"))
         };
         self.reasons().into_iter().map(finding).collect()
+    }
+}
+
+/// For a silent node of a lab that has others.
+fn or_give_up(mut finding: Finding, node: &str) -> Finding {
+    finding.advice += &format!(
+        " If the node is gone for good, run `spectramesh admin revoke-certificate {node}`. The lab \
+         must then take it out of its other nodes' `peers`, or they would wait for it after a power cut."
+    );
+    finding
+}
+
+/// A node that awaits a peer does not catch up by itself. Nor is it at fault, if that peer is known to be gone.
+fn blame_missing_peers(all: &mut Vec<Finding>) {
+    if all.iter().all(|it| it.cause != Cause::MissingPeer) {
+        return;
+    }
+    for waiting in all.iter_mut().filter(|it| it.cause == Cause::Behind) {
+        let step = finding::advice(Cause::MissingPeer);
+        waiting.advice = format!("It may be waiting for a node that it does not reach. {step}");
+    }
+    if all.iter().any(Finding::is_of_silence) {
+        all.retain(|it| it.cause != Cause::MissingPeer);
     }
 }
 

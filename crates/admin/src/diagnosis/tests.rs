@@ -18,6 +18,15 @@ fn seen(node: &str, seconds_ago: u64, ending: Option<Ending>) -> LastCheckIn {
 
 /// The replicas have run for 100 s.
 fn diagnose(nodes: &[LastCheckIn], reason: Option<&str>, level: u16) -> Vec<Finding> {
+    diagnose_beside(BTreeSet::new(), nodes, reason, level)
+}
+
+fn diagnose_beside(
+    unheard: BTreeSet<String>,
+    nodes: &[LastCheckIn],
+    reason: Option<&str>,
+    level: u16,
+) -> Vec<Finding> {
     let lab = LabSummary {
         id: LabId(0),
         name: "hill".into(),
@@ -38,6 +47,7 @@ fn diagnose(nodes: &[LastCheckIn], reason: Option<&str>, level: u16) -> Vec<Find
         level,
         remembered: Duration::from_secs(100),
         is_shut_out: false,
+        unheard,
     };
     evidence.diagnose().findings
 }
@@ -99,4 +109,26 @@ fn any_figures_and_any_cause_that_a_lab_sends_can_be_shown() {
             (extreme, extreme, vec![symptom]);
         assert!(causes(&[node], None).ends_with(&[Cause::Clock, Cause::Other]));
     }
+}
+
+#[test]
+fn a_certified_node_that_the_replicas_have_forgotten_is_named() {
+    let found = diagnose_beside(["b".into()].into(), &[seen("a", 1, None)], None, 15);
+    let found = Vec::from_iter(found.iter().map(|it| (it.cause, it.node.as_deref())));
+    assert_eq!(found, [(Cause::Unheard, Some("b"))]);
+}
+
+#[test]
+fn a_node_that_misses_a_peer_is_not_told_to_wait_nor_blamed_for_a_dead_one() {
+    let with = |causes: &[&str]| {
+        let symptom =
+            |cause: &&str| Symptom { cause: (*cause).into(), text: String::new(), age_s: 9 };
+        let mut node = seen("a", 1, None);
+        node.report.vitals.symptoms = causes.iter().map(symptom).collect();
+        node
+    };
+    assert_eq!(causes(&[with(&["missing_peer"])], None), [Cause::MissingPeer]);
+    assert_eq!(causes(&[with(&["missing_peer"]), seen("b", 60, None)], None), [Cause::Silent]);
+    let waiting = diagnose(&[with(&["behind", "missing_peer"])], Some("behind"), 15);
+    assert!(waiting.iter().all(|it| it.advice.contains("out of `peers`")), "{waiting:?}");
 }

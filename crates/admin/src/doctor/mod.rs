@@ -139,6 +139,7 @@ fn as_the_mesh_sees_it(OwnLab { summary, level, check_ins, remembered }: &OwnLab
         level,
         remembered,
         is_shut_out: false,
+        unheard: Default::default(),
     }
     .diagnose()
 }

@@ -47,9 +47,8 @@ impl Process {
     /// Corrects what the mesh `supposes` of this `node` by what can be seen here.
     pub fn weigh(self, node: &str, supposes: Vec<Finding>) -> Vec<Finding> {
         use Cause::*;
-        let (guesses, mut all): (Vec<_>, Vec<_>) = supposes.into_iter().partition(|it| {
-            matches!(it.cause, Stopped | Crashed | Frozen | Silent | Unheard | NoDirectory)
-        });
+        let (guesses, mut all): (Vec<_>, Vec<_>) =
+            supposes.into_iter().partition(Finding::is_of_silence);
         let guess = guesses.into_iter().next();
         let (since, for_seconds) =
             guess.as_ref().map(|it| (it.since.clone(), it.for_seconds)).unwrap_or_default();
@@ -98,7 +97,14 @@ impl Process {
                 let is_about_it = |it: &&mut Finding| {
                     matches!(
                         it.cause,
-                        Damaged | Stuck | Behind | NoLeaf | DiskHangs | PolicyUnsaved
+                        Damaged
+                            | Stuck
+                            | Behind
+                            | NoLeaf
+                            | DiskHangs
+                            | DiskFails
+                            | LostContexts
+                            | PolicyUnsaved
                     )
                 };
                 let what = format!("it says: {complaint}");
@@ -114,7 +120,9 @@ impl Process {
         for finding in &mut all {
             match finding.cause {
                 Stuck | NoLeaf | Other => finding.advice = RESTART.to_owned(),
-                Behind => finding.advice = "Wait, since the node catches up by itself.".to_owned(),
+                Behind if finding.advice.contains("lab doctor") => {
+                    finding.advice = "Wait, since the node catches up by itself.".to_owned()
+                }
                 _ => {}
             }
         }

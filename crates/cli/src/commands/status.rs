@@ -31,7 +31,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let overview = runtime.block_on(AdminFolder::open(&arguments.mesh)?.overview())?;
+    let overview = runtime.block_on(AdminFolder::open(&arguments.mesh)?.settled_overview())?;
     if let Some(name) = &arguments.lab {
         return explain(&overview, name, arguments.json);
     }
@@ -48,9 +48,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn explain(overview: &Overview, name: &str, json: bool) -> anyhow::Result<ExitCode> {
-    let labs = overview.labs.as_ref().context(
-        "the directory has no majority, so no lab can be looked up; `spectramesh status` says why",
-    )?;
+    let labs = overview.labs.as_ref().with_context(|| {
+        format!(
+            "no lab can be looked up, because {}; see `spectramesh status`",
+            overview.why_no_labs()
+        )
+    })?;
     let lab = labs.iter().find(|lab| lab.name == name).with_context(|| {
         format!("no lab is named {name}; `spectramesh status --all` lists those that have joined")
     })?;
@@ -102,7 +105,7 @@ fn print_tiers(nodes: &[NodeLine], all: bool) {
 
 fn print_members(overview: &Overview, all: bool) {
     let (Some(labs), Some(researchers)) = (&overview.labs, overview.researchers) else {
-        return println!("\nThe labs cannot be listed while the directory has no majority.");
+        return println!("\nThe labs cannot be listed while {}.", overview.why_no_labs());
     };
     let members = || labs.iter().filter(|lab| !lab.revoked);
     println!(

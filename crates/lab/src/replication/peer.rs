@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
@@ -22,6 +22,8 @@ const MAX_IDLE_LINKS: usize = 4;
 const MAX_OFFERS: usize = 48;
 /// A peer checks a file before it sends any of it. After this long, the next peer is asked.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A restart takes less.
+const MISSING_AFTER: Duration = Duration::from_secs(2);
 
 type Offer = WeakShared<BoxFuture<'static, Result<Provenance, String>>>;
 type Question = JoinHandle<Result<(PeerLink, Message), LinkError>>;
@@ -38,13 +40,28 @@ pub struct Peer {
     unanswered: Mutex<Option<(Digest, Question)>>,
     /// The key with which it last said that it seals names.
     name_key: Mutex<Option<NameKey>>,
+    /// Since when every comparison has failed.
+    failing_since: Mutex<Option<Instant>>,
 }
 
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers, unanswered, name_key) = Default::default();
-        Arc::new(Peer { address, endpoint, storage, idle, offers, unanswered, name_key })
+        let (idle, offers, unanswered, name_key, failing_since) = Default::default();
+        Arc::new(Peer {
+            address,
+            endpoint,
+            storage,
+            idle,
+            offers,
+            unanswered,
+            name_key,
+            failing_since,
+        })
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.failing_since.lock().is_some_and(|since| since.elapsed() >= MISSING_AFTER)
     }
 
     /// For a peer that is revoked.
@@ -101,6 +118,7 @@ impl Peer {
                 let name = link.peer.clone();
                 on_version(link.version());
                 names.add_peers_key(name_key);
+                *self.failing_since.lock() = None;
                 *self.name_key.lock() = Some(name_key);
                 self.put_back(link);
                 return Ok((name, *theirs));
@@ -109,6 +127,7 @@ impl Peer {
             Err(error) => error,
         };
         memory.note_peer(&self.address, None);
+        self.failing_since.lock().get_or_insert_with(Instant::now);
         Err(error)
     }
 

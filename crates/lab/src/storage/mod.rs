@@ -7,6 +7,7 @@ pub mod ledger_file;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
+pub mod write_watch;
 
 use std::fs;
 use std::path::Path;
@@ -39,6 +40,7 @@ pub struct Storage {
     pub policy_file: PolicyFile,
     pub read_alike: read_alike::ReadAlike,
     pub watch: DiskWatch,
+    pub writes: write_watch::WriteWatch,
     pub space: Arc<SpaceWatch>,
     pub memory: Arc<MemoryWatch>,
 }
@@ -89,6 +91,7 @@ impl Storage {
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
             watch: DiskWatch::default(),
+            writes: Default::default(),
             space: Arc::default(),
             memory,
         })
@@ -113,6 +116,12 @@ impl Storage {
             async move { drop(storage.blocking(|disk| disk.library.try_write()).await) }
         };
         self.watch.guard(bytes, work, trial).await
+    }
+
+    pub async fn try_writes_forever(self: Arc<Self>) {
+        let trial =
+            || self.blocking(|disk| disk.library.try_write().err().map(|it| it.to_string()));
+        self.writes.try_forever(trial).await;
     }
 
     /// As [`blocking`](Self::blocking), for long work that no client waits for.
