@@ -1,6 +1,6 @@
 # P37: On an old folder, `join` ignores its flags
 
-An independent tester of the operator's tools found it. Release 0.3.0 has it. It is open.
+An independent tester of the operator's tools found it. Release 0.3.0 has it.
 
 ## How it shows
 
@@ -10,10 +10,11 @@ A member joins again with `--withhold-summary`, `--allow-leaf`, `--listen` or `-
 
 `join_again` is never given the placement.
 
-## Leads
+## Fix
 
-It should refuse a flag that differs from the file.
+`join` refuses a flag that `node.toml` contradicts, before it uses the invitation. `--peer` and `--peer-listen` were ignored too.
+On an invitation that the folder has already used, it only warns, since a service may repeat its first command at every start.
 
 ## Tests
 
-The probe `join_ignores_its_flags_on_an_old_folder` is expected to fail, and its control to pass.
+`a_flag_that_the_old_file_contradicts_is_refused_and_costs_no_invitation` in `cli/tests/operating`, and the probe `join_ignores_its_flags_on_an_old_folder`.

@@ -1,6 +1,6 @@
 # P4, P10: A restore by the guide gets stuck
 
-They were found by independent testers of the operator's tools. They are open.
+They were found by independent testers of the operator's tools. P10 is fixed, and P4 is open.
 
 ## How it shows
 
@@ -11,9 +11,14 @@ They were found by independent testers of the operator's tools. They are open.
 
 `admin/revoking.rs` reads the roster before it notes anything in the folder (P4). The replicas' addresses are only in `tree.json`, which the restore sets back (P10).
 
+## What is fixed
+
+A replica that reaches no other after its start asks the registrar where they are, as in [K45](O5-status-misjudges-nodes.md).
+
+## Leads
+
+For P4, we had the folder alone give up a replica's key when the roster cannot be read. The probe still failed, and that step was not reached, so the command asks the directory for something earlier.
+
 ## Tests
 
-These probes in `checks/probes` are expected to fail, and their controls to pass.
-
-- `operating/lost_replicas_get_no_keys.py`
-- `operating/backup_from_before_a_move_does_not_start.py`
+The probe `backup_from_before_a_move_does_not_start` passes. `lost_replicas_get_no_keys` is expected to fail, and its control to pass.

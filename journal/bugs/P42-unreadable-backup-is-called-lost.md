@@ -1,6 +1,6 @@
 # P42: `lab doctor` calls an unreadable file lost
 
-An independent tester of the operator's tools found it. Release 0.3.0 has it. It is open.
+An independent tester of the operator's tools found it. Release 0.3.0 has it.
 
 ## How it shows
 
@@ -10,6 +10,10 @@ A deposit that root has copied back into `log/` is unreadable to the node. The d
 
 `unwritable` in `admin/doctor` checks only folders, and `lab/health.rs` does not tell unreadable files from absent ones.
 
+## Fix
+
+The doctor looks for a file in `data_dir` and its folders that its user may not read, and advises `chown`. While there is one, it does not advise depositing again or retiring. It costs one system call for each file.
+
 ## Tests
 
-The probe `unreadable_backup_is_called_lost` is expected to fail, and its control to pass.
+The probe `unreadable_backup_is_called_lost`.

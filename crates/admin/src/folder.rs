@@ -52,6 +52,9 @@ impl Settings {
 pub(crate) struct Issued {
     pub identity: Identity,
     pub hosts: Vec<String>,
+    /// The serial numbers of the node's earlier keys, over which `admin found` has written this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<u64>,
 }
 
 pub struct AdminFolder {
@@ -208,8 +211,15 @@ impl AdminFolder {
     }
 
     pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> anyhow::Result<()> {
-        let issued = Issued { identity: identity.clone(), hosts: hosts.to_vec() };
-        self.write_toml(&self.record("issued", identity.serial), &issued)
+        self.note(&Issued {
+            identity: identity.clone(),
+            hosts: hosts.to_vec(),
+            replaces: Vec::new(),
+        })
+    }
+
+    pub(crate) fn note(&self, issued: &Issued) -> anyhow::Result<()> {
+        self.write_toml(&self.record("issued", issued.identity.serial), issued)
     }
 
     /// For every file in this folder. What root writes goes to the folder's owner, or the registrar,

@@ -12,20 +12,10 @@ use node::enrolment;
 
 use crate::files::{is_present, parse_toml, read_text, write_node_config};
 use crate::registrar::ALREADY_USED;
-use crate::{Invitation, Token, peer_count};
+use crate::{Invitation, Placement, Token, peer_count};
 
 /// The curators' token lies in this file from when it is made until it has been shown.
 const UNSHOWN_TOKEN: &str = "unshown.token";
-
-/// Where the lab's node is to live.
-pub struct Placement {
-    /// For the key, the certificate and `node.toml`.
-    pub dir: PathBuf,
-    /// By default `data` inside `dir`.
-    pub data_dir: Option<PathBuf>,
-    /// All but the leaves and the curators, which joining fills in.
-    pub lab: LabConfig,
-}
 
 pub struct Joined {
     pub config: PathBuf,
@@ -46,8 +36,8 @@ pub enum JoinOutcome {
     /// The node had joined on an earlier invitation. It has a new key, and perhaps a new place.
     /// It keeps all else.
     NewKey(Move),
-    /// It had joined on this very invitation.
-    Repeated,
+    /// It had joined on this very invitation. With the flags that its file contradicts.
+    Repeated(Vec<&'static str>),
 }
 
 /// What became of the `leaves` and `region` of a node that got a new key.
@@ -68,7 +58,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let guest = Endpoint::new(&invitation.guest.save(guest_dir.path())?)?;
     let application = Application::in_dir(&dir, guest.identity().serial);
     if is_present(&config)? {
-        let outcome = join_again(&invitation, &guest, &application, &config).await?;
+        let outcome = join_again(&invitation, &guest, &application, &config, &placement).await?;
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
         return Ok(Joined { config, outcome });
     }
@@ -146,8 +136,11 @@ async fn join_again(
     guest: &Endpoint,
     application: &Application,
     config: &Path,
+    placement: &Placement,
 ) -> anyhow::Result<JoinOutcome> {
-    let NodeConfig { net: files, role, .. } = NodeConfig::load(config)?;
+    let file = NodeConfig::load(config)?;
+    let contradicted = placement.flags_against(&file);
+    let NodeConfig { net: files, role, .. } = file;
     // A try that was cut short may have left half a pair of files, so only the certificate is read.
     let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
     let Identity { lab, name: node, serial, .. } =
@@ -163,12 +156,19 @@ async fn join_again(
     );
     if !is_present(&application.key)? {
         if is_present(&application.request)? {
-            return Ok(JoinOutcome::Repeated);
+            return Ok(JoinOutcome::Repeated(contradicted));
         }
         ensure!(
             invitation.old_key.is_none_or(|key| key == serial),
             "the key of {node} that this invitation replaces is not in this folder. If this machine is \
              to be that node, ask for an invitation with --replace. Nothing was sent to the registrar."
+        );
+        ensure!(
+            contradicted.is_empty(),
+            "a node that joins again keeps its settings, and {} does not agree with {}. Edit that \
+             file, or leave those flags out. Nothing was sent to the registrar.",
+            config.display(),
+            contradicted.join(", ")
         );
         if let RoleConfig::Lab(lab) = &role {
             check_reachable(invitation, &lab.http_listen)?;
@@ -181,7 +181,7 @@ async fn join_again(
             // Version 0.1 did not note which invitation its request was for.
             let old_request = fs::read_to_string(config.with_file_name("node.csr"));
             enrolment::apply(guest, &invitation.registrar, old_request.map_err(|_| error)?).await?;
-            return Ok(JoinOutcome::Repeated);
+            return Ok(JoinOutcome::Repeated(contradicted));
         }
         submitted => submitted?,
     };

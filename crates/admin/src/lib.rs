@@ -20,6 +20,7 @@ mod mesh_metrics;
 mod moved_replicas;
 mod overview;
 mod peer_count;
+mod placement;
 mod purpose;
 mod registrar;
 mod releases;
@@ -36,11 +37,13 @@ pub use folder::{AdminFolder, Settings};
 pub use founding::{FoundedNode, Founding, found};
 pub use intake::{Intake, IntakeReport, TakenNames};
 pub use invitation::{Invitation, Invited};
-pub use join::{JoinOutcome, Joined, Move, Placement, join};
+pub use join::{JoinOutcome, Joined, Move, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
+pub use placement::Placement;
 pub use purpose::{InvitationTerms, Purpose};
 pub use registrar::serve;
 pub use releases::{NodeRelease, Releases};
+pub use tree::Draining;
 
 /// A bearer token, of which only the hash is ever stored.
 pub struct Token {

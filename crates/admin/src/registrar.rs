@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use directory::{DirectoryClient, Hearing, NewLab, Roster};
-use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
+use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest, WHERE_ARE_THE_REPLICAS};
 use net::{Authority, Endpoint, Identity, Role, Service, rpc};
 use spectra::LabId;
 use tokio::sync::Mutex;
@@ -84,6 +84,9 @@ impl Registrar {
         application: SignRequest,
     ) -> SignReply {
         let _call = self.calls.lock().await.begin(caller.serial)?;
+        if caller.role != Role::Guest && application.request == WHERE_ARE_THE_REPLICAS {
+            return Ok(serde_json::json!(self.folder.replicas.learnt()).to_string());
+        }
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, &application.request).await,
             _ => self.renew(&caller, &hosts, &application.request).await,

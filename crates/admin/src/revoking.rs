@@ -13,12 +13,14 @@ use crate::{AdminFolder, Invitation};
 
 impl AdminFolder {
     /// Revokes what `what` stands for: a node's name, a PEM file, an invitation or a serial number.
-    /// Returns the serial numbers that are known; a name covers its other certificates too.
-    pub async fn revoke_certificates(&self, what: &str) -> anyhow::Result<BTreeSet<u64>> {
+    /// Returns the serial numbers that are known; a name covers its other certificates too. With each
+    /// comes whether anybody here knows of such a certificate.
+    pub async fn revoke_certificates(&self, what: &str) -> anyhow::Result<BTreeMap<u64, bool>> {
         let directory = self.directory().await?;
         let mut named = self.certified_as(what)?;
-        let running = directory.last_check_ins().await.into_iter().map(|seen| seen.node);
-        named.extend(running.filter(|node| node.name == what));
+        let running =
+            Vec::from_iter(directory.last_check_ins().await.into_iter().map(|it| it.node));
+        named.extend(running.iter().filter(|node| node.name == what).cloned());
         self.require_one_owner(what, &named)?;
         let serials = self.serials_of(what, &named, &directory).await?;
         let own = self.endpoint()?.identity().clone();
@@ -38,7 +40,12 @@ impl AdminFolder {
             directory.revoke_certificate(*serial).await?;
         }
         self.remember(revoked);
-        Ok(serials)
+        let certified = self.all_certified().unwrap_or_default();
+        let is_known = |serial: u64| {
+            what.parse() != Ok(serial)
+                || certified.iter().chain(&running).any(|it| it.serial == serial)
+        };
+        Ok(serials.into_iter().map(|serial| (serial, is_known(serial))).collect())
     }
 
     /// A new identity, which no revocation of its name so far covers. It needs no directory, which

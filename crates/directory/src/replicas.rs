@@ -33,6 +33,11 @@ impl Replicas {
         self.0.slots[..self.count()].iter().map(Address::in_use).collect()
     }
 
+    /// For each slot, the addresses at which its replica may be, best first.
+    pub fn candidates(&self) -> Vec<Vec<String>> {
+        self.0.slots[..self.count()].iter().map(Address::all).collect()
+    }
+
     pub fn learnt(&self) -> OwnAddresses {
         self.0.learnt.borrow().clone()
     }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use directory::tree::Tree;
+use directory::tree::{Tree, Wishes};
 use directory::{DirectoryClient, HeldRevocations, NoticeBoard};
 use library::Library;
 use net::Endpoint;
@@ -60,7 +60,7 @@ const TIME_FOR_A_GOODBYE: Duration = Duration::from_millis(500);
 pub async fn run(
     config: &LabConfig,
     data_dir: &Path,
-    directory: &[String],
+    open_tree: impl FnOnce(Wishes) -> Arc<Tree>,
     library: Option<Library>,
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
@@ -68,7 +68,7 @@ pub async fn run(
     let (id, name) = endpoint.identity().lab.clone().context("the certificate names no lab")?;
     check_config(config)?;
     let curators = Curators::from_hex(&config.curator_token_hashes)?;
-    let tree = Tree::open(data_dir, directory, leaves::wishes(config));
+    let tree = open_tree(leaves::wishes(config));
     let revocations = HeldRevocations::open(data_dir, &endpoint, tree.replicas.clone())?;
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
@@ -178,6 +178,17 @@ pub fn check_config(config: &LabConfig) -> anyhow::Result<()> {
         "a lab's node with `shared_memory_dir` needs `index_in_memory = true` too"
     );
     Curators::from_hex(&config.curator_token_hashes).map(drop)
+}
+
+/// Refuses a policy or a log with which the node cannot start. It writes nothing.
+pub fn check_disk(config: &LabConfig, data_dir: &Path, certificate: &Path) -> anyhow::Result<()> {
+    let log = data_dir.join(library::LOG_FOLDER);
+    ensure!(
+        log.is_dir() || log.symlink_metadata().is_err(),
+        "{} leads to no folder; mount its disk, or correct the link",
+        log.display()
+    );
+    storage::policy_file::PolicyFile::of(config, certificate, data_dir).check()
 }
 
 /// It fails on a policy or a ledger that cannot be read, since any guess might undo a removal.

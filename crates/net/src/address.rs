@@ -22,6 +22,10 @@ impl Address {
         self.0.lock().all = all;
     }
 
+    pub fn all(&self) -> Vec<String> {
+        self.0.lock().all.clone()
+    }
+
     pub fn is_known(&self) -> bool {
         !self.0.lock().all.is_empty()
     }
@@ -33,8 +37,7 @@ impl Address {
     }
 
     pub async fn dial(&self, endpoint: &Endpoint, service: Service) -> Result<Connection> {
-        let all = self.0.lock().all.clone();
-        let connection = endpoint.dial_any(&all, service).await?;
+        let connection = endpoint.dial_any(&self.all(), service).await?;
         self.0.lock().reached.clone_from(&connection.dialled_at);
         Ok(connection)
     }

@@ -14,7 +14,7 @@ const FILE: &str = "level";
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Fails, with the folder untouched, if a later release may have written in it.
-pub(crate) fn resume(data_dir: &Path, endpoint: &Endpoint) -> anyhow::Result<()> {
+pub fn resume(data_dir: &Path, endpoint: &Endpoint) -> anyhow::Result<()> {
     let (path, build) = (data_dir.join(FILE), endpoint.build());
     let level = match std::fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Some(Level::FIRST),

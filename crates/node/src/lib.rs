@@ -7,6 +7,7 @@ mod driver;
 pub mod enrolment;
 mod gateway;
 mod level;
+mod lost_replicas;
 mod replica;
 
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{NodeConfig, RoleConfig};
 pub use crate::data_dir::{is_in_use, lock_data_dir};
+pub use crate::level::resume as resume_level;
 
 /// Runs a node until SIGINT or SIGTERM.
 ///
@@ -86,7 +88,8 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
         RoleConfig::Gateway(own) => gateway::run(config, own, endpoint, shutdown).await,
         RoleConfig::Aggregator(own) => aggregator::run(config, own, endpoint, shutdown).await,
         RoleConfig::Lab(own) => {
-            lab::run(own, &config.data_dir, &config.directory, library, endpoint, shutdown).await
+            let open_tree = |wishes| lost_replicas::open_tree(config, &endpoint, wishes);
+            lab::run(own, &config.data_dir, open_tree, library, endpoint.clone(), shutdown).await
         }
     }?;
     too_old.map_or(Ok(()), Err)

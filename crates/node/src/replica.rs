@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::tree::{Tree, Wishes};
+use directory::tree::Wishes;
 use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
 use net::http::Monitored;
 use net::{Endpoint, Metrics};
@@ -16,7 +16,9 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let replica = ReplicaConfig {
-        replicas: Tree::open(&node.data_dir, &node.directory, Wishes::default()).replicas.clone(),
+        replicas: crate::lost_replicas::open_tree(node, &endpoint, Wishes::default())
+            .replicas
+            .clone(),
         listen: config.listen.clone(),
         ..ReplicaConfig::new(config.slot, node.directory.clone())
     };

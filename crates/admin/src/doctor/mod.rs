@@ -3,6 +3,7 @@
 //! It only reads. It writes no file, checks in nowhere, and greets no leaf, so a running node loses
 //! none of its links to it.
 
+mod disk;
 mod network;
 mod process;
 
@@ -11,12 +12,11 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
+use directory::tree::Tree;
 use directory::{Cause, DirectoryClient, OwnLab, unix_time};
 use lab::FreeSpace;
 use net::{Endpoint, Role};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
-use rustix::fs::{Access, access};
-use rustix::io::Errno;
 use serde::Serialize;
 
 use self::process::Process;
@@ -48,11 +48,12 @@ pub async fn examine(config: &Path) -> Examination {
         }
     };
     let (node, name) = (&endpoint.identity().name, endpoint.identity().lab.clone().map(|it| it.1));
-    let directory = DirectoryClient::new(endpoint.clone(), &config.directory);
+    let known = Tree::saved_replicas(&config.data_dir, &config.directory);
+    let directory = DirectoryClient::new(endpoint.clone(), known.clone());
     let clocks = async { (unix_time(SystemTime::now()), directory.status().await) };
     let (process, mut local, own, (now, replicas)) = tokio::join!(
         Process::of(&config, &lab),
-        network::check(&config, &lab, &endpoint),
+        network::check(&known, &lab, &endpoint),
         directory.own_lab(),
         clocks,
     );
@@ -66,11 +67,10 @@ pub async fn examine(config: &Path) -> Examination {
         let finding = Finding::new(Cause::NoDirectory, error.to_string());
         local.push(finding.advising("Every replica can be reached, so tell the administrator."));
     }
-    if let Err(error) = lab::check_folder(&config.data_dir, name.as_deref().unwrap_or_default()) {
-        let what = format!("cannot use {}: {error:#}", config.data_dir.display());
-        local.push(Finding::new(Cause::Configuration, what));
-    }
-    local.extend(unwritable(&config, &lab));
+    let unreadable = disk::unreadable(&config.data_dir);
+    local.extend(unreadable.clone());
+    local.extend(disk::unwritable(&config, &lab));
+    local.extend(disk::bars_to_a_start(&config, &lab, &endpoint));
     let is_full = FreeSpace::in_folder(&config.data_dir).and_then(FreeSpace::warning);
     local.extend(is_full.map(|what| Finding::new(Cause::DiskFull, what)));
 
@@ -80,6 +80,10 @@ pub async fn examine(config: &Path) -> Examination {
     let mut remote = process.weigh(node, remote);
     // A node that cannot connect complains of just what has been found above.
     remote.retain(|it| standing.is_ok() || it.cause != Cause::Other);
+    for lost in remote.iter_mut().filter(|it| it.cause == Cause::Damaged && unreadable.is_some()) {
+        "Let the node read its files first, since nothing may be lost."
+            .clone_into(&mut lost.advice);
+    }
     diagnosis.findings = [combine(node, local, remote), of_others].concat();
     diagnosis.searched = diagnosis.searched.map(|has_path| has_path && can_answer(&diagnosis));
     diagnosis.findings.sort_by_key(|finding| finding.cause);
@@ -103,22 +107,6 @@ fn read_files(path: &Path) -> anyhow::Result<(NodeConfig, LabConfig, Endpoint)> 
     let own = endpoint.identity();
     own.lab_id().with_context(|| format!("a lab cannot run on the certificate of {own}"))?;
     Ok((config, lab, endpoint))
-}
-
-/// As after `join` was run as root, or when a failing disk has become read-only.
-fn unwritable(config: &NodeConfig, lab: &LabConfig) -> Option<Finding> {
-    let inner = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
-    let folders = inner
-        .map(|entry| entry.path())
-        .filter(|path| path.is_dir() && !path.ends_with("lost+found"));
-    let of_policy = lab.policy_path(&config.net.certificate).parent().map(Path::to_owned);
-    [config.data_dir.clone()].into_iter().chain(folders).chain(of_policy).find_map(|folder| {
-        let error = access(&folder, Access::WRITE_OK).err().filter(|it| *it != Errno::NOENT)?;
-        let what = format!("this user cannot write in {}: {error}", folder.display());
-        let advice = "Give the folder to the node's user with `chown -R`, and run this command as \
-            that user. If the disk has become read-only, have it checked.";
-        Some(Finding::new(Cause::Configuration, what).advising(advice))
-    })
 }
 
 /// A lab may not have the gateways ask all labs, so this goes by the paths that they report.

@@ -3,38 +3,39 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use directory::{Cause, unix_time};
+use directory::{Cause, Replicas, unix_time};
 use futures::future::join_all;
 use net::{Endpoint, NetError, Service};
-use node::config::{LabConfig, NodeConfig};
+use node::config::LabConfig;
 
 use crate::diagnosis::{Finding, date, ending_certificate};
 
 pub(super) async fn check(
-    config: &NodeConfig,
+    directory: &Replicas,
     lab: &LabConfig,
     endpoint: &Endpoint,
 ) -> Vec<Finding> {
+    let singly = |all: &[String]| Vec::from_iter(all.iter().map(|it| vec![it.clone()]));
     let settings = [
-        ("directory", &config.directory, Service::Directory),
-        ("leaves", &lab.leaves, Service::Search),
-        ("peers", &lab.peers, Service::Replication),
+        ("directory", directory.candidates(), Service::Directory),
+        ("leaves", singly(&lab.leaves), Service::Search),
+        ("peers", singly(&lab.peers), Service::Replication),
     ];
-    let tries = settings.into_iter().flat_map(|(setting, addresses, service)| {
-        addresses.iter().map(move |address| async move {
+    let tries = settings.into_iter().flat_map(|(setting, nodes, service)| {
+        nodes.into_iter().filter(|it| !it.is_empty()).map(move |addresses| async move {
             // Only a greeting shows whether the mesh accepts this certificate and this release.
             let outcome = match service {
-                Service::Directory => endpoint.dial(address, service).await.map(drop),
-                _ => endpoint.knock(address, service).await,
+                Service::Directory => endpoint.dial_any(&addresses, service).await.map(drop),
+                _ => endpoint.knock(&addresses[0], service).await,
             };
-            (setting, address, outcome)
+            (setting, addresses.join(" or "), outcome)
         })
     });
     let outcomes = join_all(tries).await;
     let errors = || outcomes.iter().filter_map(|(.., outcome)| outcome.as_ref().err());
 
     // All the other machines' certificates do not end at once.
-    let replicas = || outcomes.iter().take(config.directory.len()).map(|(.., outcome)| outcome);
+    let replicas = || outcomes.iter().filter(|it| it.0 == "directory").map(|(.., outcome)| outcome);
     if replicas().all(Result::is_err) && errors().filter(|it| it.is_out_of_date()).count() > 1 {
         let what = format!(
             "this machine's clock says {}, and by that time the mesh's certificates are not valid",
@@ -44,7 +45,8 @@ pub(super) async fn check(
     }
     let ending = ending_certificate(unix_time(endpoint.expires()));
     if !endpoint.is_valid() {
-        let (own, authority) = (config.net.certificate.display(), config.net.authority.display());
+        let files = endpoint.config();
+        let (own, authority) = (files.certificate.display(), files.authority.display());
         let what = format!("{own} is not valid yet, or was not issued by {authority}");
         return vec![ending.unwrap_or_else(|| Finding::new(Cause::Certificate, what))];
     }

@@ -1,7 +1,7 @@
 //! From one description of the machines to a folder for each of their nodes.
 //!
 //! It can be repeated, after a crash or with more machines. A node's key is recorded only once it
-//! has been written, and no node that has a recorded key for its host gets another.
+//! has been written, and no node whose latest key is for its host gets another.
 
 mod description;
 mod layout;
@@ -19,6 +19,7 @@ use net::{Identity, Role};
 use self::description::Job;
 use self::layout::Layout;
 use crate::files::{files_in, is_present, read_toml, write_node_config};
+use crate::folder::Issued;
 use crate::{AdminFolder, Settings};
 
 pub struct Founding {
@@ -36,7 +37,8 @@ pub struct FoundedNode {
     pub name: String,
     pub address: String,
     pub has_new_key: bool,
-    /// The serial numbers of its unrevoked certificates that were made for other hosts.
+    role: Role,
+    /// The serial numbers of its earlier certificates that are not revoked.
     former_keys: Vec<u64>,
 }
 
@@ -67,6 +69,7 @@ pub async fn found(folder: &Path, description: &Path, out: &Path) -> anyhow::Res
     let nodes = write_nodes(&folder, &layout, out)?;
     let (gateways, mut warnings) = (layout.gateway_urls(), layout.weak_points());
     warnings.extend(leftovers(&nodes, out)?);
+    warnings.extend(undescribed(&nodes, &folder)?);
     Ok(Founding { is_new, nodes, gateways, home: layout.home, warnings })
 }
 
@@ -77,6 +80,7 @@ fn write_nodes(
 ) -> anyhow::Result<Vec<FoundedNode>> {
     let (authority, revoked) = (folder.authority()?, folder.known_revoked()?);
     let mut certified = folder.issued_with_hosts()?;
+    let replaced = Vec::from_iter(certified.iter().flat_map(|it| it.replaces.clone()));
     certified.retain(|it| !revoked.covers(&it.identity));
     let write = |node: &layout::Node| {
         let (machine, name) = (node.machine.clone(), node.name.clone());
@@ -91,21 +95,24 @@ fn write_nodes(
         hosts.dedup();
         let own =
             certified.iter().filter(|it| it.identity.name == name && it.identity.role == role);
-        let (fitting, former): (Vec<_>, Vec<_>) =
-            own.partition(|it| hosts.iter().all(|host| it.hosts.contains(host)));
+        let (fitting, former): (Vec<_>, Vec<_>) = own.partition(|it| {
+            !replaced.contains(&it.identity.serial)
+                && hosts.iter().all(|host| it.hosts.contains(host))
+        });
+        let former_keys = Vec::from_iter(former.iter().map(|it| it.identity.serial));
         let has_new_key = fitting.is_empty();
         if has_new_key {
             let generation = revoked.generation_for(&name);
             let identity = Identity { generation, ..Identity::node(role, &name) };
             authority.issue(&identity, &hosts)?.save(&home)?;
-            folder.note_issued(&identity, &hosts)?;
+            folder.note(&Issued { identity, hosts, replaces: former_keys.clone() })?;
         }
-        let former_keys = former.iter().map(|it| it.identity.serial).collect();
         Ok(FoundedNode {
             machine,
             name,
             address: node.address.to_string(),
             has_new_key,
+            role,
             former_keys,
         })
     };
@@ -133,6 +140,23 @@ fn leftovers(nodes: &[FoundedNode], out: &Path) -> anyhow::Result<Vec<String>> {
         }
     }
     Ok(all)
+}
+
+/// Warnings of the live keys of nodes that the description lacks, as when a name has changed with its host.
+fn undescribed(nodes: &[FoundedNode], folder: &AdminFolder) -> anyhow::Result<Vec<String>> {
+    let (mut keys, revoked) = (folder.all_certified()?, folder.known_revoked()?);
+    keys.retain(|key| {
+        matches!(key.role, Role::Directory | Role::Aggregator | Role::Gateway)
+            && !revoked.covers(key)
+            && !nodes.iter().any(|node| node.name == key.name && node.role == key.role)
+    });
+    let warning = |Identity { name, serial, .. }| {
+        format!(
+            "the description lacks {name}, which still has a key; if that node is gone for good, run \
+             `spectramesh admin revoke-certificate {serial}`"
+        )
+    };
+    Ok(keys.into_iter().map(warning).collect())
 }
 
 /// A replica that started in another's slot, on its own disk, would vote twice.

@@ -69,3 +69,34 @@ fn a_replica_may_move_but_not_change_its_slot() {
         .map(|new| check_slots(&list("abcde"), &list(new)).is_ok());
     assert_eq!(allowed, [true, true, false, false, false, false]);
 }
+
+/// Founds a mesh once for each of these: the last byte of the gateway's address, and of a replica's.
+async fn found_in_turn(steps: &[(u8, u8)]) -> Founding {
+    let (folder, mut last) = (tempfile::tempdir().unwrap(), None);
+    let [admin, file, out] = ["admin", "mesh.toml", "out"].map(|it| folder.path().join(it));
+    for (gateway, replica) in steps {
+        let text = format!(
+            "registrar = '127.39.0.9'\nreplicas = 3\n[[machine]]\nhost = '127.39.0.1'\n\
+             region = 'europe'\nroles = ['regional', 'leaf', 'gateway']\n\
+             gateway.address = '127.39.1.{gateway}'\n\
+             [[machine]]\nhost = '127.39.0.2'\n[[machine]]\nhost = '127.39.0.{replica}'"
+        );
+        std::fs::write(&file, text).unwrap();
+        last = Some(found(&admin, &file, &out).await.unwrap());
+    }
+    last.unwrap()
+}
+
+#[tokio::test]
+async fn a_key_that_was_written_over_does_not_count_again() {
+    let is_new = |done: Founding| done.nodes.iter().any(|node| node.has_new_key);
+    assert!(is_new(found_in_turn(&[(1, 3), (2, 3), (1, 3)]).await));
+    assert!(!is_new(found_in_turn(&[(1, 3), (2, 3), (1, 3), (1, 3)]).await));
+}
+
+#[tokio::test]
+async fn the_key_of_a_node_whose_name_has_changed_is_pointed_out() {
+    let mut warnings = found_in_turn(&[(1, 3), (1, 4)]).await.warnings;
+    warnings.retain(|it| it.contains("revoke-certificate"));
+    assert!(matches!(&warnings[..], [one] if one.contains("ip-127-39-0-3-directory")));
+}

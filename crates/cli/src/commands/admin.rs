@@ -350,8 +350,16 @@ async fn carry_out(
         }
         Task::RevokeCertificate { node } => {
             let serials = folder()?.revoke_certificates(&node).await?;
-            subjects.extend(serials.iter().map(u64::to_string));
-            serials.iter().for_each(|serial| println!("Revoked certificate {serial}."));
+            subjects.extend(serials.keys().map(u64::to_string));
+            for (serial, is_known) in serials {
+                println!("Revoked certificate {serial}.");
+                if !is_known {
+                    eprintln!(
+                        "warning: this folder knows no certificate {serial}, and no node has reported \
+                         with it. Check the number, unless it was given out after the folder's backup."
+                    );
+                }
+            }
             eprintln!(
                 "To repeat this after a restore, give the serial numbers. A name would also cover \
                  the keys that the node gets from now on."

@@ -19,9 +19,9 @@ pub struct Arguments {
     /// Where it keeps its deposits; by default `data` inside --dir.
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// Where curators deposit: plain HTTP on loopback, HTTPS anywhere else.
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
-    listen: String,
+    /// Where curators deposit: plain HTTP on loopback, HTTPS anywhere else. By default 127.0.0.1:7500.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<String>,
     /// If the lab runs several nodes: where the others reach this one.
     #[arg(long, value_name = "ADDRESS")]
     peer_listen: Option<String>,
@@ -50,15 +50,17 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let invitation = Invitation::load(&arguments.invitation)?;
     let name = invitation.lab.clone();
+    let is_listen_given = arguments.listen.is_some();
     let lab = LabConfig {
-        http_listen: arguments.listen,
+        http_listen: arguments.listen.unwrap_or_else(|| "127.0.0.1:7500".to_owned()),
         peer_listen: arguments.peer_listen,
         peers: arguments.peer,
         withhold_summary: arguments.withhold_summary,
         allowed_leaves: arguments.allow_leaf,
         ..LabConfig::default()
     };
-    let placement = Placement { dir: arguments.dir, data_dir: arguments.data_dir, lab };
+    let placement =
+        Placement { dir: arguments.dir, data_dir: arguments.data_dir, is_listen_given, lab };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let joined = runtime.block_on(admin::join(invitation, placement))?;
     drop(runtime);
@@ -95,7 +97,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
              {path} are as they were. If its node is running, restart it."
         ),
-        JoinOutcome::Repeated => println!(
+        // A service may repeat its first command at every start, also after the file was edited.
+        JoinOutcome::Repeated(flags) if !flags.is_empty() => eprintln!(
+            "warning: {name} has joined on this invitation before, so nothing was changed in {path}, \
+             which does not agree with {}. Edit that file if you want what those flags say.",
+            flags.join(", ")
+        ),
+        JoinOutcome::Repeated(_) => println!(
             "{name} has joined on this invitation before, so nothing was changed in {path}. If \
              its certificate has been revoked since, ask for a new invitation. If its curators' token \
              is lost, `spectramesh token` makes another."

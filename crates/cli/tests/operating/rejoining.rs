@@ -46,3 +46,16 @@ async fn what_root_writes_belongs_to_the_folders_owner() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_flag_that_the_old_file_contradicts_is_refused_and_costs_no_invitation() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = format!("admin invite hill --registrar {address} --leaf leaf.invalid:1");
+    operator.run(&invite);
+    operator.run(&format!("{JOIN} token --listen 127.0.0.1:7555"));
+    operator.run(&invite);
+    let refusal = operator.fail(&format!("{JOIN} token --withhold-summary --data-dir elsewhere"));
+    assert!(refusal.contains("with --data-dir, --withhold-summary."), "{refusal}");
+    assert!(operator.run(&format!("{JOIN} token --data-dir hill/data")).contains("a new key"));
+}

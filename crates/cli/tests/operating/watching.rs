@@ -146,3 +146,24 @@ async fn a_lab_that_reaches_no_leaf_is_unwell() {
     operator.mesh.restart(&leaves[1]).unwrap();
     eventually("one leaf is enough", health, |(status, _)| *status == 200).await;
 }
+
+#[tokio::test]
+async fn the_doctor_names_each_file_that_keeps_a_node_from_starting() {
+    let mut operator = Operator::of_labs(1).await;
+    operator.mesh.kill("lab-0000");
+    let (home, data) =
+        (operator.mesh.folder.node("lab-0000"), operator.mesh.folder.data("lab-0000"));
+    std::fs::write(home.join("policy.toml"), "format = 99").unwrap();
+    std::fs::write(data.join("level"), "999").unwrap();
+    let doctor = operator.command("lab doctor --config").arg(home.join("node.toml")).output();
+    let said = String::from_utf8(doctor.unwrap().stdout).unwrap();
+    assert!(said.contains("policy.toml") && said.contains("level 999"), "{said}");
+}
+
+#[tokio::test]
+async fn a_serial_number_that_nobody_knows_is_revoked_with_a_warning() {
+    let operator = Operator::of_labs(1).await;
+    let done = operator.command("admin revoke-certificate 12345").output().unwrap();
+    assert!(String::from_utf8_lossy(&done.stdout).contains("Revoked certificate 12345"));
+    assert!(String::from_utf8_lossy(&done.stderr).contains("knows no certificate 12345"));
+}

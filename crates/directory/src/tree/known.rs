@@ -41,19 +41,36 @@ struct Saved {
     is_draining: bool,
 }
 
-impl Tree {
-    /// A copy that cannot be read is left aside, since the node can learn it all again.
-    pub fn open(data_dir: &Path, directory: &[String], wishes: Wishes) -> Arc<Tree> {
-        let path = data_dir.join(FILE);
-        let bytes = file::read_if_present(&path).unwrap_or_default();
-        let saved: Saved = serde_json::from_slice(&bytes).unwrap_or_else(|error| {
+impl Saved {
+    /// With the file's bytes. A copy that cannot be read is left aside, since the node can learn it all again.
+    fn read(path: &Path) -> (Saved, Vec<u8>) {
+        let bytes = file::read_if_present(path).unwrap_or_default();
+        let saved = serde_json::from_slice(&bytes).unwrap_or_else(|error| {
             if !bytes.is_empty() {
                 tracing::warn!(%error, "ignoring the node's damaged copy of the tree");
             }
             Saved::default()
         });
-        let replicas = Replicas::from(directory);
-        replicas.learn(&saved.replicas);
+        (saved, bytes)
+    }
+
+    fn replicas_beside(&self, listed: &[String]) -> Replicas {
+        let replicas = Replicas::from(listed);
+        replicas.learn(&self.replicas);
+        replicas
+    }
+}
+
+impl Tree {
+    /// Where a node that started on this folder would look for the replicas. It writes nothing.
+    pub fn saved_replicas(data_dir: &Path, directory: &[String]) -> Replicas {
+        Saved::read(&data_dir.join(FILE)).0.replicas_beside(directory)
+    }
+
+    pub fn open(data_dir: &Path, directory: &[String], wishes: Wishes) -> Arc<Tree> {
+        let path = data_dir.join(FILE);
+        let (saved, bytes) = Saved::read(&path);
+        let replicas = saved.replicas_beside(directory);
         let (learnt, plan) = (saved.aggregators, Plan::new(Instant::now()));
         let state = Mutex::new(State { learnt, plan, is_draining: saved.is_draining, digest: 0 });
         let (changed, unsaved) = Default::default();

@@ -96,6 +96,19 @@ impl PolicyFile {
 
     pub fn read(&self) -> anyhow::Result<Decisions> {
         let decisions = read(&self.path)?;
+        self.check_marks(&decisions)?;
+        if decisions != Decisions::default() {
+            self.leave_marks(decisions.version());
+        }
+        Ok(decisions)
+    }
+
+    /// Fails where [`read`](Self::read) would, and writes nothing.
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.check_marks(&load(&self.path)?.unwrap_or_default().0)
+    }
+
+    fn check_marks(&self, decisions: &Decisions) -> anyhow::Result<()> {
         if self.mark.try_exists()? {
             let has_stayed = self.is_marked();
             ensure!(
@@ -115,10 +128,7 @@ impl PolicyFile {
                 self.mark.display()
             );
         }
-        if decisions != Decisions::default() {
-            self.leave_marks(decisions.version());
-        }
-        Ok(decisions)
+        Ok(())
     }
 
     /// Durable when it returns.
@@ -153,6 +163,15 @@ impl PolicyFile {
 
 /// A file that is absent holds no decisions. One of an earlier format is given its checksum.
 pub fn read(path: &Path) -> anyhow::Result<Decisions> {
+    let Some((decisions, has_checksum)) = load(path)? else { return Ok(Decisions::default()) };
+    if !has_checksum && let Err(error) = write(path, decisions.clone()) {
+        tracing::warn!(%error, "cannot add a checksum to the lab's policy");
+    }
+    Ok(decisions)
+}
+
+/// As [`parse`], unless the file is absent.
+fn load(path: &Path) -> anyhow::Result<Option<(Decisions, bool)>> {
     let failure = || {
         format!(
             "cannot read the lab's policy in {}; restore the file, or copy it from another node of \
@@ -161,17 +180,13 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
         )
     };
     let Some(bytes) = synced_file::read(path).with_context(failure)? else {
-        return Ok(Decisions::default());
+        return Ok(None);
     };
     // The last run may have ended just before this. A power cut must not undo what will be marked as saved.
     let folder = std::path::absolute(path)?.with_file_name(".");
     std::fs::File::open(folder).and_then(|it| it.sync_all()).with_context(failure)?;
     let text = str::from_utf8(&bytes).with_context(failure)?;
-    let (decisions, has_checksum) = parse(text).with_context(failure)?;
-    if !has_checksum && let Err(error) = write(path, decisions.clone()) {
-        tracing::warn!(%error, "cannot add a checksum to the lab's policy");
-    }
-    Ok(decisions)
+    parse(text).map(Some).with_context(failure)
 }
 
 fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {

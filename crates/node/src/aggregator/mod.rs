@@ -8,7 +8,6 @@ mod place;
 
 use std::sync::Arc;
 
-use directory::tree::Tree;
 use directory::{DirectoryClient, HeldRevocations, News, NodeStatus, NoticeBoard, check_in};
 use net::http::Monitored;
 use net::striped::{self, PendingStripes};
@@ -26,7 +25,7 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let tree = Tree::open(&node.data_dir, &node.directory, place::wishes(config));
+    let tree = crate::lost_replicas::open_tree(node, &endpoint, place::wishes(config));
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, tree.replicas.clone())?;
     let mut listener = endpoint.listen(&config.listen).await?;
     let notices = NoticeBoard::new(endpoint.clone());

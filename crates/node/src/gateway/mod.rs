@@ -95,7 +95,7 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let (listed, allowed) = (config.aggregators.clone(), config.allowed_aggregators.clone());
     let wishes = Wishes { seeker: Seeker::Gateway, listed, allowed, ..Wishes::default() };
-    let tree = Tree::open(&node.data_dir, &node.directory, wishes);
+    let tree = crate::lost_replicas::open_tree(node, &endpoint, wishes);
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, tree.replicas.clone())?;
     let notices = NoticeBoard::new(endpoint.clone());
     let gateway = Arc::new(Gateway {

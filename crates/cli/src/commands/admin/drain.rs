@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use admin::AdminFolder;
+use admin::{AdminFolder, Draining};
 
 /// Nodes leave within about 15 s.
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -26,13 +26,16 @@ impl Drain {
     pub async fn run(self, folder: &AdminFolder) -> anyhow::Result<ExitCode> {
         let is_region = self.region.is_some();
         let what = self.aggregator.or(self.region).expect("one of them is required");
-        let (is_done, states) = folder.drain(&what, is_region, !self.undo, PATIENCE).await?;
+        let Draining { is_done, states, stranded_gateways } =
+            folder.drain(&what, is_region, !self.undo, PATIENCE).await?;
         for state in states {
             let (name, children) = (state.name, state.children.join(", "));
             if state.is_draining == self.undo {
                 println!("{name} has not obeyed. Repeat the command.");
             } else if self.undo {
                 println!("{name} takes work again.");
+            } else if children.is_empty() && !stranded_gateways.is_empty() {
+                println!("{name} is draining.");
             } else if children.is_empty() {
                 println!("{name} is drained, and can be stopped.");
             } else {
@@ -40,6 +43,13 @@ impl Drain {
                     "{name} is draining. These have found no other that they may dial: {children}."
                 );
             }
+        }
+        if !stranded_gateways.is_empty() {
+            println!(
+                "These gateways reach some labs through no other regional, and may lack them now: {}. \
+                 Let them dial another, or repeat the command with --undo.",
+                stranded_gateways.join(", ")
+            );
         }
         Ok(ExitCode::from(if is_done { 0 } else { 3 }))
     }
