@@ -16,12 +16,12 @@ They were found by an independent tester of the operator's tools, and K45 by our
 ## Fix
 
 - A node is known by its role, its lab and its name, also where `policy block` asks who has heard.
-- A lab's node that has a live certificate and no report is `unheard`. A lab is well only while all its nodes report, since the guides take the next node down on that word.
+- A lab's node that has a live certificate and no report is `unheard`. A lab is in trouble while its other nodes miss a silent one, since the guides take the next node down on that word. Our first draft counted every silent node, and so blamed one that had been taken out of `peers` (F543).
 - `/healthz` and the node's reports draw on one list, in `lab/ailments.rs`. Comparing the two old lists showed that a failed erasure, and a directory that had not been read, were missing from the reports too.
 - While a replica is down or has run for under 8 s, `status` asks again for up to 8 s before it calls anybody silent. Keeping reports in the replicas' log would have cost a write for every check-in.
 - A node that reaches no replica after its start asks the registrar where they are (`node/lost_replicas.rs`). It takes only addresses that answer. Asking the leaves would have needed a new message, and would not have helped a replica (P10).
 
-It cost a `status` that can take 8 s longer, and that exits with 2 until a lab's dead node is back or revoked. Each start of a node makes one more connection to a replica, and a replica's makes two.
+It cost a `status` that can take 8 s longer, and that exits with 2 until a lab's dead node is back or out of `peers`. Each start of a node makes one more connection to a replica, and a replica's makes two.
 A node whose file names no `registrar` still needs its file edited after such a move.
 
 ## What is left

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use directory::{DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
+use directory::{Cause, DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
 use net::{Identity, Role};
 use serde::Serialize;
 use spectra::LabId;
@@ -152,7 +152,11 @@ impl AdminFolder {
         let labs = roster.as_ref().map(|roster| {
             let diagnoses = diagnoses(roster, &last_check_ins, remembered, &shut_out, &unheard);
             let lines = lab_lines(roster, &last_check_ins).into_iter().zip(diagnoses);
-            Vec::from_iter(lines.map(|(line, diagnosis)| line.with(diagnosis)))
+            let short = labs_that_miss_a_node(&last_check_ins);
+            let lines = lines.zip(&roster.labs);
+            Vec::from_iter(
+                lines.map(|((line, found), lab)| line.with(found, short.contains(&lab.id))),
+            )
         });
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
@@ -174,9 +178,9 @@ impl AdminFolder {
 }
 
 impl LabLine {
-    /// A lab is well only while all its nodes report, since the next one may be taken down on that word.
-    fn with(self, diagnosis: Diagnosis) -> LabLine {
-        let silent = diagnosis.findings.iter().find(|it| it.is_of_silence() && !self.suspended);
+    /// A silent node is trouble while the others miss it. Otherwise the lab has taken it out of `peers`.
+    fn with(self, diagnosis: Diagnosis, misses_a_node: bool) -> LabLine {
+        let silent = diagnosis.findings.iter().find(|it| it.is_of_silence() && misses_a_node);
         let silent = silent.map(|it| it.node.as_ref().unwrap_or(&self.name));
         let trouble = self.trouble.or(silent.map(|node| format!("{node} does not report")));
         LabLine { trouble, diagnosis, ..self }
@@ -230,6 +234,14 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
             ..NodeLine::default()
         },
     ))
+}
+
+fn labs_that_miss_a_node(check_ins: &[LastCheckIn]) -> BTreeSet<LabId> {
+    let misses = |seen: &&LastCheckIn| {
+        let mut symptoms = seen.report.vitals.symptoms.iter();
+        seen.age < SILENT_AFTER && symptoms.any(|it| it.cause.parse() == Ok(Cause::MissingPeer))
+    };
+    check_ins.iter().filter(misses).filter_map(|seen| seen.node.lab_id()).collect()
 }
 
 fn is_mute(seen: &LastCheckIn) -> bool {
