@@ -19,7 +19,7 @@ copying tool cannot set in advance. A plan that is over a second old is made aga
 ## Tests
 
 `a_file_that_has_changed_since_the_plan_was_made_is_not_sent` in `watch/sending.rs`, and
-`a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part` in `operating/watched_folder.rs`.
+`a_file_that_is_cut_and_deleted_while_its_upload_waits_is_not_sent` in `operating/watched_folder.rs`. Since G16, that no longer reaches the private copy.
 
 ## Cost
 

@@ -16,6 +16,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
+| L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
@@ -497,6 +498,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K100 | [A gateway that had lost its seat was overlooked by a removal](K100-unseated-gateway-is-overlooked.md) |
 | K101 | [A gateway's new key took the seat of an aggregator of its name](K101-dead-key-keeps-a-gateways-seat.md) |
 | K103 | [A lagging disk won a recovery over two logs that were known to have had more](K103-lagging-disk-wins-over-damaged-logs.md) |
+| L30 | [`lab watch` did not say that a deleted file might be saved](L30-watch-denies-a-file-that-is-published.md) |
+| L31 | [A hung disk beside the policy stopped the saving of budgets](L31-hung-policy-disk-gives-the-budget-back.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

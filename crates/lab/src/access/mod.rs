@@ -47,12 +47,17 @@ pub struct AccessStore {
     configured_budget: u64,
     configured_everyone: Permission,
     /// The first lies beside the policy, so that a lost or restored data disk gives no budget back.
-    budget_paths: [PathBuf; 2],
+    budget_copies: [BudgetCopy; 2],
     access: Mutex<Access>,
     /// That of the policy in `access`.
     guard: watch::Sender<GuardedSearches>,
     /// As [`Budgets::urgent_revision`].
     urgent_revision: watch::Sender<u64>,
+}
+
+/// Each is saved by itself, so that a disk which hangs holds up no other.
+struct BudgetCopy {
+    path: PathBuf,
     has_unsaved_usage: Notify,
     saved_revision: Mutex<u64>,
 }
@@ -87,12 +92,14 @@ impl AccessStore {
             boot: rand::random(),
             configured_budget,
             configured_everyone: everyone,
-            budget_paths,
-            saved_revision: Mutex::new(budgets.revision()),
+            budget_copies: budget_paths.map(|path| BudgetCopy {
+                path,
+                has_unsaved_usage: Notify::new(),
+                saved_revision: Mutex::new(budgets.revision()),
+            }),
             urgent_revision: watch::Sender::new(budgets.urgent_revision()),
             guard: watch::Sender::new(policy.guard()),
             access: Mutex::new(Access { policy, budgets }),
-            has_unsaved_usage: Notify::new(),
         }))
     }
 
@@ -103,7 +110,7 @@ impl AccessStore {
         let before = access.budgets.revision();
         let outcome = work(&mut access);
         if access.budgets.revision() > before {
-            self.has_unsaved_usage.notify_one();
+            self.budget_copies.iter().for_each(|it| it.has_unsaved_usage.notify_one());
         }
         if access.budgets.urgent_revision() > before {
             self.urgent_revision.send_replace(access.budgets.urgent_revision());
@@ -160,28 +167,35 @@ impl AccessStore {
     /// The delay is random: one batch reaches all labs together, and thousands that then saved
     /// together would stall the machines that they share.
     pub async fn save_budgets_forever(self: Arc<Self>) {
+        tokio::join!(self.save_copy_forever(0), self.save_copy_forever(1));
+    }
+
+    async fn save_copy_forever(self: &Arc<Self>, nth: usize) {
         let mut urgent = self.urgent_revision.subscribe();
         loop {
-            self.has_unsaved_usage.notified().await;
+            self.budget_copies[nth].has_unsaved_usage.notified().await;
             let delay = LONGEST_DELAY.mul_f64(rand::random_range(0.5..1.0));
             let _ = tokio::time::timeout(delay, urgent.changed()).await;
             let store = self.clone();
-            let _ = tokio::task::spawn_blocking(move || store.save_budgets()).await;
+            let _ =
+                tokio::task::spawn_blocking(move || store.save(&store.budget_copies[nth])).await;
         }
     }
 
     /// Blocks.
     pub fn save_budgets(&self) {
-        let mut saved = self.saved_revision.lock();
+        self.budget_copies.iter().rev().for_each(|copy| self.save(copy));
+    }
+
+    fn save(&self, BudgetCopy { path, saved_revision, .. }: &BudgetCopy) {
+        let mut saved = saved_revision.lock();
         let usage = self.with(|access| access.budgets.usage_since(0, usize::MAX));
         if usage.revision == *saved {
             return;
         }
-        for path in &self.budget_paths {
-            match budget_file::write(path, &usage) {
-                Ok(()) => *saved = usage.revision,
-                Err(error) => tracing::warn!(%error, ?path, "cannot save the day's budgets"),
-            }
+        match budget_file::write(path, &usage) {
+            Ok(()) => *saved = usage.revision,
+            Err(error) => tracing::warn!(%error, ?path, "cannot save the day's budgets"),
         }
     }
 }

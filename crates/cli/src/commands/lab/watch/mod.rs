@@ -238,7 +238,10 @@ impl Watcher {
                 return true;
             }
             Ok(Outcome::Changed) if !spectra.exists() => {
-                say(printable(&format!("{file} is gone, so it is not sent any further.")));
+                say(printable(&format!(
+                    "{file} is gone, so it is not sent any further. If the lab had all of it already, it \
+                     is saved: look at `spectramesh lab deposits`, and withdraw it."
+                )));
                 return false;
             }
             Ok(Outcome::Changed) => return false,
