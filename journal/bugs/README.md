@@ -600,6 +600,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | R20, L7, R21, R24 | [Sound files were refused](R20-sound-files-are-refused.md) |
 | I12, R23 | [Two messages blame the wrong thing](I12-messages-blame-the-wrong-thing.md) |
 | M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
+| R30, R33 | [A file at its listed path got a namesake's context, or was refused](R30-sdrf-ignores-a-listed-path.md) |
+| R31 | [The command of 0.3.0 ended the warning about a run that it had misread](R31-old-command-ends-a-warning.md) |
+| R32 | [A look-up missed a peptide that was spelt as in its file](R32-look-up-misses-a-sum.md) |
+| R34 | [Sound tables were refused, or lost shared targets](R34-table-is-judged-as-a-library.md) |
+| R35 | [Other spellings lost an SDRF's organism, or cut a range of dates](R35-sdrf-misreads-other-spellings.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
 | G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |

@@ -59,9 +59,15 @@ pub(crate) struct ProteinFields {
     has_verbatim_target: bool,
     /// A field of accessions lists no clear target.
     has_marked_field: bool,
+    is_of_match: bool,
 }
 
 impl ProteinFields {
+    /// For a table of identifications, where any column of accessions outweighs a plain name.
+    pub fn of_match() -> Self {
+        Self { is_of_match: true, ..Self::default() }
+    }
+
     pub fn add(&mut self, key: &[u8], list: &[u8], readers: Readers) {
         let shows_targets = readers == Readers::Current
             && !is_called(key, NAME)
@@ -102,7 +108,7 @@ impl ProteinFields {
             // A field that is repeated is one list.
             (Some(decoy), Some(target)) if decoy.key == target.key => Ok(Proteins::Target),
             (Some(decoy), Some(target))
-                if self.has_verbatim_target
+                if (self.has_verbatim_target || self.is_of_match && !self.has_marked_field)
                     && decoy.has_plain_names
                     && !target.is_cut_from(decoy) =>
             {

@@ -35,6 +35,8 @@ const NO_VALUES: [&str; 8] =
 /// Folded. These also overrule what another column of the row says of the same field.
 const WITHHELD: [&str; 6] =
     ["anonymized", "anonymised", "withheld", "redacted", "confidential", "restrictedaccess"];
+/// A disease whose name has only these words is none.
+const HEALTHY: [&str; 6] = ["normal", "healthy", "control", "controls", "donor", "none"];
 const MAX_ENDINGS: usize = 5;
 /// These follow the ending of a format.
 const WRAPPERS: [&str; 8] = [".gz", ".zip", ".tar", ".7z", ".rar", ".bz2", ".zst", ".scan"];
@@ -168,10 +170,11 @@ impl Sdrf {
     pub fn context_of(&self, file: &str) -> Option<Result<ListedContext, String>> {
         let (run, own) = (self.run_named(file)?, folders_of(file));
         let namesakes = &self.runs[run];
+        let is_exact = |folders: &[String]| !folders.is_empty() && own.ends_with(folders);
         let nearness = |folders: &[String]| {
             let last = folders.iter().rev().zip(own.iter().rev()).take_while(|(a, b)| a == b);
             let lacking = folders.iter().filter(|it| !own.contains(it)).count();
-            (folders.len() - lacking, last.count(), std::cmp::Reverse(lacking))
+            (is_exact(folders), folders.len() - lacking, last.count(), std::cmp::Reverse(lacking))
         };
         let (nearest, values) =
             namesakes.iter().rev().max_by_key(|(folders, _)| nearness(folders))?;
@@ -184,6 +187,7 @@ impl Sdrf {
             let (pro, contra) = (telling(nearest, other), telling(other, nearest));
             match namesakes.get(*other) {
                 Some(values) if context_from(values) == listed => false,
+                Some(_) if is_exact(nearest) => contra.contains(&true),
                 Some(_) => pro.is_empty() || pro.contains(&false) || contra.contains(&true),
                 None => pro.contains(&false) && contra.contains(&true),
             }
@@ -209,7 +213,8 @@ impl Sdrf {
 impl Said {
     /// Why its values must not pass for those of all the rows.
     fn objection(&self, field: Field) -> Option<String> {
-        let is_only = |name| self.values.keys().eq([name]);
+        let is_healthy =
+            |name: &String| name.split([' ', '_', '-']).all(|it| HEALTHY.contains(&it));
         let partly = match field {
             _ if self.is_withheld && !self.values.is_empty() => {
                 Some("some of its rows withhold it")
@@ -218,7 +223,7 @@ impl Said {
             Field::Origin if self.values.contains_key("synthetic") => {
                 Some("only some of its rows are synthetic")
             }
-            Field::Disease if is_only("normal") || is_only("healthy") => {
+            Field::Disease if !self.values.is_empty() && self.values.keys().all(is_healthy) => {
                 Some("only some of its rows are known to be healthy")
             }
             _ => None,
@@ -235,10 +240,16 @@ impl Said {
     }
 }
 
-/// A column's folded name, without the number that pandas (`].1`) or R (`..1`) adds to a repeated one.
+/// A column's folded name, without the number that a tool adds to a repeated one: after its bracket,
+/// or after two dots, as R does.
 fn name_of(written: &str) -> String {
+    if let Some((name, added)) = written.rsplit_once(']')
+        && fold(added).trim_start_matches("duplicated").bytes().all(|it| it.is_ascii_digit())
+    {
+        return fold(name);
+    }
     let stem = written.trim_end_matches(|it: char| it.is_ascii_digit());
-    fold(if stem.ends_with("].") || stem.ends_with("..") { stem } else { written })
+    fold(if stem.ends_with("..") { stem } else { written })
 }
 
 fn columns_of(header: &Header) -> Columns {
@@ -293,10 +304,10 @@ fn values_in(
                 continue;
             }
             // A day says more of a patient than a context may.
-            _ if field == Field::Collected => {
-                let is_whole = |month: &str| name.split('/').all(|it| it.trim().starts_with(month));
-                name.get(..7).filter(|it| field.check(it).is_ok() && is_whole(it)).unwrap_or(name)
-            }
+            _ if field == Field::Collected => name
+                .get(..7)
+                .filter(|it| field.check(it).is_ok() && is_within(name, it))
+                .unwrap_or(name),
             _ => name,
         };
         values.push((name.to_owned(), accession.and_then(context::term_from)));
@@ -306,6 +317,14 @@ fn values_in(
     }
     let countries = context::countries_of(&Vec::from_iter(values.iter().map(|it| it.0.as_str())))?;
     Ok(countries.into_iter().map(|country| (country.to_owned(), None)).collect())
+}
+
+/// Whether each of the dates is in the month. A date begins at a year, or after a slash.
+fn is_within(dates: &str, month: &str) -> bool {
+    let is_year = |it: &&str| it.len() == 4 && (it.starts_with("19") || it.starts_with("20"));
+    let years = dates.split(|it: char| !it.is_ascii_digit()).filter(is_year);
+    years.count() <= dates.matches(month).count()
+        && dates.split('/').all(|it| it.trim().starts_with(month))
 }
 
 /// A cell is a name, or is like `NT=Q Exactive;AC=MS:1001911`.
@@ -528,11 +547,60 @@ mod tests {
     }
 
     #[test]
+    fn a_path_that_ends_as_a_row_does_gets_no_other_row() {
+        let sdrf = read(&[
+            "characteristics[disease] / comment[data file]",
+            "flu / plasma/a.mgf",
+            "AIDS / plasma/HIV/a.mgf",
+            "malaria / rerun/plasma/a.mgf",
+        ]);
+        for (file, wanted) in [
+            ("/x/plasma/a.mgf", Some("flu")),
+            ("/x/plasma/HIV/a.mgf", Some("AIDS")),
+            ("/x/rerun/plasma/a.mgf", Some("malaria")),
+            ("/HIV/plasma/a.mgf", None),
+            ("/x/plasma/converted/a.mgf", None),
+        ] {
+            let listed = sdrf.as_ref().unwrap().context_of(file).unwrap().ok();
+            assert_eq!(listed.as_ref().map(|it| it.context.encoded().trim()), wanted, "{file}");
+        }
+    }
+
+    #[test]
+    fn dates_are_cut_to_a_month_only_if_all_are_in_it() {
+        let month = |dates: &str| {
+            let header = "characteristics[collection date] / comment[data file]";
+            let listed = read(&[header, &format!("{dates} / a.raw")]).unwrap().context_of_all();
+            listed.context.encoded().trim().to_owned()
+        };
+        for between in [" to ", " - ", "--", ";", "/"] {
+            assert_eq!(month(&format!("2026-01-15{between}2026-06-30")), "");
+            assert_eq!(month(&format!("2026-01-15{between}2026-01-30")), "2026-01");
+        }
+        assert_eq!(month("2026-01-15T20:30:00+0100"), "2026-01");
+    }
+
+    #[test]
+    fn controls_of_any_name_do_not_speak_for_a_row_without_a_disease() {
+        let header = "characteristics[disease] / comment[data file]";
+        for (name, is_unset) in
+            [("Healthy control", true), ("control", true), ("normal tension glaucoma", false)]
+        {
+            let sdrf = read(&[header, &format!("{name} / a.raw"), "unknown / a.raw"]).unwrap();
+            assert_eq!(sdrf.context_of_all().context.is_empty(), is_unset, "{name}");
+        }
+    }
+
+    #[test]
     fn a_repeated_column_is_read_under_the_names_that_pandas_and_r_give_it() {
         for (second, wanted) in [
             ("characteristics[disease].1", "flu | HIV"),
             ("characteristics.disease..1", "flu | HIV"),
             ("characteristics[disease]...2", "flu | HIV"),
+            ("characteristics[disease]2", "flu | HIV"),
+            ("characteristics[disease] (2)", "flu | HIV"),
+            ("characteristics[disease]_duplicated_0", "flu | HIV"),
+            ("characteristics[disease] notes", "flu"),
             ("characteristics[disease 2]", "flu"),
             ("characteristics.disease.2.", "flu"),
         ] {

@@ -15,7 +15,7 @@ use crate::fields::{self, Charge};
 use crate::lines::Lines;
 use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
 use crate::problem::Fault;
-use crate::protein_fields::ProteinFields;
+use crate::protein_fields::{ProteinFields, lists_accessions};
 use crate::proteins::{Proteins, is_decoy_protein, may_name_a_target};
 use crate::readers::Readers;
 use crate::reference::{Numbers, PercolatorId, Reference, id_references, references};
@@ -370,11 +370,7 @@ impl Cells<'_> {
         let column = self.columns.of(Role::Proteins);
         let runs_on = self.row.overflow().filter(|_| column == Some(self.columns.count - 1));
         let list = Vec::from_iter(self.row.text(column).into_iter().chain(runs_on)).join("\t");
-        let of_engine = (self.columns.notation == Notation::Peaks).then_some(':');
-        let proteins = match self.rules.protein_separator.or(of_engine) {
-            Some(separator) => Proteins::of(list.split([separator, '\t']), is_decoy_protein),
-            None => Proteins::in_list(&list, &[',', ';', '\t'], is_decoy_protein),
-        };
+        let proteins = self.proteins_in(&list);
         found.decoy = proteins != Proteins::Target;
         found.may_be_target = found.decoy && may_name_a_target(&list);
         let what = "is a decoy whose description may hide a target; name what parts two proteins \
@@ -385,11 +381,32 @@ impl Cells<'_> {
         }
     }
 
+    fn proteins_in(&self, list: &str) -> Proteins {
+        let of_engine = (self.columns.notation == Notation::Peaks).then_some(':');
+        match self.rules.protein_separator.or(of_engine) {
+            Some(separator) => Proteins::of(list.split([separator, '\t']), is_decoy_protein),
+            None => Proteins::in_list(list, &[',', ';', '\t'], is_decoy_protein),
+        }
+    }
+
+    /// Such a list has kept its marks, so its target is a real one.
+    fn has_decoy_and_target(&self, list: &str) -> bool {
+        let mut names = list.split(self.rules.protein_separator.map_or([',', ';'], |it| [it; 2]));
+        names.any(|it| {
+            Proteins::in_free_text(it.as_bytes()) == Proteins::Decoy && is_decoy_protein(it.trim())
+        }) && self.proteins_in(list) == Proteins::Target
+    }
+
     /// As in a library, since a tool may keep a decoy's mark in only one of its columns.
     fn judge_by_all_lists(&self, found: &mut Match) {
-        let (mut fields, mut may_be_target) = (ProteinFields::default(), true);
+        let (mut fields, mut may_be_target) = (ProteinFields::of_match(), true);
         for &column in &self.columns.protein_lists {
             let list = self.row.text(Some(column)).unwrap_or_default();
+            if lists_accessions(self.row.title(column).as_bytes())
+                && self.has_decoy_and_target(&list)
+            {
+                return;
+            }
             may_be_target &= may_name_a_target(&list);
             for part in list.split(|letter| Some(letter) == self.rules.protein_separator) {
                 fields.add(self.row.title(column).as_bytes(), part.as_bytes(), Readers::Current);

@@ -100,7 +100,8 @@ impl Peptide {
         if literal.proforma == text.trim() { Ok(literal) } else { Self::in_table(text) }
     }
 
-    pub(crate) fn in_table(text: &str) -> Result<Self, PeptideError> {
+    /// As it is saved today from a file that spells it so.
+    pub fn in_table(text: &str) -> Result<Self, PeptideError> {
         Self::with_list(text, SiteList::NONE)
     }
 

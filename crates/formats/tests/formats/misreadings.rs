@@ -157,3 +157,22 @@ fn an_engine_may_number_a_waters_run_by_its_places() {
     }
     deposit(&table, &run).saves(&peptides);
 }
+
+#[test]
+fn a_second_column_of_proteins_takes_no_target_away() {
+    let peptides = ["DEFTYK", "LVNELTEFAK"];
+    for (cells, second) in [
+        ("P03366~Reverse_transcriptase~P03366", "LVNELTEFAK"),
+        ("Q9SE43~REV_ARATH~Q9SE43", "LVNELTEFAK"),
+        ("DECOY_P1;P2~Pol~DECOY_P1", "LVNELTEFAK"),
+        ("DECOY_123;456~Pol~456", "LVNELTEFAK"),
+        ("P1;P2~Pol~DECOY_P1;DECOY_P2", "decoy"),
+        ("GAPDH~REV_GAPDH~GAPDH", "decoy"),
+    ] {
+        let table = format!(
+            "scan~peptide~q-value~proteins~protein name~accession\n\
+             1~DEFTYK~0.001~P9~Gag~P9\n2~LVNELTEFAK~0.001~{cells}\n"
+        );
+        deposit(&table, &run_of(&peptides)).saves(&["DEFTYK", second]);
+    }
+}

@@ -5,7 +5,7 @@ use api::{DepositName, Question};
 use directory::RecordedDeposit;
 use formats::Readers;
 use library::{Digest, Manifest};
-use spectra::Provenance;
+use spectra::{Provenance, Revision};
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
@@ -92,7 +92,9 @@ impl KnownFiles {
             Some(manifest) => manifest.provenance.entries == Some(survey.entries),
             None => record.is_some_and(|record| is_proved_same(disk, record, survey)),
         });
-        record.filter(|_| is_same).inspect(|it| disk.read_alike.note(it));
+        // An earlier command converts a run with its own readers, and so repeats their mistakes.
+        let is_read_anew = request.provenance(None).revision == Revision::CURRENT;
+        record.filter(|_| is_same && is_read_anew).inspect(|it| disk.read_alike.note(it));
         let missing = record.filter(|_| held.is_none() && !is_same);
         let was_read_by_030 = missing.map_or(Ok(false), |it| was_read_by_030(disk, it, request))?;
         Ok(KnownFiles { held, survey, is_same, was_read_by_030 })

@@ -59,6 +59,8 @@ struct SequenceResult<'a> {
 enum Wanted {
     /// Canonical, with the doubts about its spelling.
     Modified(String, Vec<String>),
+    /// A mass that today's readers take apart: their name and that of earlier ones, and the doubts.
+    Sum([String; 2], Vec<String>),
     /// People who ask for it often mean any form, so those are shown beside it.
     Unmodified(String),
     Sequence(String),
@@ -76,6 +78,7 @@ pub(super) async fn one(
         drop(caller.admit(gateway, body).await?);
         let work = match &wanted {
             Wanted::Modified(peptide, _) => Work::Lookup(peptide.into()),
+            Wanted::Sum([peptide, _], _) => work_of([peptide]),
             Wanted::Unmodified(bare) | Wanted::Sequence(bare) => work_of([bare]),
         };
         let (deadline, search) =
@@ -160,13 +163,17 @@ fn read_query(
     let options = request.options()?;
     let wanted = match (request.peptide, request.sequence) {
         (Some(peptide), None) => {
+            let in_file = formats::Peptide::in_table(&peptide).ok();
             let peptide = formats::Peptide::parse(&peptide).map_err(|error| {
                 Problem::bad_request(format!("the peptide cannot be read: {error}"))
             })?;
             let (doubts, peptide) = (peptide.doubts(), peptide.into_proforma());
-            match peptide.bytes().all(|letter| letter.is_ascii_uppercase()) {
-                true => Wanted::Unmodified(peptide),
-                false => Wanted::Modified(peptide, doubts),
+            match in_file.filter(|it| it.proforma() != peptide) {
+                Some(split) => Wanted::Sum([split.proforma().to_owned(), peptide], split.doubts()),
+                None if peptide.bytes().all(|it| it.is_ascii_uppercase()) => {
+                    Wanted::Unmodified(peptide)
+                }
+                None => Wanted::Modified(peptide, doubts),
             }
         }
         (None, Some(sequence)) => {
@@ -245,6 +252,11 @@ impl Wanted {
                         .to_owned()
                 });
                 OneFinding { peptide, labs, other_forms, warnings: Vec::from_iter(doubt) }
+            }
+            Wanted::Sum([peptide, earlier], doubts) => {
+                let mut labs = labs_of(peptide, &|form| form == peptide || form == earlier)?;
+                labs.iter_mut().for_each(|row| row.forms.clear());
+                OneFinding { peptide, labs, warnings: doubts.clone(), ..Default::default() }
             }
             Wanted::Modified(peptide, doubts) => {
                 let labs = answer.counts.iter().map(|(&lab, count)| LabCount {
