@@ -680,3 +680,23 @@ Again a tester who wrote none of a fix judged the tests that it changed. Most pr
 | `heal` in the keepers' tests | It waits for the exact keys | Stricter |
 | The probes of P26 and P14, and three that found their mesh with 0.3.0 | Level 16 had hidden their scenes | Sound. None now shows P14 at level 16 |
 | The simulation's contexts, twice more | A context whose every copy is lost is given again. One counts as lost if a stale copy outranks it | The first is sound. **The second is weaker,** and excuses H14 and S32 |
+
+## The fixes of parts 4 to 8
+
+A tester who wrote none of a fix judged its changed tests, nearly all by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `eras.rs`, `running_copies.rs` | A membership has a contact. A helper was split off | As strict |
+| The probe `withdrawing_a_rival_advises_erasing_the_other` | Removed, since its scene no longer arises | **Nothing as strict replaced it,** for it checked the command's wording |
+| H12's control, and two scenes that publish a rival by hand | They follow the new rules | Accepted |
+| The simulation's checker | It no longer excuses doubles, but lets a replacement without a receipt be erased | Stricter on the first. **Too wide on the second** |
+| `unlisted_node.rs` | It no longer requires the node to catch up | It keeps its check of safety |
+| `cancel.rs`, `guessing.rs` | Smaller requests, and one researcher for three | Accepted. The second is K38's cost |
+| `long_texts.rs` | Five labs no longer share a ration | **The old one was right.** That was X21 |
+| A test in `gateway/deadline.rs` | 2,000 hits for 4,000 | **The old one was right.** That was X20 |
+| The odd file e9, and the readings of revision 4 | e9 had pinned R17 | Accepted |
+| `a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part` | Replaced, since it required G16 | Accepted. No test now reaches B4's private copy |
+| `old_mesh_is_upgraded` | It knows the added field `context_version` | Accepted |
+| `test_web_help.py` | Its waits of 1 to 3 s are the suite's 60 s | Accepted. It no longer checks promptness |
+| The fixtures of q-values, and an assertion each for Y10 and K31 | They had relied on those bugs | Accepted |
