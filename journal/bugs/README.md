@@ -65,6 +65,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
 | K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
+| R37 | [An SDRF's abbreviations can give a wrong context](R37-sdrf-misreads-abbreviations.md) |
+| R36 | [An error about a table's proteins gives a line of the run](R36-error-about-proteins-lacks-the-tables-line.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
